@@ -1,6 +1,7 @@
 package dev.keelson.spi;
 
 import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
@@ -95,5 +96,13 @@ public interface TableSink {
   /** While a job is planned, returns the effects of its commit that the user may not expect. */
   default List<String> listWarnings() {
     return List.of();
+  }
+
+  /**
+   * While a job is planned, returns {@code table} with the stored table's letter case of its column
+   * names.
+   */
+  default TableDefinition resolveColumnNames(TableDefinition table) {
+    return table;
   }
 }

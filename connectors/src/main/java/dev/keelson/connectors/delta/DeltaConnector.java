@@ -51,6 +51,7 @@ public final class DeltaConnector implements Connector {
             layout,
             sink.getMode(),
             keyIndexes,
+            sink.getOmittedColumnsList(),
             table.getNotNullColumnsList(),
             options.retention,
             sink.getReadSet(),

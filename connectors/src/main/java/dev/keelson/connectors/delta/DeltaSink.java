@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta;
 
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
@@ -7,6 +8,7 @@ import dev.keelson.connectors.delta.publish.DeltaCommitter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -56,6 +58,16 @@ record DeltaSink(DeltaTarget target) implements TableSink {
             .setTableVersion(snapshot.getVersion())
             .setSchemaFingerprint(snapshot.getSchemaFingerprint())
             .build());
+  }
+
+  @Override
+  public TableDefinition resolveColumnNames(TableDefinition table) {
+    if (target.mode() == Mode.CREATE || target.mode() == Mode.REPLACE) {
+      return table;
+    }
+    try (DeltaLog log = target.openLog()) {
+      return DeltaCompatibility.adoptStoredNames(log.refreshSnapshot(), table);
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.keelson.connectors.file;
 import static dev.keelson.connectors.TestTables.defineFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -145,6 +146,36 @@ class ParquetFilterTest {
         assertThat(evaluationCount.get()).isLessThan(1000);
       }
     }
+  }
+
+  @Test
+  void leavesNullRowsOfFilteredDeltaEncodedStringsEmpty() throws SQLException {
+    Path path = directory.resolve("strings.parquet");
+    ParquetTest.copyWithDuckDb(
+        "SELECT range AS row_number, CASE WHEN range % 7 > 0 THEN 'name ' || range END AS name FROM range(20000)",
+        path, "DICTIONARY_SIZE_LIMIT 0, PARQUET_VERSION V2");
+    TableSource.Bounded source =
+        (TableSource.Bounded) tables.createSource(defineFiles(List.of(), path, "parquet"));
+    int[] columnIndexes = {0, 1};
+    List<String> nullRowTexts = new ArrayList<>();
+    ScanConsumer consumer =
+        new ScanConsumer(
+            batch -> {
+              BytesColumn names = (BytesColumn) batch.getColumn(1);
+              IntStream.range(0, batch.getRowCount())
+                  .filter(names::isNull)
+                  .mapToObj(names::getString)
+                  .forEach(nullRowTexts::add);
+            },
+            true,
+            List.of(createFilter(0, number -> number % 10 == 3)),
+            droppedRowCount::addAndGet);
+
+    source
+        .listSplits(columnIndexes, List.of())
+        .forEach(split -> source.readSplit(split.descriptor(), columnIndexes, consumer));
+
+    assertThat(nullRowTexts).containsOnly("");
   }
 
   @Test

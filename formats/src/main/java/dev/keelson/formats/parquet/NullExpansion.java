@@ -5,6 +5,7 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
+import java.util.Arrays;
 
 /** Inserts NULL rows between the values that a page stores. */
 final class NullExpansion {
@@ -47,11 +48,17 @@ final class NullExpansion {
       }
       return new BytesColumn(nulls.length, values.getData(), result, nulls);
     }
-    int emptyEntryIndex = values.getEntryCount() - 1; // See DictionaryDecoder.prepareDictionary.
+    // A NULL row must refer to an empty entry. A dictionary ends with one, but gathered rows do
+    // not.
+    int entryCount = values.getEntryCount();
+    if (entryCount == 0 || offsets[entryCount - 1] != offsets[entryCount]) {
+      offsets = Arrays.copyOf(offsets, ++entryCount + 1);
+      offsets[entryCount] = offsets[entryCount - 1];
+    }
+    int emptyEntryIndex = entryCount - 1;
     for (int index = 0; index < nulls.length; index++) {
       result[index] = nulls[index] ? emptyEntryIndex : entryIndexes[valueIndex++];
     }
-    return new BytesColumn(
-        nulls.length, values.getData(), offsets, values.getEntryCount(), result, nulls);
+    return new BytesColumn(nulls.length, values.getData(), offsets, entryCount, result, nulls);
   }
 }

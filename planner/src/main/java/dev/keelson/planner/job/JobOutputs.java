@@ -22,6 +22,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,9 +81,11 @@ final class JobOutputs {
             ? TypeCodec.decodeFields(table.getColumnsList())
             : nameColumns(name, columnNames, query).columns();
     List<String> allNames = columns.stream().map(Field::name).toList();
-    SinkDefinition definition =
+    SinkDefinition declaration =
         SinkDefinition.newBuilder()
             .setMode(mode)
+            .addAllOmittedColumns(
+                mode == Mode.APPEND ? listOmittedColumns(table, allNames, columnNames) : List.of())
             .setTable(
                 Table.withColumns(table, columns).toBuilder()
                     .clearPartitionColumns()
@@ -92,7 +95,13 @@ final class JobOutputs {
                             .toList()))
             .build();
     LogicalNode rows = assignColumns(name, columns, columnNames, query);
-    String identity = name.reportErrors(() -> connectors.createSink(definition).getTableIdentity());
+    TableSink declaredSink = name.reportErrors(() -> connectors.createSink(declaration));
+    SinkDefinition definition =
+        declaration.toBuilder()
+            .setTable(
+                name.reportErrors(() -> declaredSink.resolveColumnNames(declaration.getTable())))
+            .build();
+    String identity = name.reportErrors(declaredSink::getTableIdentity);
     Sink earlier = sinks.get(identity);
     if (earlier == null) {
       SinkNode.Builder sink = SinkNode.newBuilder().setSinkIndex(sinks.size()).setSink(definition);
@@ -107,6 +116,16 @@ final class JobOutputs {
             "Line %d overwrites %s, so this INSERT would also replace the partitions that it writes; use one statement with UNION ALL"
                 .formatted(earlier.name().line(), identity));
       }
+      if (!earlier
+              .getDefinition()
+              .getOmittedColumnsList()
+              .equals(definition.getOmittedColumnsList())
+          && earlier.getDefinition().getMode() == Mode.APPEND) {
+        throw name.createError(
+            ErrorCode.UNSUPPORTED,
+            "Line %d upserts %s with another column list; expected the same columns in both statements"
+                .formatted(earlier.name().line(), identity));
+      }
       earlier.node().setInput(0, Nodes.createUnion(List.of(earlier.node().getInput(0), rows)));
     } else {
       throw name.createError(
@@ -115,6 +134,20 @@ final class JobOutputs {
               .formatted(earlier.name().line(), identity));
     }
     return new View(columns, rows);
+  }
+
+  /** Returns the indexes of the non-key columns that the column list of an upsert omits. */
+  private static List<Integer> listOmittedColumns(
+      TableDefinition table, List<String> allNames, List<Token> columnNames) {
+    if (table.getPrimaryKeyCount() == 0 || columnNames.isEmpty()) {
+      return List.of();
+    }
+    Set<String> writtenNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    writtenNames.addAll(table.getPrimaryKeyList());
+    columnNames.forEach(column -> writtenNames.add(column.value()));
+    return Nodes.listRange(0, allNames.size()).stream()
+        .filter(index -> !writtenNames.contains(allNames.get(index)))
+        .toList();
   }
 
   /** Applies a column list, if there is one, and refuses duplicate names. */

@@ -1,16 +1,10 @@
 package dev.keelson.planner.job;
 
-import com.google.common.collect.Iterables;
-import com.google.common.graph.Traverser;
-import com.google.common.primitives.Ints;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.JoinNode;
-import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TableColumns;
@@ -20,9 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds what a batch job reads from each table that it writes, so that its commit can detect
@@ -32,9 +24,6 @@ final class ReadSets {
   private final List<LogicalNode> nodes;
   private final LogicalPlan.Consumers consumers;
   private final Map<LogicalNode, TableSource> scanSources;
-
-  /** The rows of a scan at {@code node}, where {@code columns} hold its partition values. */
-  private record Lineage(LogicalNode node, Set<Integer> columns, boolean isFiltered) {}
 
   ReadSets(LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
     nodes = plan.listNodes();
@@ -49,17 +38,62 @@ final class ReadSets {
       Optional.ofNullable(scanSources.get(node))
           .flatMap(table::trackScan)
           .ifPresent(
+              scan -> result.getReadSetBuilder().addAllScans(completeScan(scan, node, definition)));
+    }
+    if (!result.hasReadSet() && overwritesPartitionsWithoutRows(definition)) {
+      // A condition that is always false has removed the scan from the plan, along with all rows.
+      scanSources.values().stream()
+          .flatMap(source -> table.trackScan(source).stream())
+          .findFirst()
+          .ifPresent(
               scan ->
-                  result
-                      .getReadSetBuilder()
-                      .addScans(
-                          scan.toBuilder()
-                              .addAllColumns(
-                                  node.getOperator().getScan().getTable().getColumnsList())
-                              .addAllConditions(listPartitionConditions(node, definition))
-                              .setIsFilteredCopy(isFilteredCopy(node, definition))));
+                  result.getReadSetBuilder().addScans(scan.toBuilder().setIsFilteredCopy(true)));
     }
     return result.build();
+  }
+
+  private boolean overwritesPartitionsWithoutRows(SinkDefinition sink) {
+    return sink.getMode() == SinkDefinition.Mode.OVERWRITE
+        && sink.getTable().getPartitionColumnsCount() > 0
+        && nodes.stream()
+            .filter(node -> node.getOperator().getSink().getSink().equals(sink))
+            .anyMatch(ReadSets::isEmptyRelation);
+  }
+
+  private static boolean isEmptyRelation(LogicalNode node) {
+    return switch (node.getKind()) {
+      case VALUES -> node.getOperator().getValues().getRowsCount() == 0;
+      case SINK, PROJECT -> isEmptyRelation(node.getInput(0));
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns the scan, followed by any narrower scans whose rows the job filters and writes back.
+   */
+  private List<ReadSet.Scan> completeScan(
+      ReadSet.Scan version, LogicalNode scanNode, SinkDefinition sink) {
+    ScanNode operator = scanNode.getOperator().getScan();
+    ReadSet.Scan scan =
+        version.toBuilder()
+            .addAllColumns(operator.getTable().getColumnsList())
+            .addAllConditions(listPartitionConditions(scanNode, sink))
+            .build();
+    Set<List<Expression>> copies =
+        new FilteredCopies(consumers, sink, scanNode).listPartitionConditions();
+    if (copies.contains(List.<Expression>of())) {
+      return List.of(scan.toBuilder().setIsFilteredCopy(true).build());
+    }
+    return Stream.concat(
+            Stream.of(scan),
+            copies.stream()
+                .map(
+                    conditions ->
+                        scan.toBuilder()
+                            .addAllConditions(conditions)
+                            .setIsFilteredCopy(true)
+                            .build()))
+        .toList();
   }
 
   /**
@@ -75,87 +109,9 @@ final class ReadSets {
         .toList();
   }
 
-  private static boolean isPartitionColumn(ScanNode scan, int column, SinkDefinition sink) {
+  static boolean isPartitionColumn(ScanNode scan, int column, SinkDefinition sink) {
     return TableColumns.findName(
             sink.getTable().getPartitionColumnsList(), scan.getTable().getColumns(column).getName())
         .isPresent();
-  }
-
-  private boolean isFilteredCopy(LogicalNode scanNode, SinkDefinition sink) {
-    ScanNode scan = scanNode.getOperator().getScan();
-    List<String> partitionNames = sink.getTable().getPartitionColumnsList();
-    List<Integer> sinkColumns =
-        Ints.asList(TableColumns.findIndexes(sink.getTable(), partitionNames));
-    Set<Integer> scanColumns =
-        findIndexes(scan.getColumnsList(), column -> isPartitionColumn(scan, column, sink));
-    return !sinkColumns.isEmpty()
-        && Iterables.any(
-            Traverser.forGraph(this::listSuccessors)
-                .breadthFirst(new Lineage(scanNode, scanColumns, false)),
-            rows ->
-                rows.isFiltered
-                    && rows.columns.containsAll(sinkColumns)
-                    && rows.node.getOperator().getSink().getSink().equals(sink));
-  }
-
-  private List<Lineage> listSuccessors(Lineage rows) {
-    return consumers.getEdges(rows.node).stream()
-        .map(edge -> followEdge(rows, edge))
-        .filter(next -> !next.columns.isEmpty())
-        .toList();
-  }
-
-  private static Lineage followEdge(Lineage rows, LogicalPlan.Edge edge) {
-    LogicalNode node = edge.consumer();
-    return switch (node.getKind()) {
-      case SINK, UNION, WINDOW -> new Lineage(node, rows.columns, rows.isFiltered);
-      case TOP_RANK, SORT -> new Lineage(node, rows.columns, true);
-      case AGGREGATE ->
-          new Lineage(
-              node,
-              findIndexes(
-                  node.getOperator().getAggregate().getKeyColumnsList(), rows.columns::contains),
-              rows.isFiltered);
-      case PROJECT -> {
-        ProjectNode project = node.getOperator().getProject();
-        yield new Lineage(
-            node,
-            findIndexes(
-                project.getProjectionsList(),
-                value -> value.hasColumnIndex() && rows.columns.contains(value.getColumnIndex())),
-            rows.isFiltered
-                || !Expressions.findColumns(Nodes.listConjuncts(project)).stream()
-                    .allMatch(rows.columns::contains));
-      }
-      case JOIN -> followJoin(rows, edge);
-      default -> new Lineage(node, Set.of(), false);
-    };
-  }
-
-  private static Lineage followJoin(Lineage rows, LogicalPlan.Edge edge) {
-    LogicalNode node = edge.consumer();
-    JoinNode join = node.getOperator().getJoin();
-    int offset = edge.inputIndex() * node.getInput(0).getColumnCount();
-    Predicate<Integer> isPartitionColumn = column -> rows.columns.contains(column - offset);
-    boolean dropsRows =
-        join.getType() == JoinNode.Type.ANTI
-            || !Joins.emitsUnmatchedRows(join.getType(), edge.inputIndex());
-    // As in `day IN (SELECT day FROM updates)`, such a join selects the partitions to rewrite.
-    boolean selectsPartitions =
-        dropsRows
-            && join.getType() != JoinNode.Type.ANTI
-            && Expressions.findColumns(Joins.listConjuncts(node)).stream()
-                .anyMatch(isPartitionColumn::test);
-    return new Lineage(
-        node,
-        selectsPartitions ? Set.of() : findIndexes(join.getOutputColumnsList(), isPartitionColumn),
-        rows.isFiltered || dropsRows);
-  }
-
-  private static <T> Set<Integer> findIndexes(List<T> elements, Predicate<T> predicate) {
-    return IntStream.range(0, elements.size())
-        .filter(index -> predicate.test(elements.get(index)))
-        .boxed()
-        .collect(Collectors.toSet());
   }
 }

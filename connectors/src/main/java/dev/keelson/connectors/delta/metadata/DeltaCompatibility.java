@@ -2,12 +2,18 @@ package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableColumns;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Checks that rows can be added to an existing Delta table. */
@@ -50,6 +56,57 @@ public final class DeltaCompatibility {
     return new TableLayout(
         Stream.concat(layout.columns().stream(), omittedColumns.stream()).toList(),
         layout.partitionIndexes());
+  }
+
+  /**
+   * Returns {@code table} with the letter case that the log gives its columns and their fields,
+   * because other engines match the names in a data file exactly.
+   */
+  public static TableDefinition adoptStoredNames(DeltaSnapshot snapshot, TableDefinition table) {
+    List<Field> declaredColumns = TypeCodec.decodeFields(table.getColumnsList());
+    List<Field> columns =
+        renameFields(declaredColumns, DeltaSchema.decodeColumns(snapshot.getSchema()));
+    if (columns.equals(declaredColumns)) {
+      return table;
+    }
+    UnaryOperator<String> renamer =
+        name -> columns.get(TableColumns.findIndexes(table, List.of(name))[0]).name();
+    TableDefinition.Builder renamed =
+        table.toBuilder()
+            .clearColumns()
+            .addAllColumns(TypeCodec.encodeFields(columns))
+            .clearPartitionColumns()
+            .addAllPartitionColumns(table.getPartitionColumnsList().stream().map(renamer).toList())
+            .clearPrimaryKey()
+            .addAllPrimaryKey(table.getPrimaryKeyList().stream().map(renamer).toList())
+            .clearNotNullColumns()
+            .addAllNotNullColumns(table.getNotNullColumnsList().stream().map(renamer).toList())
+            .clearMaxLengths();
+    table
+        .getMaxLengthsMap()
+        .forEach((name, length) -> renamed.putMaxLengths(renamer.apply(name), length));
+    return renamed.build();
+  }
+
+  private static List<Field> renameFields(List<Field> fields, List<Field> storedFields) {
+    return fields.stream().map(field -> renameField(field, storedFields)).toList();
+  }
+
+  private static Field renameField(Field field, List<Field> storedFields) {
+    OptionalInt index =
+        TableColumns.findName(Lists.transform(storedFields, Field::name), field.name());
+    if (index.isEmpty()) {
+      return field;
+    }
+    Field stored = storedFields.get(index.getAsInt());
+    DataType type = field.type();
+    return new Field(
+        stored.name(),
+        new DataType(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            renameFields(type.fields(), stored.type().fields())));
   }
 
   public static boolean hasSameLayout(DeltaSnapshot snapshot, TableLayout layout) {

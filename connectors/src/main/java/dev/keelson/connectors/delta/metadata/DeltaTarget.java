@@ -16,6 +16,7 @@ public record DeltaTarget(
     TableLayout layout,
     SinkDefinition.Mode mode,
     List<Integer> keyIndexes,
+    List<Integer> omittedIndexes,
     List<String> notNullColumns,
     DeltaRetention retention,
     ReadSet readSet,

@@ -6,7 +6,6 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
@@ -29,6 +28,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Finds the rows of a table that have one of the keys of an upsert. */
@@ -44,7 +44,7 @@ final class ChangedRowFinder implements AutoCloseable {
   private static final int PARALLEL_FILE_COUNT = 256;
 
   private final DeltaTarget target;
-  private final DeltaSnapshot snapshot;
+  private final Consumer<Consumer<FileAction>> fileTraversal;
   private final int[] keyIndexes;
   private final RowKeys keyEncoder;
   private final LongSummaryStatistics[] keyRanges;
@@ -56,9 +56,10 @@ final class ChangedRowFinder implements AutoCloseable {
 
   record ChangedFile(FileAction file, BitSet rowIndexes) {}
 
-  ChangedRowFinder(DeltaTarget target, DeltaSnapshot snapshot) {
+  /** {@code fileTraversal} passes each file to search to its argument. */
+  ChangedRowFinder(DeltaTarget target, Consumer<Consumer<FileAction>> fileTraversal) {
     this.target = target;
-    this.snapshot = snapshot;
+    this.fileTraversal = fileTraversal;
     keyIndexes = Ints.toArray(target.keyIndexes());
     keyEncoder = new RowKeys(keyIndexes);
     keyRanges = new LongSummaryStatistics[keyIndexes.length];
@@ -101,7 +102,7 @@ final class ChangedRowFinder implements AutoCloseable {
             PARALLEL_FILE_COUNT,
             chunk ->
                 ParallelRequests.mapInParallel(chunk, this::searchFile).forEach(this::addResult));
-    snapshot.getFiles().forEachFile(files);
+    fileTraversal.accept(files);
     files.flush();
     keys = new HashSet<>();
     keyBytes = 0;

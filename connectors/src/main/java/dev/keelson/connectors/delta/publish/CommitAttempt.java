@@ -18,7 +18,6 @@ import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.publish.FencingChecks;
-import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -80,11 +79,9 @@ final class CommitAttempt implements AutoCloseable {
     }
     if (mode == Mode.UPSERT) {
       RowStagingWriter.verifyRows(target.getStore(), commit.pendingWrites());
-      if (constraints.canRejectRows()) {
-        RowStagingWriter.readRows(
-            target.getStore(),
-            commit.pendingWrites(),
-            changes -> constraints.rejectRows(RowChanges.selectRows(changes, false)));
+      // The merge also reads the table's files, which may be missing or corrupt.
+      try (DeltaMerger merger = new DeltaMerger(target, tableLayout)) {
+        merger.mergeChanges(snapshot, commit.pendingWrites(), constraints, _ -> {}, _ -> {});
       }
       return;
     }
@@ -110,14 +107,16 @@ final class CommitAttempt implements AutoCloseable {
     Consumer<StagedFile> addedFiles =
         file -> output.accept(FileAction.ofStagedFile(target.tableUri(), file, true).createEntry());
     if (mode == Mode.UPSERT) {
-      try (DeltaMerger merger =
-          new DeltaMerger(
-              target, tableLayout, rewrittenFiles.createWriter(tableLayout), addedFiles)) {
+      try (DeltaMerger merger = new DeltaMerger(target, tableLayout);
+          PartitionedWriter writer = rewrittenFiles.createWriter(tableLayout)) {
+        writer.setTargetFileRowCount(DeltaMerger.FILE_ROW_COUNT);
         merger.mergeChanges(
             snapshot,
             commit.pendingWrites(),
             constraints,
-            file -> output.accept(file.createRemoveEntry(true, commit.isStream())));
+            file -> output.accept(file.createRemoveEntry(true, commit.isStream())),
+            writer);
+        writer.completeFiles().forEach(addedFiles);
       }
       return;
     }

@@ -2,11 +2,15 @@ package dev.keelson.connectors.delta.publish;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnValues;
-import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.TableLayout;
@@ -16,69 +20,164 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Carries the values of the columns that a job does not declare over to the rows that replace
- * theirs.
+ * Carries the values of the columns that an upsert does not write over to the rows that replace
+ * theirs. If they exceed the memory, it holds those of one hash partition of the keys at a time.
  */
 final class OmittedColumns implements AutoCloseable {
-  private static final int VALUE_OVERHEAD_BYTES = 200;
+  private static final int KEY_OVERHEAD_BYTES = 120;
+
+  /**
+   * Held even if the reservation refuses it, because each partition costs a pass over the files.
+   */
+  private static final long MIN_PARTITION_BYTES = 4 << 20;
+
+  private static final int MAX_PARTITION_COUNT = 1 << 16;
 
   private final int[] columnIndexes;
-  private final List<DataType> types;
+  private final List<Field> tableColumns;
   private final RowKeys keyEncoder;
-  private final RowKeys valueEncoder;
-  private final Map<ByteString, List<@Nullable Object>> valuesByKey = new HashMap<>();
   private final MemoryReservation memory;
+  private final ColumnBuilder[] builders;
+  private final List<Column> savedColumns = new ArrayList<>();
 
-  /** {@code tableLayout} has the job's columns, followed by the omitted ones. */
+  /** Row 0 of the saved columns is NULL, for the keys that the table lacks. */
+  private Map<ByteString, Integer> rowIndexesByKey = new HashMap<>();
+
+  private int partitionCount = 1;
+  private int partitionIndex;
+  private long requiredBytes;
+
+  /** The size at which the reservation was refused, or 0. Later values are only measured. */
+  private long refusedBytes;
+
+  /** {@code tableLayout} has the job's columns, followed by those that only the table has. */
   OmittedColumns(DeltaTarget target, TableLayout tableLayout) {
+    tableColumns = tableLayout.columns();
     columnIndexes =
-        IntStream.range(target.layout().columns().size(), tableLayout.columns().size()).toArray();
-    types =
-        Arrays.stream(columnIndexes)
-            .mapToObj(index -> tableLayout.columns().get(index).type())
-            .toList();
+        IntStream.range(0, tableColumns.size())
+            .filter(
+                index ->
+                    index >= target.layout().columns().size()
+                        || target.omittedIndexes().contains(index))
+            .toArray();
     keyEncoder = new RowKeys(Ints.toArray(target.keyIndexes()));
-    valueEncoder = new RowKeys(columnIndexes);
     memory = target.context().createMemoryReservation();
+    builders = new ColumnBuilder[columnIndexes.length];
+    clearValues();
   }
 
   /** Keeps the values of a row of the table that is being replaced. */
   void saveValues(RowBatch tableRows, int rowIndex) {
-    if (types.isEmpty()
-        || Arrays.stream(columnIndexes)
-            .allMatch(index -> tableRows.getColumn(index).isNull(rowIndex))) {
+    if (Arrays.stream(columnIndexes)
+        .allMatch(index -> tableRows.getColumn(index).isNull(rowIndex))) {
       return;
     }
     ByteString key = keyEncoder.encodeKey(tableRows, rowIndex);
-    memory.resize(
-        memory.getReservedBytes()
-            + (long) VALUE_OVERHEAD_BYTES * types.size()
-            + key.size()
-            + valueEncoder.encodeKey(tableRows, rowIndex).size());
-    RowBatch values = tableRows.selectColumns(columnIndexes).gather(new int[] {rowIndex}, 0, 1);
-    valuesByKey.put(key, ColumnValues.getRows(types, values).getFirst());
+    if (!isInPartition(key)) {
+      return;
+    }
+    requiredBytes += KEY_OVERHEAD_BYTES + key.size();
+    for (int index : columnIndexes) {
+      // A builder doubles its capacity as it grows.
+      requiredBytes +=
+          2L
+              * (2 * Long.BYTES
+                  + (tableRows.getColumn(index) instanceof BytesColumn bytes
+                      ? bytes.getLength(rowIndex)
+                      : 0));
+    }
+    if (refusedBytes == 0
+        && !memory.tryResize(requiredBytes)
+        && requiredBytes > MIN_PARTITION_BYTES) {
+      refusedBytes = requiredBytes;
+      clearValues();
+    }
+    if (refusedBytes == 0) {
+      rowIndexesByKey.put(key, builders[0].getRowCount());
+      for (int index = 0; index < builders.length; index++) {
+        builders[index].appendRow(tableRows.getColumn(columnIndexes[index]), rowIndex);
+      }
+    }
   }
 
-  /** Appends the saved values to the job's {@code rows}, or NULL for a new key. */
-  RowBatch appendValues(RowBatch rows) {
-    if (types.isEmpty()) {
+  /**
+   * Runs {@code changeWriter} once for each hash partition of the keys, with its values in memory.
+   * Every replaced row must have been saved once.
+   *
+   * @param valueReader passes every replaced row to {@link #saveValues} again
+   */
+  void forEachPartition(Runnable valueReader, Runnable changeWriter) {
+    if (refusedBytes == 0) {
+      Arrays.stream(builders).forEach(builder -> savedColumns.add(builder.build()));
+      changeWriter.run();
+      return;
+    }
+    // Half of the memory stays available for the file writer.
+    int divisor = Math.toIntExact(Math.ceilDiv(2 * requiredBytes, refusedBytes));
+    int parentCount = partitionCount;
+    int parentIndex = partitionIndex;
+    if ((long) parentCount * divisor > MAX_PARTITION_COUNT) {
+      throw new KeelsonException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The omitted columns of an upsert need %d bytes for one of %d partitions of its keys; write all columns, or give the workers more memory"
+              .formatted(requiredBytes, parentCount));
+    }
+    for (int index = 0; index < divisor; index++) {
+      partitionCount = parentCount * divisor;
+      partitionIndex = parentIndex + index * parentCount;
+      requiredBytes = 0;
+      refusedBytes = 0;
+      clearValues();
+      valueReader.run();
+      forEachPartition(valueReader, changeWriter);
+    }
+  }
+
+  /** Returns those of the job's {@code rows} whose keys are in the current partition. */
+  RowBatch selectPartition(RowBatch rows) {
+    if (partitionCount == 1) {
       return rows;
     }
-    List<@Nullable Object> nulls = Arrays.asList(new Object[types.size()]);
-    List<List<@Nullable Object>> values = new ArrayList<>();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      values.add(valuesByKey.getOrDefault(keyEncoder.encodeKey(rows, row), nulls));
+    int[] indexes =
+        IntStream.range(0, rows.getRowCount())
+            .filter(row -> isInPartition(keyEncoder.encodeKey(rows, row)))
+            .toArray();
+    return rows.gather(indexes, 0, indexes.length);
+  }
+
+  /** Completes the job's {@code rows} with the saved values, or with NULL for a new key. */
+  RowBatch addValues(RowBatch rows) {
+    if (columnIndexes.length == 0) {
+      return rows;
     }
-    return new RowBatch(
-        rows.getRowCount(),
-        Stream.concat(
-                rows.getColumns().stream(),
-                ColumnValues.createBatch(types, values).getColumns().stream())
-            .toArray(Column[]::new));
+    int[] savedRows = new int[rows.getRowCount()];
+    Arrays.setAll(
+        savedRows, row -> rowIndexesByKey.getOrDefault(keyEncoder.encodeKey(rows, row), 0));
+    Column[] columns = rows.getColumns().toArray(new Column[tableColumns.size()]);
+    for (int index = 0; index < columnIndexes.length; index++) {
+      columns[columnIndexes[index]] =
+          savedColumns.get(index).gather(savedRows, 0, savedRows.length);
+    }
+    return new RowBatch(rows.getRowCount(), columns);
+  }
+
+  private boolean isInPartition(ByteString key) {
+    return partitionCount == 1
+        || Math.floorMod(RowHasher.hashBytes(key.toByteArray(), 0, key.size()), partitionCount)
+            == partitionIndex;
+  }
+
+  private void clearValues() {
+    rowIndexesByKey = new HashMap<>();
+    savedColumns.clear();
+    for (int index = 0; index < builders.length; index++) {
+      builders[index] =
+          ColumnBuilder.create(tableColumns.get(columnIndexes[index]).type().getLayout(), 1);
+      builders[index].appendNull();
+    }
+    memory.resize(0);
   }
 
   @Override
