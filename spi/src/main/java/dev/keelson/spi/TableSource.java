@@ -25,6 +25,12 @@ public sealed interface TableSource {
   /** Returns the declared columns, or infers them from the table. */
   List<Field> getColumns();
 
+  /**
+   * Tells, before the splits are listed, that a query selects all columns but some, as with {@code
+   * * EXCEPT}. A read then fails if the table has a column that {@link #getColumns} has missed.
+   */
+  default void requireCompleteSchema() {}
+
   /** A table with a fixed set of rows. */
   non-sealed interface Bounded extends TableSource {
     /**

@@ -123,7 +123,13 @@ final class FileObjectStore implements ObjectStore {
       // The version is read last, so that it also covers a change during the read.
       if (!readFully(channel, position, destination)
           || (!object.version().equals(ObjectMetadata.ANY_VERSION)
-              && !getMetadata(object.uri()).equals(Optional.of(object)))) {
+              && getMetadata(object.uri())
+                  .filter(
+                      current ->
+                          object.isVersionIgnored()
+                              ? current.length() == object.length()
+                              : current.equals(object))
+                  .isEmpty())) {
         throw ObjectRanges.createChangedError(object);
       }
     } catch (NoSuchFileException e) {

@@ -7,6 +7,7 @@ package dev.keelson.storage;
  */
 public record ObjectMetadata(String uri, long length, String version) {
   static final String ANY_VERSION = "*";
+  private static final String UNCHECKED_PREFIX = "unchecked:";
 
   /**
    * Returns metadata with which a local file's first {@code length} bytes can be read while it is
@@ -14,5 +15,17 @@ public record ObjectMetadata(String uri, long length, String version) {
    */
   public ObjectMetadata allowAppends() {
     return ObjectUris.isFileUri(uri) ? new ObjectMetadata(uri, length, ANY_VERSION) : this;
+  }
+
+  /**
+   * Returns metadata with which any version of this length can be read. It suits an object that is
+   * never rewritten, whose version still changes when it is restored from a backup.
+   */
+  public ObjectMetadata ignoreVersion() {
+    return isVersionIgnored() ? this : new ObjectMetadata(uri, length, UNCHECKED_PREFIX + version);
+  }
+
+  boolean isVersionIgnored() {
+    return version.startsWith(UNCHECKED_PREFIX);
   }
 }

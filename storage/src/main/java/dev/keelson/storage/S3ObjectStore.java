@@ -96,7 +96,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         GetObjectRequest.builder()
             .bucket(location.bucket())
             .key(location.key())
-            .ifMatch(object.version())
+            .ifMatch(object.isVersionIgnored() ? null : object.version())
             .range("bytes=" + position + "-" + (position + destination.remaining() - 1))
             .build();
     GetObjectResponse response =
@@ -228,11 +228,15 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** HTTP lets a server or a proxy ignore Range and If-Match, and send other bytes. */
   private static void checkRangeResponse(
       ObjectMetadata object, long position, GetObjectResponse response) {
-    if (response.eTag() != null
-        && !unquoteTag(response.eTag()).equals(unquoteTag(object.version()))) {
+    String range = response.contentRange();
+    boolean isChanged =
+        object.isVersionIgnored()
+            ? range != null && !range.endsWith("/" + object.length()) && !range.endsWith("/*")
+            : response.eTag() != null
+                && !unquoteTag(response.eTag()).equals(unquoteTag(object.version()));
+    if (isChanged) {
       throw ObjectRanges.createChangedError(object);
     }
-    String range = response.contentRange();
     if (range == null ? position > 0 : !range.startsWith("bytes " + position + "-")) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.delta;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
@@ -16,6 +17,7 @@ import dev.keelson.connectors.delta.read.FileGroupReader;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.parquet.ParquetFormat;
@@ -99,7 +101,7 @@ final class DeltaSource implements TableSource.Bounded {
   @Override
   public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
     Predicate<ByteString> fileFilter = files.createSplitFilter(conditions);
-    return split -> parseSplit(split).getIsFileGroup() || fileFilter.test(split);
+    return split -> parseSplit(split).getIsFileGroup() || fileFilter.test(ignoreVersion(split));
   }
 
   @Override
@@ -121,11 +123,11 @@ final class DeltaSource implements TableSource.Bounded {
   public SplitReader openSplits(List<ByteString> splits, int[] columns, MemoryReservation memory) {
     // Either all splits of a scan are groups, or none is.
     if (splits.isEmpty() || !parseSplit(splits.getFirst()).getIsFileGroup()) {
-      return files.openSplits(splits, columns, memory);
+      return files.openSplits(Lists.transform(splits, DeltaSource::ignoreVersion), columns, memory);
     }
     FileGroupReader reader = new FileGroupReader(createFileReader(), Ints.asList(columns), memory);
     Iterator<ByteString> remainingSplits = splits.iterator();
-    return output -> reader.readGroup(parseSplit(remainingSplits.next()), output);
+    return output -> reader.readGroup(parseSplit(ignoreVersion(remainingSplits.next())), output);
   }
 
   @Override
@@ -138,6 +140,15 @@ final class DeltaSource implements TableSource.Bounded {
 
   private DeltaFileReader createFileReader() {
     return new DeltaFileReader(context.objectStore(), format, getColumns());
+  }
+
+  /** Data files and file lists are never rewritten, but a restored copy has another version. */
+  private static ByteString ignoreVersion(ByteString descriptor) {
+    FileSplit split = parseSplit(descriptor);
+    return split.toBuilder()
+        .setVersion(DataFile.ofSplit(split).object().ignoreVersion().version())
+        .build()
+        .toByteString();
   }
 
   private static FileSplit parseSplit(ByteString split) {

@@ -227,6 +227,58 @@ class DeltaConflictTest extends DeltaTableFixture {
   }
 
   @Test
+  void stopsAppendStreamAfterOutsideReplacement() {
+    SinkCommitter stream = createCommitter(Mode.APPEND);
+    stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));
+    replaceFiles("CREATE OR REPLACE TABLE", listLiveFiles(), List.of());
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> stream.publishCommit(stageStreamCommit(Mode.APPEND, 2, 301)),
+        "CREATE OR REPLACE TABLE)");
+  }
+
+  @Test
+  void stopsUpsertStreamOnlyAfterRewriteThatKeepsNoKey() {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    SinkCommitter stream = createCommitter(Mode.UPSERT);
+    stream.publishCommit(stageStreamCommit(Mode.UPSERT, 1, 201));
+    planJob(Mode.OVERWRITE, List.of(), 100, 201).publishCommit();
+    stream.publishCommit(stageStreamCommit(Mode.UPSERT, 2, 202));
+    planJob(Mode.OVERWRITE, List.of(), 150, 250).publishCommit();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> stream.publishCommit(stageStreamCommit(Mode.UPSERT, 3, 203)),
+        "(REWRITE)");
+  }
+
+  @Test
+  void stopsStreamOnlyIfDeletedVersionsRemovedItsLastFile() {
+    table =
+        table.toBuilder()
+            .putOptions("log.retention", "0 s")
+            .putOptions("vacuum.retention", "0 s")
+            .build();
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));
+    // Each overwrite writes a checkpoint and deletes the earlier commit files.
+    writeIds(Mode.OVERWRITE, 102);
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 2, 301));
+    replaceFiles("RESTORE", List.of(listLiveFiles().getLast()), List.of());
+    writeIds(Mode.OVERWRITE, 103);
+    SinkCommit commit = stageStreamCommit(Mode.APPEND, 3, 302);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> createCommitter(Mode.APPEND).verifyCommit(commit),
+        "sink.on-data-loss");
+
+    table = table.toBuilder().putOptions("sink.on-data-loss", "skip").build();
+    createCommitter(Mode.APPEND).publishCommit(commit);
+    assertIds(103, 200, 300, 302);
+  }
+
+  @Test
   void continuesStreamAfterRestoreThatUndoesAnotherWriter() {
     SinkCommitter stream = createCommitter(Mode.APPEND);
     stream.publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));

@@ -169,7 +169,7 @@ class DeltaSharedTableTest extends DeltaTableFixture {
   void deletesFilesOfOtherEngineOnlyWithOptions() {
     writeIds(Mode.CREATE, 1);
     setProperty("delta.deletedFileRetentionDuration", "interval 0 seconds");
-    setProperty("keelson.logRetentionDuration", "interval 0 seconds");
+    setProperty("keelson.logRetentionDuration", "interval 900 seconds");
     String foreignUri = tableUri + "/part-0.parquet";
     store.writeObject(foreignUri, new byte[1]);
     commitAsOtherEngine(

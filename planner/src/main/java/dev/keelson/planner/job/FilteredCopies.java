@@ -128,9 +128,13 @@ record FilteredCopies(LogicalPlan.Consumers consumers, SinkDefinition sink, Logi
               : Optional.of(followAggregate(rows, node));
       case PROJECT -> {
         ProjectNode project = node.getOperator().getProject();
+        // Only a condition on the partition values selects partitions instead of rows.
         boolean filtersRows =
-            !Expressions.findColumns(Nodes.listConjuncts(project)).stream()
-                .allMatch(rows.columns::contains);
+            Nodes.listConjuncts(project).stream()
+                .map(Expressions::findColumns)
+                .anyMatch(
+                    columns ->
+                        columns.isEmpty() || !columns.stream().allMatch(rows.columns::contains));
         yield Optional.of(projectLineage(rows, node, project.getProjectionsList(), filtersRows));
       }
       case JOIN -> followJoin(rows, edge);

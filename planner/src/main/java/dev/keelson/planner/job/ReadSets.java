@@ -40,32 +40,7 @@ final class ReadSets {
           .ifPresent(
               scan -> result.getReadSetBuilder().addAllScans(completeScan(scan, node, definition)));
     }
-    if (!result.hasReadSet() && overwritesPartitionsWithoutRows(definition)) {
-      // A condition that is always false has removed the scan from the plan, along with all rows.
-      scanSources.values().stream()
-          .flatMap(source -> table.trackScan(source).stream())
-          .findFirst()
-          .ifPresent(
-              scan ->
-                  result.getReadSetBuilder().addScans(scan.toBuilder().setIsFilteredCopy(true)));
-    }
     return result.build();
-  }
-
-  private boolean overwritesPartitionsWithoutRows(SinkDefinition sink) {
-    return sink.getMode() == SinkDefinition.Mode.OVERWRITE
-        && sink.getTable().getPartitionColumnsCount() > 0
-        && nodes.stream()
-            .filter(node -> node.getOperator().getSink().getSink().equals(sink))
-            .anyMatch(ReadSets::isEmptyRelation);
-  }
-
-  private static boolean isEmptyRelation(LogicalNode node) {
-    return switch (node.getKind()) {
-      case VALUES -> node.getOperator().getValues().getRowsCount() == 0;
-      case SINK, PROJECT -> isEmptyRelation(node.getInput(0));
-      default -> false;
-    };
   }
 
   /**

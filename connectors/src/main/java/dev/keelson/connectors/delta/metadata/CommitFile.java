@@ -73,7 +73,7 @@ public final class CommitFile implements LogEntries {
     return new Content(head, List.copyOf(entries));
   }
 
-  CommitFile withoutHead() {
+  public CommitFile withoutHead() {
     return new CommitFile(store, uri, length, new byte[0]);
   }
 

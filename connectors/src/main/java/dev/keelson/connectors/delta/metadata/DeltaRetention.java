@@ -99,11 +99,26 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   }
 
   /**
-   * Returns whether the user has set a log retention, which also applies to the log files of other
-   * engines.
+   * Returns how long the log stays from another engine's first commit onward, at least. Only a
+   * retention that the user has set shortens it, because that engine assumes Delta's default.
    */
-  public boolean isLogRetentionExplicit(DeltaSnapshot snapshot) {
-    return logOption.isPresent() || snapshot.getProperty(LOG.getDeltaKey()).isPresent();
+  public Duration getMinForeignLogRetention(DeltaSnapshot snapshot) {
+    boolean isExplicit =
+        logOption.isPresent()
+            || snapshot.getProperty(LOG.getDeltaKey()).isPresent()
+            || snapshot
+                .getProperty(LOG.getKeelsonKey())
+                .filter(text -> !text.equals(formatInterval(STREAM_RETENTION)))
+                .isPresent();
+    return isExplicit ? Duration.ZERO : LOG.defaultValue;
+  }
+
+  /** Returns the age from which another engine's checkpoint may drop a tombstone. */
+  public static Duration getTombstoneRetention(DeltaSnapshot snapshot) {
+    return snapshot
+        .getProperty(VACUUM.getDeltaKey())
+        .map(text -> parseInterval(text).orElse(Duration.ZERO))
+        .orElse(VACUUM.defaultValue);
   }
 
   private static void addProperty(ObjectNode configuration, Setting setting, Duration retention) {

@@ -6,7 +6,11 @@ import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** A Delta table that a job writes, as the job declares it. */
 public record DeltaTarget(
@@ -22,6 +26,11 @@ public record DeltaTarget(
     ReadSet readSet,
     boolean skipsLostFiles) {
 
+  private static final String REWRITE_PIN_SUFFIX = "#rewrite";
+
+  /** A file's deletion time precedes its commit, and may come from another node's clock. */
+  private static final Duration PIN_MARGIN = Duration.ofMinutes(10);
+
   public ObjectStore getStore() {
     return context.objectStore();
   }
@@ -36,7 +45,26 @@ public record DeltaTarget(
 
   /** Names the pin that a job holds while it reads this table in order to overwrite it. */
   public String getRewritePinName() {
-    return tableUri + "#rewrite";
+    return ObjectUris.resolveCanonicalUri(tableUri) + REWRITE_PIN_SUFFIX;
+  }
+
+  public boolean hasRewritePin() {
+    return findOldestPinMillis(REWRITE_PIN_SUFFIX).isPresent();
+  }
+
+  /**
+   * Returns the time after which removed files and commits must stay. An unfinished job reads the
+   * files of its version, and checks the commits after it for conflicts.
+   */
+  public long getPinCutoffMillis() {
+    return findOldestPinMillis("").orElse(Long.MAX_VALUE) - PIN_MARGIN.toMillis();
+  }
+
+  /** Jobs of earlier releases have pinned the table under the path that they declared. */
+  private OptionalLong findOldestPinMillis(String suffix) {
+    return Stream.of(tableUri, ObjectUris.resolveCanonicalUri(tableUri))
+        .flatMapToLong(uri -> context.pins().findOldestPinMillis(uri + suffix).stream())
+        .min();
   }
 
   public String getDisplayName() {

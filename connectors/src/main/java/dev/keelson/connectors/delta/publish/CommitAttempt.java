@@ -41,6 +41,7 @@ final class CommitAttempt implements AutoCloseable {
 
   private final ReplacedFiles replacedFiles;
   private final RowConstraints constraints;
+  private long lastFileId;
 
   /** Throws if the table's schema or properties rule out {@code commit}. */
   CommitAttempt(
@@ -93,6 +94,15 @@ final class CommitAttempt implements AutoCloseable {
   }
 
   void writeEntries(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
+    writeChanges(rewrittenFiles, output);
+    // An append without rows leaves the previous file in the table.
+    if (commit.isStream()
+        && (lastFileId != 0 || mode == Mode.UPSERT || commit.sequenceNumber() <= 1)) {
+      output.accept(DeltaTransactions.createLastFileEntry(lastFileId));
+    }
+  }
+
+  private void writeChanges(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
     replacedFiles.planRemovals(commit);
     if (definesSchema()) {
       DeltaProtocol.createUpgrade(snapshot, target.layout().columns())
@@ -105,7 +115,10 @@ final class CommitAttempt implements AutoCloseable {
     }
     DeltaTransactions.createMarkerEntries(commit).forEach(output);
     Consumer<StagedFile> addedFiles =
-        file -> output.accept(FileAction.ofStagedFile(target.tableUri(), file, true).createEntry());
+        file -> {
+          lastFileId = DeltaTransactions.computeFileId(file.getUri());
+          output.accept(FileAction.ofStagedFile(target.tableUri(), file, true).createEntry());
+        };
     if (mode == Mode.UPSERT) {
       try (DeltaMerger merger = new DeltaMerger(target, tableLayout);
           PartitionedWriter writer = rewrittenFiles.createWriter(tableLayout)) {

@@ -3,7 +3,6 @@ package dev.keelson.connectors.delta.publish;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
-import java.util.function.BooleanSupplier;
 
 /** What kind of change a commit of any engine makes. */
 final class CommitSummary {
@@ -50,18 +49,23 @@ final class CommitSummary {
     return getOperation().equals("RESTORE");
   }
 
-  /**
-   * Returns whether the commit discards all rows of the table, whatever they are.
-   *
-   * @param keepsPartitions whether an overwrite has left earlier files in other partitions
-   */
-  boolean discardsAllRows(BooleanSupplier keepsPartitions) {
-    return removedFileCount > 0
-        && (getOperation().contains("REPLACE")
-            || getOperation().equals("TRUNCATE")
-            || (hasMode("OVERWRITE")
-                && !information.path("operationParameters").hasNonNull("predicate")
-                && !keepsPartitions.getAsBoolean()));
+  /** Returns whether the commit replaces a table that has rows. */
+  boolean isReplacement() {
+    return removedFileCount > 0 && getOperation().contains("REPLACE");
+  }
+
+  /** Returns whether the commit discards all rows of the files that it removes. */
+  boolean isUnconditionalOverwrite() {
+    return getOperation().equals("TRUNCATE") || (hasMode("OVERWRITE") && !hasPredicate());
+  }
+
+  /** Returns whether the commit is an overwrite whose files may hold some of the earlier rows. */
+  boolean isConditionalOverwrite() {
+    return getOperation().equals("REWRITE") || (hasMode("OVERWRITE") && hasPredicate());
+  }
+
+  private boolean hasPredicate() {
+    return information.path("operationParameters").hasNonNull("predicate");
   }
 
   boolean isWrittenByKeelson() {

@@ -6,10 +6,10 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Files that hold the same rows as {@code removedFiles}. */
 record Compaction(List<StagedFile> addedFiles, List<FileAction> removedFiles) {
@@ -23,12 +23,24 @@ record Compaction(List<StagedFile> addedFiles, List<FileAction> removedFiles) {
     return missingUris.isEmpty();
   }
 
-  List<ObjectNode> createEntries(String tableUri) {
-    return Stream.concat(
-            removedFiles.stream().map(file -> file.createRemoveEntry(false, true)),
-            addedFiles.stream()
-                .map(file -> FileAction.ofStagedFile(tableUri, file, false).createEntry()))
-        .toList();
+  List<ObjectNode> createEntries(DeltaSnapshot snapshot) {
+    List<ObjectNode> entries = new ArrayList<>();
+    for (FileAction file : removedFiles) {
+      entries.add(file.createRemoveEntry(false, true));
+      if (DeltaTransactions.computeFileId(file.uri())
+          == DeltaTransactions.getLastFileId(snapshot)) {
+        entries.add(
+            DeltaTransactions.createLastFileEntry(
+                addedFiles.isEmpty()
+                    ? 0
+                    : DeltaTransactions.computeFileId(addedFiles.getLast().getUri())));
+      }
+    }
+    addedFiles.forEach(
+        file ->
+            entries.add(
+                FileAction.ofStagedFile(snapshot.getTableUri(), file, false).createEntry()));
+    return entries;
   }
 
   /** Deletes the result of a compaction that is known not to be in the log. */

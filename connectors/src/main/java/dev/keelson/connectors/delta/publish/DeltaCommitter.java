@@ -112,9 +112,15 @@ public final class DeltaCommitter implements SinkCommitter {
 
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
+    deleteStagedData(jobId, decidedWrites, List.of());
+  }
+
+  @Override
+  public void deleteStagedData(
+      String jobId, Iterable<ByteString> decidedWrites, List<SinkCommit> publishedCommits) {
     // The rows of an upsert are in the job's directory in the cluster's storage.
     if (target.mode() != Mode.UPSERT) {
-      try (StagingCleaner cleaner = new StagingCleaner(target, log, jobId)) {
+      try (StagingCleaner cleaner = new StagingCleaner(target, log, jobId, publishedCommits)) {
         cleaner.deleteUnreferencedFiles(decidedWrites);
       }
     }
@@ -132,6 +138,9 @@ public final class DeltaCommitter implements SinkCommitter {
           if (DeltaTransactions.getMarker(snapshot, commit).isApplied(commit, tableName)) {
             maintenance.checkpointLargeLog();
             return true;
+          }
+          if (DeltaTransactions.hasSeenToken(snapshot, token)) {
+            commit.writeTracker().reportAbsent();
           }
           return tryRepairProperties(snapshot) && tryPublish(commit, handler);
         });
@@ -160,6 +169,7 @@ public final class DeltaCommitter implements SinkCommitter {
                 attempt.writeEntries(rewrittenFiles, output);
                 handler.ifPresent(
                     rejections -> rejections.recordRejectedRows(attempt.getRejectedRows()));
+                commit.writeTracker().beginWrite();
               });
     } finally {
       if (!isCommitted) {

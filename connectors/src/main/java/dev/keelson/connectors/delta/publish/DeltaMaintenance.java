@@ -29,9 +29,6 @@ final class DeltaMaintenance implements AutoCloseable {
   /** A cleanup lists the whole log, so a stream runs only this many per retention period. */
   private static final int LOG_CLEANUPS_PER_RETENTION = 8;
 
-  /** A file's deletion time precedes its commit, and may come from another node's clock. */
-  private static final Duration PIN_MARGIN = Duration.ofMinutes(10);
-
   private final DeltaTarget target;
   private final DeltaLog log;
   private final DeltaLogWriter logWriter;
@@ -67,7 +64,7 @@ final class DeltaMaintenance implements AutoCloseable {
               isLogLarge()
                   || snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
           DeltaVacuum vacuum =
-              new DeltaVacuum(target, snapshot, rewrittenFiles, getPinCutoffMillis());
+              new DeltaVacuum(target, snapshot, rewrittenFiles, target.getPinCutoffMillis());
           // A nightly job would reach a checkpoint only every few months.
           boolean hasDeletedFiles =
               (isCheckpointDue || !isStream) && vacuum.deleteExpiredFiles(snapshot);
@@ -106,9 +103,7 @@ final class DeltaMaintenance implements AutoCloseable {
     DeltaSnapshot snapshot = log.getSnapshot();
     // A compaction could mix the rows that another job is overwriting with later ones, and so fail
     // that job.
-    boolean compactsFiles =
-        isStream
-            && target.context().pins().findOldestPinMillis(target.getRewritePinName()).isEmpty();
+    boolean compactsFiles = isStream && !target.hasRewritePin();
     Compaction compaction = compactor.takeResult().orElse(null);
     if (compaction != null) {
       if (!compactsFiles || !compaction.hasLiveInputs(snapshot)) {
@@ -117,14 +112,13 @@ final class DeltaMaintenance implements AutoCloseable {
         // An idle stream may have left the result uncommitted for longer than another engine's
         // VACUUM allows.
         StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles(), false);
-        if (!logWriter.tryCommit(
-            "OPTIMIZE", false, compaction.createEntries(target.tableUri())::forEach)) {
+        if (!logWriter.tryCommit("OPTIMIZE", false, compaction.createEntries(snapshot)::forEach)) {
           reportFailedCommit();
           return false;
         }
       }
     }
-    if (compactor.isIdle() && mayHaveOrphans) {
+    if (compactor.isIdle() && mayHaveOrphans && DeltaVacuum.hasAllRequiredTombstones(target, log)) {
       rewrittenFiles.deleteOrphans(snapshot);
       mayHaveOrphans = false;
     }
@@ -134,23 +128,14 @@ final class DeltaMaintenance implements AutoCloseable {
     return true;
   }
 
-  /**
-   * An unfinished job reads the files of its version, and checks the commits after it for
-   * conflicts.
-   */
-  private long getPinCutoffMillis() {
-    return target.context().pins().findOldestPinMillis(target.tableUri()).orElse(Long.MAX_VALUE)
-        - PIN_MARGIN.toMillis();
-  }
-
   /** A batch job's committer is closed after its commit, so it cannot leave this to a thread. */
   private void cleanLog(Duration retention, boolean isInBackground) {
     long nowMillis = System.currentTimeMillis();
     LogCleaner cleaner =
         new LogCleaner(
             log.getFiles(),
-            Math.min(nowMillis - retention.toMillis(), getPinCutoffMillis()),
-            target.retention().isLogRetentionExplicit(log.getSnapshot()));
+            Math.min(nowMillis - retention.toMillis(), target.getPinCutoffMillis()),
+            nowMillis - target.retention().getMinForeignLogRetention(log.getSnapshot()).toMillis());
     if (!isInBackground) {
       cleaner.deleteExpiredFiles();
     } else if (nowMillis >= nextLogCleanupMillis && (logCleanup == null || logCleanup.isDone())) {

@@ -7,10 +7,12 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ final class DeltaTransactions {
   private static final String STREAM_PREFIX = "keelson/v1/stream/";
   private static final String BATCH_PREFIX = "keelson/v1/batch/";
   private static final String DIGEST_PREFIX = "keelson/v1/digest/";
+  private static final String LAST_FILE_ID = "keelson/v1/last-stream-file";
 
   /** Far longer than a decided commit stays unconfirmed, after which nothing reads its marker. */
   private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
@@ -96,6 +99,27 @@ final class DeltaTransactions {
     return new CommitMarker(
         snapshot.getTransactionVersion(getSequenceId(commit)),
         snapshot.getTransactionVersion(DIGEST_PREFIX + commit.ownerId()));
+  }
+
+  /** Returns whether the log includes {@code commit}, even if the table was replaced later. */
+  static boolean hasApplied(DeltaSnapshot snapshot, SinkCommit commit) {
+    long sequenceNumber = snapshot.getTransactionVersion(getSequenceId(commit));
+    return sequenceNumber >= commit.sequenceNumber()
+        || (sequenceNumber == 0 && snapshot.getTransactions().containsKey(getSequenceId(commit)));
+  }
+
+  /** Returns a positive number that identifies a data file, wherever its table is. */
+  static long computeFileId(String uri) {
+    return FingerprintMap.hashText(ObjectUris.getFileName(uri)).asLong() >>> 1 | 1;
+  }
+
+  /** Records the file that a stream job has added last, or with 0 that it is unknown. */
+  static ObjectNode createLastFileEntry(long fileId) {
+    return createEntry(LAST_FILE_ID, fileId);
+  }
+
+  static long getLastFileId(DeltaSnapshot snapshot) {
+    return snapshot.getTransactionVersion(LAST_FILE_ID);
   }
 
   static List<ObjectNode> createMarkerEntries(SinkCommit commit) {

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
@@ -8,6 +9,7 @@ import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -18,7 +20,7 @@ import java.util.regex.Pattern;
 final class DeltaVacuum {
   /** The paths of staged and of rewritten files, relative to the table. */
   private static final Pattern KEELSON_PATH =
-      Pattern.compile("/(job-[^/]+|merged)/(.*/)?part-[^/]+");
+      Pattern.compile("/(job-[^/=]+|merged)/(.*/)?part-[^/]+");
 
   private final DeltaTarget target;
   private final RewrittenFiles rewrittenFiles;
@@ -56,6 +58,22 @@ final class DeltaVacuum {
     return (isOwnFile || target.retention().vacuumOption().isPresent())
         && action.action().path("deletionTimestamp").asLong(Long.MAX_VALUE)
             <= (expiresEarly ? supersededCutoffMillis : cutoffMillis);
+  }
+
+  /**
+   * Returns whether a file that the log's snapshot does not refer to is needed by no pin and no
+   * retention. Otherwise another engine's checkpoint may have dropped the tombstone of such a file.
+   */
+  static boolean hasAllRequiredTombstones(DeltaTarget target, DeltaLog log) {
+    Duration tombstoneRetention = DeltaRetention.getTombstoneRetention(log.getSnapshot());
+    return log.getCheckpointVersion() < 0
+        || (target.getPinCutoffMillis()
+                >= System.currentTimeMillis() - tombstoneRetention.toMillis()
+            && target
+                .retention()
+                .findVacuumRetention(log.getSnapshot(), false)
+                .filter(retention -> retention.compareTo(tombstoneRetention) <= 0)
+                .isPresent());
   }
 
   /** Returns whether a file has expired. */

@@ -13,10 +13,9 @@ import org.slf4j.LoggerFactory;
  * cutoffMillis}. It deletes one file at a time, oldest first, which {@link
  * dev.keelson.connectors.delta.metadata.DeltaLog} relies on. Any thread may run it.
  *
- * @param deletesForeignFiles false to keep the log from the last checkpoint before another engine's
- *     first commit
+ * @param foreignCutoffMillis a further cutoff for files among which are those of another engine
  */
-record LogCleaner(DeltaLogFiles files, long cutoffMillis, boolean deletesForeignFiles) {
+record LogCleaner(DeltaLogFiles files, long cutoffMillis, long foreignCutoffMillis) {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
 
   /** Bounds the memory of a listing. */
@@ -43,7 +42,9 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, boolean deletesForeign
         end++;
       }
       if (commit.get().getTimeMillis() > cutoffMillis
-          || !tryDeleteFiles(oldestFiles.subList(start, end))) {
+          || !tryDeleteFiles(
+              oldestFiles.subList(start, end),
+              commit.get().getTimeMillis() <= foreignCutoffMillis)) {
         return false;
       }
       start = end;
@@ -51,11 +52,11 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, boolean deletesForeign
     return start > 0 && oldestFiles.size() == MAX_FILE_COUNT;
   }
 
-  private boolean tryDeleteFiles(List<ObjectMetadata> expiredFiles) {
+  private boolean tryDeleteFiles(List<ObjectMetadata> expiredFiles, boolean deletesForeignFiles) {
     if (!deletesForeignFiles
         && ParallelRequests.mapInParallel(expiredFiles, this::isForeign).contains(true)) {
       LOGGER.info(
-          "Keeping the expired files of {}, because another engine wrote some; set the option 'log.retention' to delete them",
+          "Keeping the expired files of {} for 30 days, because another engine wrote some; set the option 'log.retention' to delete them earlier",
           files.logUri());
       return false;
     }

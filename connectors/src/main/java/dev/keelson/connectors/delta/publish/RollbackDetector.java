@@ -6,6 +6,7 @@ import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Stops a stream job whose table has lost its earlier commits. RESTORE and overwrites keep the
@@ -46,7 +48,7 @@ final class RollbackDetector {
     if (!commit.isStream() || commit.sequenceNumber() <= 1) {
       return;
     }
-    boolean isPartitioned = !target.layout().partitionIndexes().isEmpty();
+
     // A state is the XOR of the hashes of the files that differ from the stream's last commit.
     // A RESTORE to an intact state undoes only the changes of other writers.
     Set<Long> intactStates = new HashSet<>(Set.of(0L));
@@ -59,9 +61,8 @@ final class RollbackDetector {
         rollback = null;
       } else if (rollback == null
           && (change.summary.isRestore()
-              || (target.mode() == Mode.UPSERT
-                  && change.summary.discardsAllRows(
-                      () -> isPartitioned && keepsEarlierFiles(change, changes))))) {
+              || change.summary.isReplacement()
+              || (target.mode() == Mode.UPSERT && overwritesAllRows(change, changes)))) {
         rollback = change;
       } else if (rollback == null) {
         intactStates.add(state);
@@ -80,6 +81,79 @@ final class RollbackDetector {
     }
   }
 
+  private boolean overwritesAllRows(Change change, List<Change> changes) {
+    CommitSummary summary = change.summary;
+    return summary.getRemovedFileCount() > 0
+        && (summary.isUnconditionalOverwrite() || summary.isConditionalOverwrite())
+        && !keepsEarlierFiles(change, changes)
+        && (summary.isUnconditionalOverwrite() || !keepsEarlierKey(change));
+  }
+
+  /** Returns whether the files that {@code change} adds have a key of those that it removes. */
+  private boolean keepsEarlierKey(Change change) {
+    DeltaFileReader reader =
+        new DeltaFileReader(target.getStore(), target.format(), target.layout().columns());
+    try (ChangedRowFinder finder =
+        new ChangedRowFinder(target, output -> forEachFile(change, false, output))) {
+      forEachFile(
+          change,
+          true,
+          file ->
+              reader.readFiles(
+                  List.of(DeltaFileReader.describeFile(file)),
+                  target.context().createMemoryReservation(),
+                  finder::addKeys));
+      return !finder.findChangedFiles().isEmpty();
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND) {
+        throw e;
+      }
+      checkCanSkipVerification(
+          "Version %d has overwritten all files, and some of its files have been deleted"
+              .formatted(change.version));
+      return true;
+    }
+  }
+
+  private void forEachFile(Change change, boolean isAdd, Consumer<FileAction> output) {
+    change.file.forEachEntry(
+        entry ->
+            FileAction.parseEntry(target.tableUri(), entry)
+                .filter(file -> file.isAdd() == isAdd)
+                .ifPresent(output));
+  }
+
+  /**
+   * Checks the versions up to {@code deletedVersion}, whose commit files no longer exist. None of
+   * them was a rollback if the file that the stream added last has outlasted them.
+   */
+  private void checkDeletedVersions(long deletedVersion, List<Change> laterChanges) {
+    long lastFileId = DeltaTransactions.getLastFileId(log.getSnapshot());
+    if (lastFileId == 0) {
+      return;
+    }
+    AtomicBoolean isFound = new AtomicBoolean();
+    Consumer<FileAction> matcher =
+        file ->
+            isFound.compareAndSet(false, DeltaTransactions.computeFileId(file.uri()) == lastFileId);
+    log.getSnapshot().getFiles().forEachFile(matcher);
+    laterChanges.forEach(change -> forEachFile(change, false, matcher));
+    if (!isFound.get()) {
+      checkCanSkipVerification(
+          "Another writer has removed the job's latest file, and the log up to version %d has been deleted"
+              .formatted(deletedVersion));
+    }
+  }
+
+  private void checkCanSkipVerification(String cause) {
+    if (!target.skipsLostFiles()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "Cannot verify that %s still has the results of its stream job. %s. To continue with the table as it is, resume the job with the table option 'sink.on-data-loss' = 'skip'"
+              .formatted(target.getDisplayName(), cause));
+    }
+  }
+
   /** Derives the file count before {@code change} from the snapshot, where {@code changes} end. */
   private boolean keepsEarlierFiles(Change change, List<Change> changes) {
     AtomicLong fileCount = new AtomicLong();
@@ -93,7 +167,7 @@ final class RollbackDetector {
     return fileCount.get() - netAddedCount > change.summary.getRemovedFileCount();
   }
 
-  private record Change(long version, CommitSummary summary, long fileHash) {}
+  private record Change(long version, CommitFile file, CommitSummary summary, long fileHash) {}
 
   /**
    * Returns the versions after the stream's last commit that are still in the log, oldest first.
@@ -105,6 +179,7 @@ final class RollbackDetector {
         version--) {
       Optional<CommitFile> file = log.getFiles().readCommit(version);
       if (file.isEmpty()) {
+        checkDeletedVersions(version, changes);
         break;
       }
       AtomicBoolean hasMarker = new AtomicBoolean();
@@ -119,7 +194,9 @@ final class RollbackDetector {
       if (hasMarker.get()) {
         break;
       }
-      changes.add(new Change(version, new CommitSummary(file.get()), fileHash.get()));
+      changes.add(
+          new Change(
+              version, file.get().withoutHead(), new CommitSummary(file.get()), fileHash.get()));
     }
     return changes.reversed();
   }

@@ -10,14 +10,17 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.storage.ObjectUris;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files that an ended job has staged but not committed. They share a directory with its
- * committed files, so it deletes nothing unless it understands the table's whole protocol.
+ * committed files, so it deletes nothing unless the log holds its published commits and has a
+ * protocol that this connector can write.
  */
 final class StagingCleaner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingCleaner.class);
@@ -26,9 +29,13 @@ final class StagingCleaner implements AutoCloseable {
   private final DeltaLog log;
   private final String stagingUri;
   private final FingerprintMap retainedFiles;
+  private final List<SinkCommit> publishedCommits;
   private boolean hasReadLog;
+  private boolean isLogComplete;
 
-  StagingCleaner(DeltaTarget target, DeltaLog log, String jobId) {
+  StagingCleaner(
+      DeltaTarget target, DeltaLog log, String jobId, List<SinkCommit> publishedCommits) {
+    this.publishedCommits = publishedCommits;
     this.target = target;
     this.log = log;
     stagingUri = target.getStagingUri(jobId);
@@ -61,8 +68,20 @@ final class StagingCleaner implements AutoCloseable {
       DeltaProtocol.checkWritable(snapshot);
       snapshot.getFiles().forEachAction(action -> retainFile(action.uri()));
       hasReadLog = true;
+      isLogComplete =
+          publishedCommits.stream()
+              .filter(commit -> commit.sequenceNumber() > 0)
+              .allMatch(
+                  commit ->
+                      DeltaTransactions.hasApplied(snapshot, commit)
+                          && DeltaVacuum.hasAllRequiredTombstones(target, log));
+      if (!isLogComplete) {
+        LOGGER.warn(
+            "Leaving the files in {}, because the log may not name all that were committed",
+            stagingUri);
+      }
     }
-    return retainedFiles.containsKey(key);
+    return retainedFiles.containsKey(key) || !isLogComplete;
   }
 
   private void retainFile(String uri) {
