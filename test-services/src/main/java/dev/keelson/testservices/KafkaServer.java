@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 
@@ -94,7 +95,13 @@ public final class KafkaServer implements AutoCloseable {
               .toCompletionStage()
               .toCompletableFuture()
               .join();
-      while (admin.listTopics().listings().toCompletionStage().toCompletableFuture().join().stream()
+      while (admin
+          .listTopics(new ListTopicsOptions().listInternal(true))
+          .listings()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join()
+          .stream()
           .noneMatch(listing -> listing.topicId().equals(topicId))) {
         LockSupport.parkNanos(1_000_000);
       }
@@ -108,6 +115,11 @@ public final class KafkaServer implements AutoCloseable {
 
   public void resume() throws IOException {
     process.sendSignal("CONT");
+  }
+
+  /** Starts a controlled shutdown, in which the broker gives up its partitions at once. */
+  public void stop() throws IOException {
+    process.sendSignal("TERM");
   }
 
   /** Kills the broker and keeps its data. */

@@ -47,7 +47,9 @@ final class KafkaBoundedSource implements TableSource.Bounded {
             () -> {
               pins.pinTable(table.readCanonicalIdentity());
               return divideOffsets(
-                  table.readTopicId(), start.resolveOffsets(table), end.resolveOffsets(table));
+                  table.readLayout().topicId(),
+                  start.resolveOffsets(table),
+                  end.resolveOffsets(table));
             });
   }
 

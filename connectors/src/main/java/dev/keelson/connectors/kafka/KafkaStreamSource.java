@@ -30,12 +30,13 @@ record KafkaStreamSource(
 
   @Override
   public int getMaxParallelism() {
-    return resolveStartPositions().size();
+    return table.readLayout().partitions().size();
   }
 
   @Override
   public Map<String, ByteString> resolveStartPositions() {
-    return KafkaStreamReader.encodePositions(table.readTopicId(), start.resolveOffsets(table));
+    return KafkaStreamReader.encodePositions(
+        table.readLayout().topicId(), start.resolveOffsets(table));
   }
 
   @Override

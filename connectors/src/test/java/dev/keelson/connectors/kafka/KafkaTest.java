@@ -666,7 +666,7 @@ class KafkaTest extends SinkContract {
     assertFailure(
         ErrorCode.SINK_CONFLICT,
         () -> committer.verifyCommit(new SinkCommit("job", 3, true, List.of())),
-        "unknown whether commit 3 was applied");
+        "holds commit 3");
   }
 
   @Test
@@ -682,12 +682,19 @@ class KafkaTest extends SinkContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 3", "1, 2"})
-  void asksUserAboutUnconfirmedCommitWhoseMarkerHasExpired(
+  @CsvSource({"0, 2", "1, 1"})
+  void asksUserAboutUnconfirmedCommitWhoseMarkerAndRecordsHaveExpired(
       String lastAppliedCommit, int expectedRowCount) throws Exception {
     SinkCommit commit = stageAppend("job", 1, 1);
     createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
     expireMarker();
+    RecordsToDelete allRecords = RecordsToDelete.beforeOffset(-1);
+    admin
+        .deleteRecords(
+            Map.of(
+                new TopicPartition(topic, 0), allRecords, new TopicPartition(topic, 1), allRecords))
+        .all()
+        .get();
     assertFailure(
         ErrorCode.SINK_CONFLICT,
         () -> createCommitter(Mode.APPEND, TOKEN).publishCommit(commit),
@@ -700,6 +707,43 @@ class KafkaTest extends SinkContract {
     committer.publishCommit(stageAppend("job", 2, 2));
 
     assertThat(readCommittedRows()).hasSize(expectedRowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsCommitInTopicAfterItsMarkerHasExpired(boolean hasWrongStatement) throws Exception {
+    SinkCommit commit = stageAppend("job", 1, 1);
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
+    expireMarker();
+    if (hasWrongStatement) {
+      table = table.toBuilder().putOptions("sink.last-applied-commit", "0").build();
+    }
+
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(commit);
+
+    assertThat(readCommittedRows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 2", "3000, 3"})
+  void selectsOffsetOfTimestampBehindOpenTransaction(long delayMillis, long expectedOffset)
+      throws Exception {
+    long startMillis = System.currentTimeMillis();
+    table =
+        table.toBuilder()
+            .putOptions("scan.startup.mode", "timestamp")
+            .putOptions("scan.startup.timestamp-millis", Long.toString(startMillis + delayMillis))
+            .build();
+    try (KafkaProducer<String, String> producer = beginTransaction("none")) {
+      for (long index = 0; index < 3; index++) {
+        producer.send(new ProducerRecord<>(topic, 0, startMillis + 1000 * index, null, "{}")).get();
+      }
+
+      ByteString position = createSource().resolveStartPositions().get(topic + "-0");
+
+      assertThat(KafkaRange.parseFrom(position).getStartOffset()).isEqualTo(expectedOffset);
+      producer.abortTransaction();
+    }
   }
 
   @Test

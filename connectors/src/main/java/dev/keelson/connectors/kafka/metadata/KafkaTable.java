@@ -9,6 +9,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -16,19 +17,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -90,13 +92,33 @@ public final class KafkaTable {
   }
 
   public Admin createAdmin() {
+    Map<String, Object> configuration = createAdminConfiguration();
+    configuration.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
+    return runRequest(() -> Admin.create(configuration));
+  }
+
+  private Map<String, Object> createAdminConfiguration() {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(
         AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
     configuration.put(
         AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) REQUEST_TIMEOUT.toMillis());
+    return addProperties(configuration, AdminClientConfig.configNames());
+  }
+
+  private String findBroker() {
     return runRequest(
-        () -> Admin.create(addProperties(configuration, AdminClientConfig.configNames())));
+        () -> new BrokerProbe(new AdminClientConfig(createAdminConfiguration())).findBroker());
+  }
+
+  /** Applies {@code requests} to an admin client that exists only for this call. */
+  public <T> T callAdmin(Function<Admin, T> requests) {
+    Admin admin = createAdmin();
+    try {
+      return requests.apply(admin);
+    } finally {
+      admin.close(Duration.ZERO);
+    }
   }
 
   public ConsumerConfig createFetchConfiguration(Duration metadataMaxAge) {
@@ -123,50 +145,39 @@ public final class KafkaTable {
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) Duration.ofMinutes(15).toMillis());
     addProperties(configuration, ProducerConfig.configNames());
     configuration.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    configuration.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
     return runRequest(
         () ->
             new KafkaProducer<>(
                 configuration, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
-  /** Starts a request for the topic's partitions. */
-  public Future<List<TopicPartition>> requestPartitions(Admin admin) {
-    return admin
-        .describeTopics(List.of(topic))
-        .allTopicNames()
-        .thenApply(
-            topics ->
-                requireNonNull(topics.get(topic)).partitions().stream()
-                    .map(partition -> new TopicPartition(topic, partition.partition()))
-                    .toList());
-  }
-
-  /** Returns {@link Uuid#ZERO_UUID} if the brokers are too old to have topic ids. */
-  public Uuid readTopicId(Admin admin) {
-    return runRequest(
-        () ->
-            requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
-                .topicId());
-  }
-
-  public Uuid readTopicId() {
-    Admin admin = createAdmin();
-    try {
-      return readTopicId(admin);
-    } finally {
-      admin.close(Duration.ZERO);
+  public TopicLayout readLayout(Admin admin) {
+    TopicDescription description =
+        runRequest(
+            () ->
+                requireNonNull(
+                    admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic)));
+    List<TopicPartition> partitions = new ArrayList<>();
+    List<TopicPartition> leaderlessPartitions = new ArrayList<>();
+    for (TopicPartitionInfo partition : description.partitions()) {
+      partitions.add(new TopicPartition(topic, partition.partition()));
+      if (partition.leader() == null || partition.leader().isEmpty()) {
+        leaderlessPartitions.add(partitions.getLast());
+      }
     }
+    return new TopicLayout(description.topicId(), partitions, leaderlessPartitions);
+  }
+
+  public TopicLayout readLayout() {
+    return callAdmin(this::readLayout);
   }
 
   /** Returns a name of the topic that does not depend on the addresses of its brokers. */
   public String readCanonicalIdentity() {
-    Admin admin = createAdmin();
-    try {
-      return "Kafka topic %s of cluster %s"
-          .formatted(topic, runRequest(() -> admin.describeCluster().clusterId().get()));
-    } finally {
-      admin.close(Duration.ZERO);
-    }
+    String clusterId =
+        callAdmin(admin -> runRequest(() -> admin.describeCluster().clusterId().get()));
+    return "Kafka topic %s of cluster %s".formatted(topic, clusterId);
   }
 
   /** Returns the limit that the sink applies to a record, with its headers. */
@@ -178,12 +189,7 @@ public final class KafkaTable {
 
   /** Returns whether log compaction is enabled, or may be because the configuration is hidden. */
   public boolean mayBeCompacted() {
-    Admin admin = createAdmin();
-    try {
-      return readConfiguration(admin).map(KafkaTable::isCompacted).orElse(true);
-    } finally {
-      admin.close(Duration.ZERO);
-    }
+    return callAdmin(this::readConfiguration).map(KafkaTable::isCompacted).orElse(true);
   }
 
   private static boolean isCompacted(Config configuration) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import dev.keelson.spi.TableOptions;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,32 +40,48 @@ public interface OffsetSelector {
   }
 
   static OffsetSelector selectEarliest() {
-    return (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.earliest());
+    return (admin, partitions) ->
+        listOffsets(admin, partitions, OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED);
   }
 
+  /** Selects the last stable offset, before which all transactions have ended. */
   static OffsetSelector selectLatest() {
-    return (admin, partitions) -> listOffsets(admin, partitions, OffsetSpec.latest());
+    return (admin, partitions) ->
+        listOffsets(admin, partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+
+  static OffsetSelector selectHighWatermark() {
+    return (admin, partitions) ->
+        listOffsets(admin, partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Returns the offsets of a topic in the order of their partitions. */
   default Map<TopicPartition, Long> resolveOffsets(KafkaTable table) {
-    Admin admin = table.createAdmin();
-    try {
-      Map<TopicPartition, Long> offsets =
-          new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
-      offsets.putAll(
-          table.runRequest(() -> selectOffsets(admin, table.requestPartitions(admin).get())));
-      return offsets;
-    } finally {
-      admin.close(Duration.ZERO);
-    }
+    return table.callAdmin(
+        admin -> resolveOffsets(table, admin, table.readLayout(admin).partitions()));
   }
 
+  default Map<TopicPartition, Long> resolveOffsets(
+      KafkaTable table, Admin admin, List<TopicPartition> partitions) {
+    Map<TopicPartition, Long> offsets =
+        new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
+    offsets.putAll(table.runRequest(() -> selectOffsets(admin, partitions)));
+    return offsets;
+  }
+
+  /**
+   * With {@code READ_COMMITTED}, a broker would deny the existence of a matching record that
+   * follows the start of any open transaction.
+   */
   private static OffsetSelector createTimestampSelector(long timestampMillis) {
     return (admin, partitions) -> {
       // The end is read first, so a record that arrives between the requests is not skipped.
-      Map<TopicPartition, Long> offsets = listOffsets(admin, partitions, OffsetSpec.latest());
-      listOffsets(admin, partitions, OffsetSpec.forTimestamp(timestampMillis))
+      Map<TopicPartition, Long> offsets = selectHighWatermark().selectOffsets(admin, partitions);
+      listOffsets(
+              admin,
+              partitions,
+              OffsetSpec.forTimestamp(timestampMillis),
+              IsolationLevel.READ_UNCOMMITTED)
           .forEach(
               (partition, offset) ->
                   offsets.merge(partition, offset, (end, found) -> found < 0 ? end : found));
@@ -98,13 +113,15 @@ public interface OffsetSelector {
   }
 
   private static Map<TopicPartition, Long> listOffsets(
-      Admin admin, List<TopicPartition> partitions, OffsetSpec specification)
+      Admin admin,
+      List<TopicPartition> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolationLevel)
       throws ExecutionException, InterruptedException {
     Map<TopicPartition, Long> offsets = new HashMap<>();
     admin
         .listOffsets(
-            Maps.toMap(partitions, _ -> specification),
-            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+            Maps.toMap(partitions, _ -> specification), new ListOffsetsOptions(isolationLevel))
         .all()
         .get()
         .forEach((partition, result) -> offsets.put(partition, result.offset()));

@@ -10,14 +10,32 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 
-/** Reads the offsets that consumer groups have committed for {@code partition}. */
-record GroupOffsets(KafkaTable table, Admin admin, TopicPartition partition) {
+/** Reads and writes the offsets of consumer groups for the topic's first partition. */
+record GroupOffsets(KafkaTable table, Admin admin) {
   static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
 
   private static final long MAX_RETRY_DELAY_MILLIS = 100;
+
+  /** The only other source of group metadata is a consumer that has joined the group. */
+  @SuppressWarnings("removal")
+  void writeOffset(Producer<byte[], byte[]> producer, String group, OffsetAndMetadata offset) {
+    producer.sendOffsetsToTransaction(
+        Map.of(getPartition(), offset), new ConsumerGroupMetadata(group));
+  }
+
+  /** Returns whether an open or hanging transaction has written an offset of {@code group}. */
+  boolean isPending(String group) {
+    return findOffset(group, true).isEmpty();
+  }
+
+  private TopicPartition getPartition() {
+    return new TopicPartition(table.getTopic(), 0);
+  }
 
   /** With {@code requiresStable}, waits until no transaction that changes the offset is open. */
   OffsetAndMetadata readOffset(String group, boolean requiresStable) {
@@ -44,6 +62,7 @@ record GroupOffsets(KafkaTable table, Admin admin, TopicPartition partition) {
    * Makes one request, and returns nothing if the offset is unreadable or not stable as required.
    */
   Optional<OffsetAndMetadata> findOffset(String group, boolean requiresStable) {
+    TopicPartition partition = getPartition();
     ListConsumerGroupOffsetsOptions options =
         new ListConsumerGroupOffsetsOptions().requireStable(requiresStable);
     Map<String, ListConsumerGroupOffsetsSpec> request =

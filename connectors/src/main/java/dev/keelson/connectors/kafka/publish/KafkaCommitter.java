@@ -6,37 +6,29 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.connectors.kafka.publish.CommitIntents.Intent;
-import dev.keelson.connectors.kafka.publish.CommitIntents.RecordPosition;
-import dev.keelson.connectors.kafka.read.RangeReader;
+import dev.keelson.connectors.kafka.publish.CommitResolver.Progress;
+import dev.keelson.connectors.kafka.read.RecordProbe;
 import dev.keelson.connectors.publish.CommitMarker;
-import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,9 +39,8 @@ import org.slf4j.LoggerFactory;
  * between commits, and an expired one is sent again from the staged records.
  *
  * <p>The fencing token and the markers are committed offsets of consumer groups, which are
- * transactional and need no extra topic. All publishers of a cluster use one transactional id per
- * topic, and read that state after they have initialized their producer. Whoever changes the state
- * later has initialized its own producer first, which makes the broker reject this one.
+ * transactional and need no extra topic. A {@link TopicSession} makes reading and changing them
+ * atomic, and {@link CommitResolver} finds what earlier attempts have applied.
  */
 public final class KafkaCommitter implements SinkCommitter {
   /**
@@ -59,26 +50,28 @@ public final class KafkaCommitter implements SinkCommitter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaCommitter.class);
 
-  private static final String STREAM_GROUP_SUFFIX = "stream";
-
   /** The broker deletes an offset after {@code offsets.retention.minutes}, by default 7 days. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
 
   private final ConnectorContext context;
-  private final StagedRecords records;
   private final OptionalLong lastAppliedCommit;
   private final KafkaTable table;
   private final boolean hasKeys;
   private final FencingToken token;
-  private final TopicPartition statePartition;
   private final String epochGroup;
-  private @Nullable Admin admin;
-  private @Nullable KafkaProducer<byte[], byte[]> producer;
-  private long nextRenewalNanos = System.nanoTime();
-  private boolean hasDeletedMarkerCopy;
+  private final String streamGroup;
+  private final String verificationGroup;
 
-  /** The owner of the stream commits that this committer has been given, if any. */
-  private @Nullable String streamOwnerId;
+  private @Nullable Admin admin;
+  private @Nullable TopicSession session;
+
+  /** Whether the topic's configuration has been verified in {@code session}. */
+  private boolean isConfigurationVerified;
+
+  /** The result of {@link TopicFiles#pinKeyPartitionCount} in {@code session}, or 0. */
+  private int keyPartitionCount;
+
+  private long nextRenewalNanos = System.nanoTime();
 
   public KafkaCommitter(
       ConnectorContext context,
@@ -88,51 +81,48 @@ public final class KafkaCommitter implements SinkCommitter {
       FencingToken token) {
     this.lastAppliedCommit = lastAppliedCommit;
     this.context = context;
-    records = new StagedRecords(context, table);
     this.hasKeys = hasKeys;
     this.table = table;
     this.token = token;
-    statePartition = new TopicPartition(table.getTopic(), 0);
     epochGroup = getGroupName("epoch-" + token.clusterId());
+    streamGroup = getGroupName("stream");
+    verificationGroup = getGroupName("verification");
   }
 
   @Override
   public void fenceTable() {
-    runTransaction(_ -> {});
+    runInSession(streamGroup, TopicSession::commitTransaction);
   }
 
   @Override
   public void verifyCommit(SinkCommit commit) {
-    recordStreamOwner(commit);
     verifyWritePermission();
-    checkToken(false);
     table.verifyTopicConfiguration(getAdmin(), hasKeys);
-    if (commit.isStream() && (isTransactionOpen() || isStreamMarkerPending())) {
-      // A job that ended during an outage can leave a transaction, which hides the marker until its
-      // timeout. Only a successor of that job may abort it.
-      checkOwner(commit, readState(getMarkerGroup(commit), false));
-      fenceTable();
-    }
-    if (commit.isStream() && readState(getMarkerGroup(commit), true).offset() == 0) {
-      restoreMarkerCopy(commit);
-    }
-    if (!resolveMarker(commit, readState(getMarkerGroup(commit), true))
-        .checkPending(commit, table.toString())) {
+    String group = getMarkerGroup(commit);
+    // A session aborts the transaction of another job. A second stream job must not do that, and a
+    // batch job can leave it to its second verification.
+    getOwnership().checkOwner(commit, getOffsets().readOffset(group, false));
+    if (!commit.isStream() && Iterables.isEmpty(commit.pendingWrites()) && isTransactionOpen()) {
       return;
     }
-    records.readAllRecords(commit.pendingWrites(), _ -> {});
-    // A transaction that rewrites the marker tests the timeout and the remaining permissions. It
-    // would abort another job's transaction, so a batch job can leave it to its second
-    // verification.
-    if (commit.isStream() || !Iterables.isEmpty(commit.pendingWrites()) || !isTransactionOpen()) {
-      String group = getMarkerGroup(commit);
-      runTransaction(sender -> writeState(sender, group, readState(group, true)));
-    }
-  }
-
-  private void recordStreamOwner(SinkCommit commit) {
-    if (commit.isStream()) {
-      streamOwnerId = commit.ownerId();
+    AtomicBoolean isPending = new AtomicBoolean();
+    runInSession(
+        group,
+        current -> {
+          CommitIntents intents = current.getFiles().locateIntents(commit);
+          CommitMarker marker =
+              resolveProgress(current, commit, intents, readMarker(current, commit)).marker();
+          isPending.set(marker.checkPending(commit, table.toString()));
+          // This transaction tests the timeout and the remaining permissions. It leaves the
+          // stream's
+          // group alone, because a job of another cluster may be claiming it.
+          current.writeState(
+              commit.isStream() ? verificationGroup : group,
+              new OwnedMarker(marker, commit.ownerId()).encodeState());
+          current.commitTransaction();
+        });
+    if (isPending.get()) {
+      new StagedRecords(context, table, 1, 0).readAllRecords(commit.pendingWrites(), _ -> {});
     }
   }
 
@@ -156,76 +146,94 @@ public final class KafkaCommitter implements SinkCommitter {
   }
 
   private boolean isTransactionOpen() {
-    return table.runRequest(
-        () -> {
-          try {
-            return getAdmin()
-                    .describeTransactions(List.of(epochGroup))
-                    .description(epochGroup)
-                    .get()
-                    .state()
-                == TransactionState.ONGOING;
-          } catch (ExecutionException _) {
-            // The id is unused, or the caller's own transaction will report the cause.
-            return false;
-          }
-        });
+    return locateTransactions()
+        .describeTransaction()
+        .filter(transaction -> transaction.state() == TransactionState.ONGOING)
+        .isPresent();
   }
 
   @Override
   public void publishCommit(SinkCommit commit) {
-    publishRecords(commit, output -> records.readAllRecords(commit.pendingWrites(), output));
+    publishRecords(
+        commit,
+        (records, output) -> records.readAllRecords(commit.pendingWrites(), output::sendRecord));
   }
 
   @Override
   public void publishAcceptedRows(SinkCommit commit, RejectedRowHandler handler) {
     publishRecords(
-        commit, output -> records.readAcceptedRecords(commit.pendingWrites(), output, handler));
+        commit,
+        (records, output) ->
+            records.readAcceptedRecords(commit.pendingWrites(), output::sendRecord, handler));
   }
 
-  /** A failed send makes the commit of the transaction fail, so only the last future is needed. */
   private void publishRecords(
-      SinkCommit commit, Consumer<Consumer<ProducerRecord<byte[], byte[]>>> recordSource) {
-    recordStreamOwner(commit);
-    if (commit.isStream() && !hasDeletedMarkerCopy) {
-      // An outdated copy would let an earlier checkpoint be resumed.
-      locateMarkerCopy().deleteMarker();
-      hasDeletedMarkerCopy = true;
+      SinkCommit commit, BiConsumer<StagedRecords, TransactionRecords> recordCopier) {
+    runInSession(getMarkerGroup(commit), current -> applyCommit(current, commit, recordCopier));
+  }
+
+  private void applyCommit(
+      TopicSession current,
+      SinkCommit commit,
+      BiConsumer<StagedRecords, TransactionRecords> recordCopier) {
+    CommitIntents intents = current.getFiles().locateIntents(commit);
+    if (commit.isStream() && intents.getHighestSequenceNumber() < commit.sequenceNumber()) {
+      commit.writeTracker().reportAbsent();
     }
-    runTransaction(
-        sender -> {
-          OffsetAndMetadata state = readState(getMarkerGroup(commit), true);
-          CommitMarker marker = resolveMarker(commit, state);
-          boolean isApplied = marker.isApplied(commit, table.toString());
-          if (isStreamMarkerAbsent(commit, state)
-              && marker.sequenceNumber() <= commit.sequenceNumber()) {
-            // If the transaction of the records fails after its intent, this marker shows it.
-            writeMarker(sender, commit, marker);
-            commitTransaction(sender);
-            sender.beginTransaction();
-          }
-          if (isApplied) {
-            return;
-          }
-          AtomicReference<@Nullable Future<RecordMetadata>> lastSend = new AtomicReference<>();
-          recordSource.accept(record -> lastSend.setPlain(sender.send(record)));
-          // A failure before the intent is written leaves no doubt about the outcome.
-          sender.flush();
-          if (commit.isStream()) {
-            locateIntents(commit.ownerId())
-                .writeIntent(
-                    new Intent(
-                        CommitMarker.ofCommit(commit),
-                        Optional.ofNullable(lastSend.get()).map(this::awaitPosition)));
-          }
-          // The marker follows the intent, which identifies a hanging marker as this cluster's.
-          writeMarker(sender, commit, CommitMarker.ofCommit(commit));
-        });
-    if (!commit.isStream()) {
-      // The broker writes the commit markers after its reply. The next transaction waits for them,
-      // so a job that follows sees the records.
-      fenceTable();
+    Optional<CommitMarker> storedMarker = readMarker(current, commit);
+    Progress progress = resolveProgress(current, commit, intents, storedMarker);
+    boolean isApplied = progress.marker().isApplied(commit, table.toString());
+    if (!isApplied && progress.committedPartitions().isEmpty()) {
+      commit.writeTracker().reportAbsent();
     }
+    if (!storedMarker.equals(Optional.of(progress.marker()))
+        && progress.marker().sequenceNumber() <= commit.sequenceNumber()) {
+      // If the transaction of the records fails after its intent, this marker shows it.
+      restoreMarker(current, commit, progress.marker(), storedMarker.isEmpty());
+    }
+    if (isApplied) {
+      return;
+    }
+    if (!isConfigurationVerified) {
+      // Under a lowered size limit the producer only times out, which would look like an outage.
+      table.verifyTopicConfiguration(getAdmin(), hasKeys);
+      isConfigurationVerified = true;
+    }
+    CommitMarker marker = CommitMarker.ofCommit(commit);
+    int partitionCount =
+        progress.committedPartitions().isEmpty()
+            ? choosePartitionCount(current)
+            : progress.partitionCount();
+    TransactionRecords records =
+        current.startRecords(partitionCount, progress.committedPartitions());
+    recordCopier.accept(
+        new StagedRecords(context, table, partitionCount, marker.digest()), records);
+    KafkaIntent intent = records.flushRecords(table);
+    if (!commit.isStream() && commit.sequenceNumber() > 1) {
+      // The absence of the copy makes other sessions look for a hanging marker of this owner.
+      current.getFiles().locateMarkerCopy(commit).deleteMarker();
+    }
+    commit.writeTracker().beginWrite();
+    // The marker follows the intent, so that the records of every hanging marker can be found.
+    intents.writeIntent(marker, intent);
+    OffsetAndMetadata state = new OwnedMarker(marker, commit.ownerId()).encodeState();
+    current.commitRecords(intent, getMarkerGroup(commit), state);
+    if (commit.isStream()) {
+      nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+    } else {
+      current.getFiles().locateMarkerCopy(commit).writeMarker(state);
+    }
+  }
+
+  private int choosePartitionCount(TopicSession current) {
+    if (!hasKeys) {
+      return current.checkTopic().partitions().size();
+    }
+    if (keyPartitionCount == 0) {
+      keyPartitionCount =
+          current.getFiles().pinKeyPartitionCount(current.checkTopic().partitions().size());
+    }
+    return keyPartitionCount;
   }
 
   /**
@@ -238,13 +246,7 @@ public final class KafkaCommitter implements SinkCommitter {
     }
     nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
     try {
-      runTransaction(
-          sender -> {
-            OffsetAndMetadata marker = readState(getMarkerGroup(lastCommit), true);
-            if (marker.offset() > 0) {
-              writeState(sender, getMarkerGroup(lastCommit), marker);
-            }
-          });
+      runInSession(streamGroup, current -> rewriteMarker(current, lastCommit));
     } catch (KeelsonException e) {
       if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
         throw e;
@@ -254,13 +256,39 @@ public final class KafkaCommitter implements SinkCommitter {
     }
   }
 
+  private void rewriteMarker(TopicSession current, SinkCommit lastCommit) {
+    OffsetAndMetadata state = readState(current, lastCommit);
+    if (!state.metadata().isEmpty()) {
+      if (OwnedMarker.decodeState(state).orElseThrow().ownerId().equals(lastCommit.ownerId())) {
+        current.writeState(getMarkerGroup(lastCommit), state);
+      }
+    } else if (lastCommit.sequenceNumber() > 0) {
+      SinkCommit next =
+          new SinkCommit(
+              lastCommit.ownerId(),
+              lastCommit.sequenceNumber() + 1,
+              lastCommit.isStream(),
+              List.of());
+      CommitIntents intents = current.getFiles().locateIntents(next);
+      if (intents.getHighestSequenceNumber() == lastCommit.sequenceNumber()) {
+        CommitMarker marker = resolveProgress(current, next, intents, Optional.empty()).marker();
+        if (marker.sequenceNumber() == lastCommit.sequenceNumber()) {
+          restoreMarker(current, next, marker, true);
+        }
+      }
+    }
+    current.commitTransaction();
+  }
+
   /** The records are in the job's directory, which the leader deletes. This saves the marker. */
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
+    TopicFiles.deleteBatchFiles(context, table.getTopic(), jobId);
     try {
-      OffsetAndMetadata marker = readState(getGroupName(STREAM_GROUP_SUFFIX), true);
+      TopicFiles files = locateFiles();
+      OffsetAndMetadata marker = getOffsets().readOffset(streamGroup, true);
       if (marker.offset() > 0) {
-        locateMarkerCopy().writeMarker(marker);
+        files.locateStreamMarkerCopy().writeMarker(marker);
       }
     } catch (KeelsonException e) {
       // The topic or its brokers may be gone for good, and the leader sweeps a job several times.
@@ -270,245 +298,129 @@ public final class KafkaCommitter implements SinkCommitter {
 
   @Override
   public void close() {
-    closeProducer();
+    closeSession();
     if (admin != null) {
       admin.close(Duration.ZERO);
     }
   }
 
-  private void commitTransaction(KafkaProducer<byte[], byte[]> sender) {
-    writeState(
-        sender, epochGroup, new OffsetAndMetadata(token.epoch(), Long.toString(token.attempt())));
-    sender.commitTransaction();
+  private OffsetAndMetadata readState(TopicSession current, SinkCommit commit) {
+    String group = getMarkerGroup(commit);
+    return getOffsets()
+        .findOffset(group, true)
+        .orElseGet(
+            () -> {
+              if (commit.isStream()) {
+                getOwnership().abortPendingClaim(current.getFiles());
+              }
+              return getOffsets().readOffset(group, true);
+            });
   }
 
-  private void writeMarker(
-      KafkaProducer<byte[], byte[]> sender, SinkCommit commit, CommitMarker marker) {
-    writeState(sender, getMarkerGroup(commit), encodeMarker(marker, commit.ownerId()));
-    nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+  private Optional<CommitMarker> readMarker(TopicSession current, SinkCommit commit) {
+    return getOwnership().checkOwner(commit, readState(current, commit));
   }
 
-  private CommitMarker resolveMarker(SinkCommit commit, OffsetAndMetadata state) {
-    return isStreamMarkerAbsent(commit, state)
-        ? locateIntents(commit.ownerId()).inferMarker(commit, lastAppliedCommit, table.toString())
-        : checkOwner(commit, state);
+  private Progress resolveProgress(
+      TopicSession current,
+      SinkCommit commit,
+      CommitIntents intents,
+      Optional<CommitMarker> marker) {
+    return new CommitResolver(
+            commit,
+            getMarkerGroup(commit),
+            intents,
+            current.getFiles(),
+            new RecordProbe(table, getAdmin()),
+            lastAppliedCommit)
+        .resolveProgress(marker);
   }
 
-  private static boolean isStreamMarkerAbsent(SinkCommit commit, OffsetAndMetadata state) {
-    return commit.isStream() && state.metadata().isEmpty();
-  }
-
-  private CommitIntents locateIntents(String ownerId) {
-    return CommitIntents.ofOwner(context, table.getTopic(), table.readTopicId(getAdmin()), ownerId);
-  }
-
-  private RecordPosition awaitPosition(Future<RecordMetadata> send) {
-    RecordMetadata record = table.runRequest(send::get);
-    return new RecordPosition(record.partition(), record.offset());
-  }
-
-  /**
-   * Ends a transaction that hangs in the group of the stream's marker. A transaction coordinator
-   * that restarts during a commit or an abort skips the partitions whose leaders it does not know
-   * yet, so the marker stays pending although its transaction has ended. The next transaction of
-   * the same producer id decides that marker too, so it must overwrite it with the true one, which
-   * the last record of each intent reveals.
-   *
-   * <p>{@code sender} was just initialized, so no transaction of its id is open. If the marker is
-   * pending in a successor's transaction instead, the broker rejects {@code sender}.
-   */
-  private void repairHangingMarker(KafkaProducer<byte[], byte[]> sender) {
-    String group = getGroupName(STREAM_GROUP_SUFFIX);
-    if (!isStreamMarkerPending()) {
-      return;
+  private void restoreMarker(
+      TopicSession current, SinkCommit commit, CommitMarker marker, boolean isAbsent) {
+    if (commit.isStream() && isAbsent) {
+      getOwnership().claimTopic(commit, marker);
+    } else {
+      current.writeState(getMarkerGroup(commit), getOwnership().encodeMarker(commit, marker));
+      current.commitTransaction();
     }
-    checkToken(false);
-    OffsetAndMetadata state = readState(group, false);
-    if (!isMarkerOfThisCluster(state)) {
-      return;
-    }
-    if (!state.metadata().isEmpty()) {
-      String ownerId = parseOwnerId(state);
-      Optional<List<Intent>> intents = locateIntents(ownerId).listIntentsAfter(state.offset());
-      if (intents.isEmpty()) {
-        return;
-      }
-      for (Intent intent : intents.get()) {
-        // A commit without records has the same effect whether it was committed or aborted.
-        if (intent.marker().sequenceNumber() > state.offset()
-            && intent.lastRecord().map(this::isCommitted).orElse(true)) {
-          state = encodeMarker(intent.marker(), ownerId);
-        }
-      }
-    }
-    LOGGER.warn(
-        "{}: the offset of group {} is in a hanging transaction; rewriting it as commit {}",
-        table,
-        group,
-        state.offset());
-    sender.beginTransaction();
-    writeState(sender, group, state);
-    commitTransaction(sender);
   }
 
-  /**
-   * Another cluster has its own transactional id and intents, so its marker can be pending in a
-   * transaction that is about to commit. Rewriting it would undo the record of that commit.
-   */
-  private boolean isMarkerOfThisCluster(OffsetAndMetadata state) {
-    if (state.metadata().isEmpty()) {
-      return streamOwnerId != null;
-    }
-    String ownerId = parseOwnerId(state);
-    return ownerId.equals(streamOwnerId)
-        || locateIntents(ownerId).readHighestSequenceNumber() >= Math.max(1, state.offset());
-  }
-
-  private static String parseOwnerId(OffsetAndMetadata state) {
-    return state.metadata().split(" ", 2)[1];
-  }
-
-  private boolean isStreamMarkerPending() {
-    return new GroupOffsets(table, getAdmin(), statePartition)
-        .findOffset(getGroupName(STREAM_GROUP_SUFFIX), true)
-        .isEmpty();
-  }
-
-  private boolean isCommitted(RecordPosition record) {
-    return RangeReader.isRecordCommitted(table, record.partitionIndex(), record.offset());
-  }
-
-  private static OffsetAndMetadata encodeMarker(CommitMarker marker, String ownerId) {
-    return new OffsetAndMetadata(marker.sequenceNumber(), marker.digest() + " " + ownerId);
-  }
-
-  /**
-   * The epoch is the offset of {@code epochGroup}, and the attempt is its metadata, if it has any.
-   */
-  private void checkToken(boolean awaitsTransactions) {
-    OffsetAndMetadata state = readState(epochGroup, awaitsTransactions);
-    long attempt = state.metadata().isEmpty() ? 0 : Long.parseLong(state.metadata());
-    FencingChecks.checkToken(token, state.offset(), attempt, table.toString());
-  }
-
-  /** Commits the copy of the marker that {@code firstCommit} resumes from, if there is one. */
-  private void restoreMarkerCopy(SinkCommit firstCommit) {
-    MarkerCopy copy = locateMarkerCopy();
-    OffsetAndMetadata marker = copy.readMarker().orElse(GroupOffsets.NO_OFFSET);
-    if (marker.offset() == 0) {
-      return;
-    }
-    if (firstCommit.sequenceNumber() == 1) {
-      throw new KeelsonException(
-          ErrorCode.SINK_CONFLICT,
-          "%s holds the results of an ended stream job; continue it with --resume, or delete %s"
-              .formatted(table, copy.uri()));
-    }
-    checkOwner(firstCommit, marker).checkPending(firstCommit, table.toString());
-    String group = getMarkerGroup(firstCommit);
-    runTransaction(
-        sender -> {
-          if (readState(group, true).offset() == 0) {
-            writeState(sender, group, marker);
-          }
-        });
-  }
-
-  private MarkerCopy locateMarkerCopy() {
-    return MarkerCopy.ofTopic(context, table.getTopic(), table.readTopicId(getAdmin()));
-  }
-
-  private void runTransaction(Consumer<KafkaProducer<byte[], byte[]>> body) {
+  private void runInSession(String markerGroup, Consumer<TopicSession> body) {
     Lock lock = TOPIC_LOCKS.get(table.getTopic() + token);
     lock.lock();
     try {
-      boolean reusesProducer = producer != null;
+      boolean reusesSession = session != null;
       try {
-        attemptTransaction(body);
+        attemptInSession(markerGroup, body);
       } catch (KeelsonException e) {
-        // Another job may have initialized its producer since the last transaction.
-        if (!reusesProducer || e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
+        // Another job may have opened its session since the last transaction.
+        if (!reusesSession || e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
           throw e;
         }
-        attemptTransaction(body);
+        attemptInSession(markerGroup, body);
       }
     } finally {
       lock.unlock();
     }
   }
 
-  private void attemptTransaction(Consumer<KafkaProducer<byte[], byte[]>> body) {
+  private void attemptInSession(String markerGroup, Consumer<TopicSession> body) {
     try {
       table.runRequest(
           () -> {
-            KafkaProducer<byte[], byte[]> sender = getInitializedProducer();
-            checkToken(true);
-            sender.beginTransaction();
-            body.accept(sender);
-            commitTransaction(sender);
-            return sender;
+            TopicSession current = session;
+            if (current == null) {
+              current = openSession(markerGroup);
+              session = current;
+            } else {
+              current.checkTopic();
+            }
+            current.checkToken(true);
+            body.accept(current);
+            return current;
           });
     } catch (KeelsonException e) {
-      if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
-        abortTransaction(e);
+      if (session != null && e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
+        session.abortTransaction(e);
       }
-      // Initializing the next producer completes or aborts what this one left open.
-      closeProducer();
+      // The next session completes or aborts what this one left open.
+      closeSession();
       throw e;
     }
   }
 
-  /** No retry follows a rejection, and an open transaction blocks consumers until its timeout. */
-  private void abortTransaction(KeelsonException cause) {
-    try {
-      if (producer != null) {
-        producer.abortTransaction();
-      }
-    } catch (KafkaException | IllegalStateException e) {
-      cause.addSuppressed(e);
-    }
+  private TopicSession openSession(String markerGroup) {
+    HangingTransactions transactions = locateTransactions();
+    Set<String> groups =
+        new HashSet<>(List.of(epochGroup, streamGroup, verificationGroup, markerGroup));
+    transactions.files().listUnconfirmedBatchOwners().forEach(id -> groups.add(getBatchGroup(id)));
+    return TopicSession.openSession(transactions, token, groups);
   }
 
-  private KafkaProducer<byte[], byte[]> getInitializedProducer()
-      throws ExecutionException, InterruptedException {
-    if (producer == null) {
-      // A producer could create a missing topic, and a stale one would abort its successor's work.
-      table.requestPartitions(getAdmin()).get();
-      checkToken(false);
-      // Under a lowered size limit the producer only times out, which would look like an outage.
-      table.verifyTopicConfiguration(getAdmin(), hasKeys);
-      producer = table.createProducer(epochGroup);
-      producer.initTransactions();
-      repairHangingMarker(producer);
-    }
-    return producer;
+  /** Throws if the topic does not exist. A producer could create it instead. */
+  private TopicFiles locateFiles() {
+    return new TopicFiles(context, table.getTopic(), table.readLayout(getAdmin()).topicId());
   }
 
-  private CommitMarker checkOwner(SinkCommit commit, OffsetAndMetadata state) {
-    if (state.offset() == 0) {
-      return CommitMarker.NONE;
-    }
-    String[] parts = state.metadata().split(" ", 2);
-    FencingChecks.checkStreamOwner(commit, List.of(parts[1]), table.toString());
-    return new CommitMarker(state.offset(), Long.parseLong(parts[0]));
+  private HangingTransactions locateTransactions() {
+    return new HangingTransactions(table, getAdmin(), locateFiles(), epochGroup);
   }
 
-  /** With {@code awaitsTransactions}, waits until no transaction that changes the state is open. */
-  private OffsetAndMetadata readState(String group, boolean awaitsTransactions) {
-    return new GroupOffsets(table, getAdmin(), statePartition)
-        .readOffset(group, awaitsTransactions);
+  private StreamOwnership getOwnership() {
+    return new StreamOwnership(table, getAdmin(), streamGroup, token.clusterId());
   }
 
-  /** The only other source of group metadata is a consumer that has joined the group. */
-  @SuppressWarnings("removal")
-  private void writeState(
-      KafkaProducer<byte[], byte[]> sender, String group, OffsetAndMetadata state) {
-    sender.sendOffsetsToTransaction(
-        Map.of(statePartition, state), new ConsumerGroupMetadata(group));
+  private GroupOffsets getOffsets() {
+    return new GroupOffsets(table, getAdmin());
   }
 
   private String getMarkerGroup(SinkCommit commit) {
-    return getGroupName(commit.isStream() ? STREAM_GROUP_SUFFIX : "batch-" + commit.ownerId());
+    return commit.isStream() ? streamGroup : getBatchGroup(commit.ownerId());
+  }
+
+  private String getBatchGroup(String ownerId) {
+    return getGroupName("batch-" + ownerId);
   }
 
   private String getGroupName(String suffix) {
@@ -522,10 +434,12 @@ public final class KafkaCommitter implements SinkCommitter {
     return admin;
   }
 
-  private void closeProducer() {
-    if (producer != null) {
-      producer.close(Duration.ZERO);
-      producer = null;
+  private void closeSession() {
+    if (session != null) {
+      session.close();
+      session = null;
     }
+    isConfigurationVerified = false;
+    keyPartitionCount = 0;
   }
 }

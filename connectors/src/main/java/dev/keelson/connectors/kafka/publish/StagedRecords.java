@@ -23,9 +23,16 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 
-/** Reads the staged records of a commit, and finds those that exceed the size limit. */
-record StagedRecords(ConnectorContext context, KafkaTable table) {
+/**
+ * Reads the staged records of a commit once, and finds those that exceed the size limit. Every
+ * attempt to apply the commit assigns a record to the same partition.
+ */
+final class StagedRecords {
+  /** This many consecutive records without a key go to one partition. */
+  private static final int RECORDS_PER_PARTITION_RUN = 1024;
+
   /** Covers the headers of a batch and of a record. */
   private static final int RECORD_OVERHEAD_BYTES = 128;
 
@@ -39,6 +46,19 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
   private static final int MAX_DOWNLOAD_COUNT = 3;
 
   private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
+
+  private final ConnectorContext context;
+  private final KafkaTable table;
+  private final int partitionCount;
+  private long recordIndex;
+
+  /** The commit's {@code digest} selects the partition of the first record without a key. */
+  StagedRecords(ConnectorContext context, KafkaTable table, int partitionCount, long digest) {
+    this.context = context;
+    this.table = table;
+    this.partitionCount = partitionCount;
+    recordIndex = digest % partitionCount * RECORDS_PER_PARTITION_RUN;
+  }
 
   /** Emits every record, or throws {@code ROW_REJECTED}. */
   void readAllRecords(
@@ -107,8 +127,12 @@ record StagedRecords(ConnectorContext context, KafkaTable table) {
       byte[] key = keys.isNull(row) ? null : keys.getBytes(row);
       byte[] value = values.isNull(row) ? null : values.getBytes(row);
       int recordBytes = (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
+      int partitionIndex =
+          key == null
+              ? (int) (recordIndex++ / RECORDS_PER_PARTITION_RUN % partitionCount)
+              : BuiltInPartitioner.partitionForKey(key, partitionCount);
       if (recordBytes <= maxRecordBytes) {
-        output.accept(new ProducerRecord<>(table.getTopic(), key, value));
+        output.accept(new ProducerRecord<>(table.getTopic(), partitionIndex, key, value));
       } else {
         rejectionListener.accept(
             new String(value == null ? keys.getBytes(row) : value, UTF_8),

@@ -1,20 +1,29 @@
 package dev.keelson.connectors.kafka.read;
 
+import com.google.common.primitives.Ints;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.spi.read.ReaderStatus;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
@@ -25,8 +34,15 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * SASL, version negotiation, reconnection and metadata. Throws {@link KafkaException}. Not
  * thread-safe.
  */
-final class BrokerClient implements AutoCloseable {
+public final class BrokerClient implements AutoCloseable {
   private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 2;
+  private static final long POLL_TIMEOUT_MILLIS = 20;
+
+  /**
+   * A response may exceed {@code fetch.max.bytes} by one batch, which by default a broker limits to
+   * this size. A longer response is not in Kafka's protocol, and its length is not allocated.
+   */
+  private static final long MAX_BATCH_BYTES = 100 << 20;
 
   private final Metrics metrics = new Metrics();
   private final ApiVersions apiVersions = new ApiVersions();
@@ -35,7 +51,7 @@ final class BrokerClient implements AutoCloseable {
   private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
-  BrokerClient(String topic, ConsumerConfig configuration) {
+  public BrokerClient(String topic, ConsumerConfig configuration) {
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
     metadata =
         new Metadata(
@@ -63,19 +79,41 @@ final class BrokerClient implements AutoCloseable {
         };
     List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
-    client =
-        ClientUtils.createNetworkClient(
-            configuration,
-            servers,
+    Selector selector =
+        new Selector(
+            Ints.saturatedCast(
+                configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG) + MAX_BATCH_BYTES),
+            configuration.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
             metrics,
-            "keelson",
-            logContext,
-            apiVersions,
             Time.SYSTEM,
-            MAX_IN_FLIGHT_REQUEST_COUNT,
+            "keelson",
+            Map.of(),
+            false,
+            ClientUtils.createChannelBuilder(configuration, Time.SYSTEM, logContext),
+            logContext);
+    client =
+        new NetworkClient(
+            selector,
             metadata,
-            null,
-            null);
+            configuration.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+            MAX_IN_FLIGHT_REQUEST_COUNT,
+            configuration.getLong(ConsumerConfig.RECONNECT_BACKOFF_MS_CONFIG),
+            configuration.getLong(ConsumerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+            configuration.getInt(ConsumerConfig.SEND_BUFFER_CONFIG),
+            configuration.getInt(ConsumerConfig.RECEIVE_BUFFER_CONFIG),
+            configuration.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
+            configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+            configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+            Time.SYSTEM,
+            true,
+            apiVersions,
+            logContext,
+            configuration.getLong(
+                CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
+            MetadataRecoveryStrategy.forName(
+                configuration.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
+            ClientUtils.bootstrapConfiguration(configuration, servers),
+            configuration.getBoolean("metadata.cluster.check.enable"));
   }
 
   /** Returns when the current metadata was requested. */
@@ -109,6 +147,28 @@ final class BrokerClient implements AutoCloseable {
         client.newClientRequest(
             broker.idString(), request, nowMillis, true, timeoutMillis, callback::accept),
         nowMillis);
+  }
+
+  /** Sends {@code request} to the broker {@code brokerId}, and blocks until its response. */
+  public AbstractResponse awaitResponse(
+      int brokerId, AbstractRequest.Builder<?> request, long deadlineNanos) {
+    List<ClientResponse> responses = new ArrayList<>();
+    boolean hasSent = false;
+    while (responses.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+      Node broker = metadata.fetch().nodeById(brokerId);
+      if (broker == null) {
+        metadata.requestUpdate(false);
+      } else if (!hasSent && prepareConnection(broker)) {
+        sendRequest(broker, request, responses::add, (int) KafkaTable.REQUEST_TIMEOUT.toMillis());
+        hasSent = true;
+      }
+      pollNetwork(POLL_TIMEOUT_MILLIS);
+    }
+    if (responses.isEmpty() || !responses.getFirst().hasResponse()) {
+      throw new TimeoutException(
+          "Broker %d did not answer the request %s".formatted(brokerId, request.apiKey()));
+    }
+    return responses.getFirst().responseBody();
   }
 
   void pollNetwork(long timeoutMillis) {

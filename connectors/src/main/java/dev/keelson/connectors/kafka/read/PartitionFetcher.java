@@ -1,7 +1,5 @@
 package dev.keelson.connectors.kafka.read;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -316,8 +314,8 @@ final class PartitionFetcher implements AutoCloseable {
       needsRetry = false;
       for (FetchResponseData.FetchableTopicResponse topic : body.data().responses()) {
         for (FetchResponseData.PartitionData data : topic.partitions()) {
-          needsRetry |=
-              !handlePartition(broker, requireNonNull(partitions.get(data.partitionIndex())), data);
+          PartitionState state = partitions.get(data.partitionIndex());
+          needsRetry |= state != null && !handlePartition(broker, state, data);
         }
       }
     }

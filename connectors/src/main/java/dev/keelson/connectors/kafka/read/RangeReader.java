@@ -9,8 +9,6 @@ import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.DataLossPolicy;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.common.Uuid;
 
 /**
  * Reads the splits of a bounded topic.
@@ -48,29 +46,6 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     }
   }
 
-  /**
-   * Returns whether the transaction that wrote the record at {@code offset} was committed. Throws
-   * if it is still open, or retention has deleted the record.
-   */
-  public static boolean isRecordCommitted(KafkaTable table, int partitionIndex, long offset) {
-    // A tombstone goes to the handler, and any other record to the output.
-    AtomicBoolean isCommitted = new AtomicBoolean();
-    try (TopicReader reader =
-        new TopicReader(
-            table,
-            List.of(),
-            (_, _, _, _) -> isCommitted.set(true),
-            PROGRESS_TIMEOUT,
-            DataLossPolicy.FAIL)) {
-      PartitionCursor cursor =
-          reader.addPartition(
-              PartitionCursor.createPosition(Uuid.ZERO_UUID, partitionIndex, offset));
-      new RangeReader(table, List.of())
-          .readToOffset(reader, cursor, offset + 1, _ -> isCommitted.set(true));
-    }
-    return isCommitted.get();
-  }
-
   private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {
     try (TopicReader reader =
         new TopicReader(
@@ -94,12 +69,15 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
       } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
         throw new KeelsonException(
             ErrorCode.SERVICE_UNAVAILABLE,
-            "%s: partition %d gave nothing at offset %d for %d s"
+            "%s: partition %d gave nothing at offset %d for %d s%s"
                 .formatted(
                     table,
                     cursor.getPartition().partition(),
                     offset,
-                    PROGRESS_TIMEOUT.toSeconds()));
+                    PROGRESS_TIMEOUT.toSeconds(),
+                    cursor.isBlockedByTransaction()
+                        ? ", because a transaction is open at offset " + cursor.getStableOffset()
+                        : ""));
       }
     }
   }

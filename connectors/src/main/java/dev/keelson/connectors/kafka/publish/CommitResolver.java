@@ -1,0 +1,182 @@
+package dev.keelson.connectors.kafka.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.read.RecordProbe;
+import dev.keelson.connectors.publish.CommitMarker;
+import dev.keelson.protocol.connector.KafkaHangingTransaction;
+import dev.keelson.spi.publish.SinkCommit;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * Determines how much of an owner's commits a topic holds. The marker alone does not show that: it
+ * can expire, and a hanging transaction can end differently for the marker and for each partition.
+ * The records that the last intents name take precedence, as long as the topic has them.
+ *
+ * @param commit the commit that the engine offers, which it does only once its predecessor is
+ *     complete
+ * @param lastAppliedCommit the user's statement, which counts only where there is no evidence
+ */
+record CommitResolver(
+    SinkCommit commit,
+    String markerGroup,
+    CommitIntents intents,
+    TopicFiles files,
+    RecordProbe probe,
+    OptionalLong lastAppliedCommit) {
+  /**
+   * The state of a topic.
+   *
+   * @param marker the last complete commit
+   * @param committedPartitions the partitions that hold their records of the following commit
+   * @param partitionCount the count by which those records were assigned to partitions
+   */
+  record Progress(CommitMarker marker, Set<Integer> committedPartitions, int partitionCount) {}
+
+  /** {@code marker} is the one that the consumer group has, if it has any. */
+  Progress resolveProgress(Optional<CommitMarker> marker) {
+    long highestIntent = intents.getHighestSequenceNumber();
+    if (marker.isPresent() && !isInDoubt(marker.get().sequenceNumber(), highestIntent)) {
+      return createProgress(marker.get());
+    }
+    // A copy below the highest intent was made while its job kept running.
+    Optional<CommitMarker> storedMarker =
+        marker.or(() -> readMarkerCopy().filter(copy -> copy.sequenceNumber() >= highestIntent));
+    if (highestIntent == 0) {
+      return createProgress(
+          storedMarker.orElseGet(
+              () ->
+                  commit.isStream() && commit.sequenceNumber() > 1
+                      ? requireStatement(
+                          "holds commit 0 of job %s: its marker has expired or the topic was recreated")
+                      : CommitMarker.NONE));
+    }
+    List<KafkaHangingTransaction> hangingTransactions = files.listHangingTransactions();
+    CommitEvidence evidence = readEvidence(highestIntent, hangingTransactions);
+    CommitEvidence lastRecords =
+        evidence.hasRecords()
+            ? evidence
+            : readEvidence(intents.getHighestSequenceNumberWithRecords(), hangingTransactions);
+    Optional<CommitMarker> earlierMarker =
+        marker.filter(stored -> stored.sequenceNumber() < highestIntent);
+    if (lastRecords.hasLostRecords() && earlierMarker.isEmpty()) {
+      return createProgress(findStatement().orElseThrow(() -> createRestoreError(lastRecords)));
+    }
+    if (storedMarker.isPresent() && storedMarker.get().sequenceNumber() > highestIntent) {
+      return createProgress(storedMarker.get());
+    }
+    if (marker.isEmpty() && highestIntent < commit.sequenceNumber() - 1) {
+      return createProgress(findStatement().orElse(evidence.getMarker()));
+    }
+    if (evidence.isComplete()) {
+      return createProgress(evidence.getMarker());
+    }
+    CommitMarker predecessor = earlierMarker.orElse(new CommitMarker(highestIntent - 1, 0));
+    if (evidence.hasRecords() && !evidence.hasUnknownOutcome()) {
+      return new Progress(
+          addDigest(predecessor), evidence.getCommittedPartitions(), evidence.getPartitionCount());
+    }
+    boolean isMarkerReliable =
+        !evidence.hasHangingRecords()
+            && evidence.getCommittedPartitions().isEmpty()
+            && hangingTransactions.stream()
+                .noneMatch(
+                    transaction ->
+                        transaction.getGroupOffsetsOrDefault(markerGroup, -1) == highestIntent - 1);
+    if (storedMarker.isPresent() && isMarkerReliable) {
+      return createProgress(storedMarker.get());
+    }
+    if (highestIntent < commit.sequenceNumber()) {
+      return createProgress(evidence.getMarker());
+    }
+    return createProgress(
+        highestIntent > commit.sequenceNumber() || !evidence.hasRecords()
+            ? predecessor
+            : requireStatement(
+                "no longer has the last records of job %s, nor a marker that shows their outcome"));
+  }
+
+  /** Returns whether the commit of the highest intent may disagree with the marker, and matters. */
+  private boolean isInDoubt(long markerSequenceNumber, long highestIntent) {
+    return markerSequenceNumber == highestIntent
+        ? highestIntent == commit.sequenceNumber()
+        : markerSequenceNumber == highestIntent - 1 && highestIntent <= commit.sequenceNumber();
+  }
+
+  private CommitEvidence readEvidence(
+      long sequenceNumber, List<KafkaHangingTransaction> hangingTransactions) {
+    return new CommitEvidence(intents.readIntents(sequenceNumber), hangingTransactions, probe);
+  }
+
+  private Optional<CommitMarker> readMarkerCopy() {
+    MarkerCopy copy = files.locateMarkerCopy(commit);
+    OffsetAndMetadata state = copy.readMarker().orElse(GroupOffsets.NO_OFFSET);
+    Optional<OwnedMarker> marker = OwnedMarker.decodeState(state);
+    if (marker.isEmpty() || marker.get().ownerId().equals(commit.ownerId())) {
+      return marker.map(OwnedMarker::marker);
+    }
+    if (intents.getHighestSequenceNumber() == 0) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds the results of stream job %s; continue it with --resume, or delete %s"
+              .formatted(probe.table(), marker.get().ownerId(), copy.uri()));
+    }
+    return Optional.empty();
+  }
+
+  private Progress createProgress(CommitMarker marker) {
+    return new Progress(addDigest(marker), Set.of(), 0);
+  }
+
+  /**
+   * An inferred marker lacks its digest. A later intent shows that it is that of {@code commit}.
+   */
+  private CommitMarker addDigest(CommitMarker marker) {
+    return marker.equals(new CommitMarker(commit.sequenceNumber(), 0))
+            && intents.getHighestSequenceNumber() > commit.sequenceNumber()
+        ? CommitMarker.ofCommit(commit)
+        : marker;
+  }
+
+  private Optional<CommitMarker> findStatement() {
+    long sequenceNumber = commit.sequenceNumber();
+    if (lastAppliedCommit.equals(OptionalLong.of(sequenceNumber))) {
+      return Optional.of(CommitMarker.ofCommit(commit));
+    }
+    return lastAppliedCommit.equals(OptionalLong.of(sequenceNumber - 1))
+        ? Optional.of(new CommitMarker(sequenceNumber - 1, 0))
+        : Optional.empty();
+  }
+
+  private CommitMarker requireStatement(String causeFormat) {
+    return findStatement()
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.SINK_CONFLICT,
+                    "%1$s %2$s, so it is unknown whether commit %3$d was applied. %4$s"
+                        .formatted(
+                            probe.table(),
+                            causeFormat.formatted(commit.ownerId()),
+                            commit.sequenceNumber(),
+                            commit.isStream()
+                                ? "Resume the job with the table option 'sink.last-applied-commit' = '%d' to send that commit, or '%d' to skip it"
+                                    .formatted(commit.sequenceNumber() - 1, commit.sequenceNumber())
+                                : "Check the topic's consumers, and end the job with `job resolve`")));
+  }
+
+  private KeelsonException createRestoreError(CommitEvidence evidence) {
+    return new KeelsonException(
+        ErrorCode.SINK_CONFLICT,
+        "%s lacks the records of commit %d of job %s. It was truncated, or restored to an earlier state. Start a new job on an empty topic, or resume with the table option 'sink.last-applied-commit' = '%d' to continue without the lost records"
+            .formatted(
+                probe.table(),
+                evidence.getMarker().sequenceNumber(),
+                commit.ownerId(),
+                commit.sequenceNumber() - 1));
+  }
+}

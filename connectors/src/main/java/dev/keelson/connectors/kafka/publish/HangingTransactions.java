@@ -1,0 +1,231 @@
+package dev.keelson.connectors.kafka.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.TopicLayout;
+import dev.keelson.protocol.connector.KafkaHangingTransaction;
+import dev.keelson.protocol.connector.KafkaIntent;
+import dev.keelson.protocol.connector.KafkaRecordIdentity;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds and aborts the hanging transactions of one transactional id.
+ *
+ * <p>A transaction coordinator writes no transaction marker to a partition that has no leader, and
+ * still reports the transaction as complete. The next marker of the same producer id then decides
+ * the records or offsets there, whatever their own outcome was. They are always aborted, because a
+ * transaction that is meant to commit them can itself end in an abort. {@link CommitEvidence} tells
+ * their owner which partitions to send again.
+ */
+record HangingTransactions(
+    KafkaTable table, Admin admin, TopicFiles files, String transactionalId) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HangingTransactions.class);
+  private static final long MAX_POLL_DELAY_MILLIS = 50;
+  private static final Set<TransactionState> ENDED_STATES =
+      Set.of(
+          TransactionState.EMPTY,
+          TransactionState.COMPLETE_COMMIT,
+          TransactionState.COMPLETE_ABORT);
+
+  /** Returns the records of {@code intent} that are at {@code offsets}. */
+  static List<KafkaRecordIdentity> selectRecords(KafkaIntent intent, Map<Integer, Long> offsets) {
+    return intent.getFirstRecordsList().stream()
+        .filter(record -> offsets.getOrDefault(record.getPartition(), -1L) == record.getOffset())
+        .toList();
+  }
+
+  /** Returns nothing if the id is unused, or the brokers are older than Kafka 3.0. */
+  Optional<TransactionDescription> describeTransaction() {
+    return awaitResult(
+        admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+  }
+
+  /**
+   * Waits until the coordinator has written the transaction markers, which it does after its reply
+   * to the producer. Returns false if the brokers cannot report that.
+   */
+  boolean awaitCompletion() {
+    long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
+    return table.runRequest(
+        () -> {
+          for (long delayMillis = 1;
+              deadlineNanos - System.nanoTime() > 0;
+              delayMillis = Math.min(2 * delayMillis, MAX_POLL_DELAY_MILLIS)) {
+            TransactionState state =
+                describeTransaction().map(TransactionDescription::state).orElse(null);
+            if (state != TransactionState.PREPARE_COMMIT
+                && state != TransactionState.PREPARE_ABORT) {
+              return state != null;
+            }
+            Thread.sleep(delayMillis);
+          }
+          throw createOutageError("the coordinator has not written all transaction markers yet");
+        });
+  }
+
+  /** Throws unless each partition of the committed transaction of {@code intent} got its marker. */
+  void checkCommitted(KafkaIntent intent) {
+    Map<Integer, Long> firstOffsets =
+        intent.getFirstRecordsList().stream()
+            .collect(
+                Collectors.toMap(
+                    KafkaRecordIdentity::getPartition, KafkaRecordIdentity::getOffset));
+    Map<Integer, Long> openOffsets =
+        findOpenOffsets(
+            (index, producer) ->
+                producer.currentTransactionStartOffset().getAsLong()
+                    == firstOffsets.getOrDefault(index, -1L));
+    // Another publisher may have aborted the records already. It has stored that before.
+    for (KafkaHangingTransaction transaction : files.listHangingTransactions()) {
+      selectRecords(intent, transaction.getFirstOffsetsMap())
+          .forEach(record -> openOffsets.put(record.getPartition(), record.getOffset()));
+    }
+    if (!openOffsets.isEmpty()) {
+      throw createOutageError(
+          "the transaction got no marker in the partitions %s".formatted(openOffsets.keySet()));
+    }
+  }
+
+  /**
+   * Stores and returns what the last transaction has left hanging in the topic and in {@code
+   * groups}. Returns nothing while a transaction is in progress. Only a call before the next
+   * initialization of a producer can store the outcome.
+   */
+  Optional<KafkaHangingTransaction> recordTransaction(Collection<String> groups) {
+    TransactionDescription description = describeTransaction().orElse(null);
+    KafkaHangingTransaction.Builder transaction = KafkaHangingTransaction.newBuilder();
+    transaction.putAllFirstOffsets(
+        findOpenOffsets(
+            (_, producer) ->
+                description != null && producer.producerId() == description.producerId()));
+    GroupOffsets offsets = new GroupOffsets(table, admin);
+    for (String group : groups) {
+      if (offsets.isPending(group)) {
+        transaction.putGroupOffsets(group, offsets.readOffset(group, false).offset());
+      }
+    }
+    if (description == null
+        || (transaction.getFirstOffsetsCount() == 0 && transaction.getGroupOffsetsCount() == 0)
+        || !ENDED_STATES.contains(description.state())
+        || !describeTransaction().equals(Optional.of(description))) {
+      return Optional.empty();
+    }
+    if (transaction.getFirstOffsetsCount() > 0 && !files.isChecked()) {
+      throw createOutageError(
+          "an earlier version of Keelson has left a hanging transaction at the offsets %s, by partition. Its job may have reported these records as committed. Save them with a read_uncommitted consumer, and abort the transaction with kafka-transactions.sh"
+              .formatted(transaction.getFirstOffsetsMap()));
+    }
+    // An abort may be that of an earlier repair, which says nothing about the other partitions.
+    if (description.state() != TransactionState.EMPTY
+        && !isRecorded(transaction.getFirstOffsetsMap())) {
+      transaction.setIsCommitted(description.state() == TransactionState.COMPLETE_COMMIT);
+    }
+    files.addHangingTransaction(transaction.build());
+    return Optional.of(transaction.build());
+  }
+
+  private boolean isRecorded(Map<Integer, Long> firstOffsets) {
+    return files.listHangingTransactions().stream()
+        .flatMap(transaction -> transaction.getFirstOffsetsMap().entrySet().stream())
+        .anyMatch(firstOffsets.entrySet()::contains);
+  }
+
+  /** Aborts what {@link #recordTransaction} finds. This fences the id's current producer. */
+  void abortTransaction(Collection<String> groups) {
+    TransactionDescription description = describeTransaction().orElse(null);
+    if (description == null) {
+      return;
+    }
+    try (CoordinatorClient coordinator =
+        new CoordinatorClient(table, transactionalId, description.coordinatorId())) {
+      CoordinatorClient.Producer producer =
+          coordinator.initializeProducer(description.transactionTimeoutMs());
+      KafkaHangingTransaction transaction = recordTransaction(groups).orElse(null);
+      if (transaction == null) {
+        return;
+      }
+      LOGGER.warn(
+          "{}: aborting a hanging transaction at the offsets {} and in the groups {}",
+          table,
+          transaction.getFirstOffsetsMap(),
+          transaction.getGroupOffsetsMap().keySet());
+      coordinator.writeAbortMarkers(
+          producer,
+          transaction.getFirstOffsetsMap().keySet().stream()
+              .map(index -> new TopicPartition(table.getTopic(), index))
+              .toList(),
+          transaction.getGroupOffsetsMap().keySet());
+    }
+    awaitCompletion();
+  }
+
+  /** Throws if a partition has no leader, because ending a transaction would make it hang there. */
+  TopicLayout readAvailableLayout() {
+    TopicLayout layout = table.readLayout(admin);
+    if (!layout.leaderlessPartitions().isEmpty()) {
+      throw createOutageError(
+          "partition %d has no leader"
+              .formatted(layout.leaderlessPartitions().getFirst().partition()));
+    }
+    return layout;
+  }
+
+  /** Returns the first offsets of the matching open transactions, by partition index. */
+  private Map<Integer, Long> findOpenOffsets(BiPredicate<Integer, ProducerState> isMatch) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    awaitResult(admin.describeProducers(readAvailableLayout().partitions()).all())
+        .orElse(Map.of())
+        .forEach(
+            (partition, state) -> {
+              for (ProducerState producer : state.activeProducers()) {
+                if (producer.currentTransactionStartOffset().isPresent()
+                    && isMatch.test(partition.partition(), producer)) {
+                  offsets.put(
+                      partition.partition(), producer.currentTransactionStartOffset().getAsLong());
+                }
+              }
+            });
+    return offsets;
+  }
+
+  private <T> Optional<T> awaitResult(Future<T> result) {
+    return table.runRequest(
+        () -> {
+          try {
+            return Optional.of(result.get());
+          } catch (ExecutionException e) {
+            if (e.getCause() instanceof UnsupportedVersionException
+                || e.getCause() instanceof TransactionalIdNotFoundException) {
+              return Optional.empty();
+            }
+            // A restarted broker can lack a partition that the metadata has just listed.
+            throw e.getCause() instanceof RetriableException ? new TimeoutException(e) : e;
+          }
+        });
+  }
+
+  private KeelsonException createOutageError(String cause) {
+    return new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, table + ": " + cause);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.keelson.connectors.kafka.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.protocol.connector.KafkaHangingTransaction;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+
+/** The files about one sink topic in the cluster's storage. A recreated topic has none. */
+record TopicFiles(ConnectorContext context, String topic, Uuid topicId) {
+  CommitIntents locateIntents(SinkCommit commit) {
+    return new CommitIntents(
+        context.objectStore(),
+        commit.isStream()
+            ? getUri("kafka-intents-v1") + "/" + commit.ownerId()
+            : getBatchUri(commit) + "/intents");
+  }
+
+  MarkerCopy locateMarkerCopy(SinkCommit commit) {
+    return commit.isStream()
+        ? locateStreamMarkerCopy()
+        : new MarkerCopy(context.objectStore(), getBatchUri(commit) + "/marker");
+  }
+
+  MarkerCopy locateStreamMarkerCopy() {
+    return new MarkerCopy(context.objectStore(), getUri("kafka-markers-v1"));
+  }
+
+  /** Deletes the files of an ended job's batch commits, whose owner ids start with its id. */
+  static void deleteBatchFiles(ConnectorContext context, String topic, String jobId) {
+    for (String ownerId : listBatchFiles(context, topic).keySet()) {
+      if (ownerId.equals(jobId) || ownerId.startsWith(jobId + "-")) {
+        context
+            .objectStore()
+            .deleteDirectory(getBatchDirectoryUri(context, topic) + "/" + ownerId, _ -> false);
+      }
+    }
+  }
+
+  /** Returns the batch owners that have an intent but no copy of their marker. */
+  Set<String> listUnconfirmedBatchOwners() {
+    return Maps.filterValues(
+            listBatchFiles(context, topic),
+            files -> files.stream().noneMatch(file -> file.uri().endsWith("/marker")))
+        .keySet();
+  }
+
+  /** Returns the files by owner id. */
+  private static Map<String, List<ObjectMetadata>> listBatchFiles(
+      ConnectorContext context, String topic) {
+    String directoryUri = getBatchDirectoryUri(context, topic);
+    return context.objectStore().listObjects(directoryUri).stream()
+        .collect(
+            Collectors.groupingBy(
+                object -> object.uri().substring(directoryUri.length() + 1).split("/", 2)[0]));
+  }
+
+  /**
+   * Returns the partition count that the topic had at the first write of a key. With a later count,
+   * a key's update or deletion would go to another partition than its earlier record.
+   */
+  int pinKeyPartitionCount(int currentCount) {
+    ObjectStore store = context.objectStore();
+    String uri = getStateUri("key-partition-count");
+    if (store.getMetadata(uri).isEmpty()) {
+      store.putIfAbsent(uri, Integer.toString(currentCount).getBytes(UTF_8));
+    }
+    return Integer.parseInt(new String(store.readObject(uri).orElseThrow(), UTF_8).strip());
+  }
+
+  /** These records are never deleted, because only a broker's failure during a commit adds one. */
+  List<KafkaHangingTransaction> listHangingTransactions() {
+    ObjectStore store = context.objectStore();
+    return store.listObjects(getStateUri("hanging")).stream()
+        .flatMap(object -> store.readObject(object.uri()).stream())
+        .map(
+            bytes ->
+                Messages.parseMessage(KafkaHangingTransaction.parser(), ByteString.copyFrom(bytes)))
+        .toList();
+  }
+
+  void addHangingTransaction(KafkaHangingTransaction transaction) {
+    byte[] content = transaction.toByteArray();
+    context
+        .objectStore()
+        .writeObject(getStateUri("hanging/" + UUID.nameUUIDFromBytes(content)), content);
+  }
+
+  /** Returns whether the topic is known to have no hanging records of an earlier release. */
+  boolean isChecked() {
+    return context.objectStore().getMetadata(getStateUri("checked")).isPresent();
+  }
+
+  void markChecked() {
+    if (!isChecked()) {
+      context.objectStore().writeObject(getStateUri("checked"), new byte[] {'1'});
+    }
+  }
+
+  private String getStateUri(String name) {
+    return getUri("kafka-topics-v1") + "/" + name;
+  }
+
+  private String getUri(String directoryName) {
+    return "%s/%s/%s-%s".formatted(context.storageUri(), directoryName, topic, topicId);
+  }
+
+  private String getBatchUri(SinkCommit commit) {
+    return "%s/%s/%s".formatted(getBatchDirectoryUri(context, topic), commit.ownerId(), topicId);
+  }
+
+  private static String getBatchDirectoryUri(ConnectorContext context, String topic) {
+    return "%s/kafka-batches-v1/%s".formatted(context.storageUri(), topic);
+  }
+}

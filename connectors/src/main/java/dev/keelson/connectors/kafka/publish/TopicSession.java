@@ -1,0 +1,167 @@
+package dev.keelson.connectors.kafka.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.TopicLayout;
+import dev.keelson.connectors.publish.FencingChecks;
+import dev.keelson.protocol.connector.KafkaIntent;
+import dev.keelson.spi.publish.FencingToken;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * The exclusive use of a topic by one publisher of a cluster. All of them have one transactional id
+ * per topic, which is also the name of the group that stores the fencing token. Whoever changes the
+ * topic's state has opened its own session first, which makes the broker reject this one. What a
+ * session has read is therefore still true when one of its transactions commits.
+ */
+final class TopicSession implements AutoCloseable {
+  private final KafkaTable table;
+  private final HangingTransactions transactions;
+  private final GroupOffsets offsets;
+  private final FencingToken token;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final Set<String> writtenGroups = new HashSet<>();
+  private boolean hasSentRecords;
+
+  private TopicSession(HangingTransactions transactions, FencingToken token) {
+    this.transactions = transactions;
+    this.token = token;
+    table = transactions.table();
+    offsets = new GroupOffsets(table, transactions.admin());
+    producer = table.createProducer(transactions.transactionalId());
+  }
+
+  /** Opens a session in which nothing hangs in the topic's partitions or in {@code groups}. */
+  static TopicSession openSession(
+      HangingTransactions transactions, FencingToken token, Collection<String> groups) {
+    for (boolean hasAborted = false; ; hasAborted = true) {
+      TopicSession session = new TopicSession(transactions, token);
+      try {
+        // A stale publisher would abort its successor's work.
+        session.checkToken(false);
+        transactions.recordTransaction(groups);
+        session.producer.initTransactions();
+        var hanging = transactions.recordTransaction(groups).orElse(null);
+        // An offset that is still pending after the abort is in another cluster's transaction.
+        if (hanging == null || (hasAborted && hanging.getFirstOffsetsCount() == 0)) {
+          session.producer.beginTransaction();
+          return session;
+        }
+      } catch (RuntimeException e) {
+        session.close();
+        throw e;
+      }
+      session.close();
+      if (hasAborted) {
+        throw new KeelsonException(
+            ErrorCode.SERVICE_UNAVAILABLE,
+            transactions.table() + ": a hanging transaction remains after its abort");
+      }
+      transactions.abortTransaction(groups);
+    }
+  }
+
+  TopicFiles getFiles() {
+    return transactions.files();
+  }
+
+  /**
+   * The epoch is the offset of the token's group, and the attempt is its metadata, if it has any.
+   */
+  void checkToken(boolean awaitsTransactions) {
+    OffsetAndMetadata state =
+        offsets.readOffset(transactions.transactionalId(), awaitsTransactions);
+    long attempt = state.metadata().isEmpty() ? 0 : Long.parseLong(state.metadata());
+    FencingChecks.checkToken(token, state.offset(), attempt, table.toString());
+  }
+
+  /** Throws if the topic is not the one that this session was opened on. The producer would not. */
+  TopicLayout checkTopic() {
+    TopicLayout layout = transactions.readAvailableLayout();
+    if (!layout.topicId().equals(getFiles().topicId())) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE, table + " was deleted and created again during a commit");
+    }
+    return layout;
+  }
+
+  TransactionRecords startRecords(int partitionCount, Set<Integer> skippedPartitions) {
+    if (!hasSentRecords) {
+      getFiles().markChecked();
+      hasSentRecords = true;
+    }
+    return new TransactionRecords(producer, partitionCount, skippedPartitions);
+  }
+
+  void writeState(String group, OffsetAndMetadata state) {
+    writtenGroups.add(group);
+    offsets.writeOffset(producer, group, state);
+  }
+
+  /** Commits the writes since the last call with the token, and waits until they are visible. */
+  void commitTransaction() {
+    commitToken();
+    if (!transactions.awaitCompletion()) {
+      // The coordinator starts a transaction only after it has written the markers of the last.
+      commitToken();
+    }
+    for (String group : writtenGroups) {
+      if (offsets.isPending(group)) {
+        throw createPendingError(group);
+      }
+    }
+    writtenGroups.clear();
+  }
+
+  /** Commits the records of {@code intent} together with {@code marker}. */
+  void commitRecords(KafkaIntent intent, String group, OffsetAndMetadata marker) {
+    writeState(group, marker);
+    // Deleting the topic after this check deletes the marker too.
+    checkTopic();
+    commitTransaction();
+    transactions.checkCommitted(intent);
+    if (offsets
+        .findOffset(group, true)
+        .filter(state -> state.offset() >= marker.offset())
+        .isEmpty()) {
+      throw createPendingError(group);
+    }
+  }
+
+  private void commitToken() {
+    writeState(
+        transactions.transactionalId(),
+        new OffsetAndMetadata(token.epoch(), Long.toString(token.attempt())));
+    producer.commitTransaction();
+    // This sends nothing, so no transaction is open at the coordinator until the next write.
+    producer.beginTransaction();
+  }
+
+  private KeelsonException createPendingError(String group) {
+    return new KeelsonException(
+        ErrorCode.SERVICE_UNAVAILABLE,
+        "%s: the offset of group %s does not show the committed transaction"
+            .formatted(table, group));
+  }
+
+  /** No retry follows a rejection, and an open transaction blocks consumers until its timeout. */
+  void abortTransaction(KeelsonException cause) {
+    try {
+      producer.abortTransaction();
+    } catch (KafkaException | IllegalStateException e) {
+      cause.addSuppressed(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.keelson.connectors.kafka.read;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.protocol.connector.KafkaRecordIdentity;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what has become of transactional records that a broker has acknowledged. */
+public record RecordProbe(KafkaTable table, Admin admin) {
+  /** What a partition shows at the offset of a record. */
+  public enum RecordState {
+    COMMITTED,
+    ABORTED,
+    /** Retention or compaction has removed the record, whatever its outcome was. */
+    DELETED,
+    /** The partition was truncated or restored: it ends earlier, or has another record there. */
+    LOST
+  }
+
+  /** Returns the checksum by which {@link #readStates} recognizes a record's value. */
+  public static int computeChecksum(byte @Nullable [] value) {
+    return value == null ? 0 : computeChecksum(value, 0, value.length);
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, Math.max(0, length));
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * Returns the states of {@code records}, which are in different partitions, by partition index.
+   * Throws {@code SERVICE_UNAVAILABLE} if an open transaction hides one of them.
+   */
+  public Map<Integer, RecordState> readStates(List<KafkaRecordIdentity> records) {
+    List<TopicPartition> partitions = table.readLayout(admin).partitions();
+    Map<TopicPartition, Long> startOffsets =
+        OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
+    Map<TopicPartition, Long> endOffsets =
+        OffsetSelector.selectHighWatermark().resolveOffsets(table, admin, partitions);
+    Map<Integer, RecordState> states = new HashMap<>();
+    Map<Integer, KafkaRecordIdentity> unreadRecords = new TreeMap<>();
+    for (KafkaRecordIdentity record : records) {
+      TopicPartition partition = new TopicPartition(table.getTopic(), record.getPartition());
+      if (record.getOffset() >= endOffsets.getOrDefault(partition, 0L)) {
+        states.put(record.getPartition(), RecordState.LOST);
+      } else if (record.getOffset() < startOffsets.getOrDefault(partition, 0L)) {
+        states.put(record.getPartition(), RecordState.DELETED);
+      } else {
+        unreadRecords.put(record.getPartition(), record);
+      }
+    }
+    states.putAll(table.runRequest(() -> fetchStates(unreadRecords)));
+    return states;
+  }
+
+  private Map<Integer, RecordState> fetchStates(Map<Integer, KafkaRecordIdentity> unreadRecords) {
+    Map<Integer, RecordState> states = new HashMap<>();
+    try (BatchDecompressor decompressor = new BatchDecompressor();
+        PartitionFetcher fetcher =
+            new PartitionFetcher(
+                table,
+                KafkaTable.REQUEST_TIMEOUT,
+                (_, _, reason) -> {
+                  throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, reason);
+                })) {
+      unreadRecords.forEach(
+          (index, record) ->
+              fetcher.addPartition(
+                  new PartitionCursor(
+                      table.getTopic(),
+                      PartitionCursor.createPosition(Uuid.ZERO_UUID, index, record.getOffset()))));
+      while (!unreadRecords.isEmpty()) {
+        FetchedBatches batches = fetcher.pollBatches(KafkaTable.REQUEST_TIMEOUT).poll();
+        if (batches == null) {
+          KafkaRecordIdentity record = unreadRecords.values().iterator().next();
+          throw new KeelsonException(
+              ErrorCode.SERVICE_UNAVAILABLE,
+              "%s: offset %d of partition %d is unreadable, or an open transaction hides it"
+                  .formatted(table, record.getOffset(), record.getPartition()));
+        }
+        int index = batches.getPartition().partition();
+        KafkaRecordIdentity record = unreadRecords.remove(index);
+        if (record != null) {
+          fetcher.removePartition(index);
+          states.put(index, classifyRecord(batches, decompressor, record));
+        }
+      }
+    }
+    return states;
+  }
+
+  private static RecordState classifyRecord(
+      FetchedBatches batches, BatchDecompressor decompressor, KafkaRecordIdentity record) {
+    long offset = record.getOffset();
+    RecordBatch batch = batches.getFirstUnreadBatch().orElseThrow();
+    if (batch.baseOffset() > offset || Integer.valueOf(0).equals(batch.countOrNull())) {
+      return RecordState.DELETED;
+    }
+    if (batch.isControlBatch() || !batch.isTransactional()) {
+      return RecordState.LOST;
+    }
+    ValueFinder finder = new ValueFinder(offset);
+    batches.readBatch(decompressor, finder);
+    if (!finder.isCommitted) {
+      return RecordState.ABORTED;
+    }
+    if (finder.checksum.isEmpty()) {
+      return RecordState.DELETED;
+    }
+    return !record.hasChecksum() || record.getChecksum() == finder.checksum.getAsInt()
+        ? RecordState.COMMITTED
+        : RecordState.LOST;
+  }
+
+  /** Computes the checksum of the value at one offset. An aborted batch yields no values. */
+  private static final class ValueFinder implements FetchedBatches.ValueConsumer {
+    private final long recordOffset;
+    private byte[] bytes = {};
+    boolean isCommitted;
+    OptionalInt checksum = OptionalInt.empty();
+
+    ValueFinder(long recordOffset) {
+      this.recordOffset = recordOffset;
+    }
+
+    @Override
+    public void startValues(byte[] bytes) {
+      this.bytes = bytes;
+      isCommitted = true;
+    }
+
+    @Override
+    public void acceptValue(long offset, int start, int length) {
+      if (offset == recordOffset) {
+        checksum = OptionalInt.of(computeChecksum(bytes, start, length));
+      }
+    }
+
+    @Override
+    public void finishValues() {}
+  }
+}

@@ -1,0 +1,501 @@
+package dev.keelson.connectors.kafka;
+
+import static dev.keelson.connectors.TestTables.TOKEN;
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.CharMatcher;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Broker 1 is the coordinator and leads partition 0 of the sink, and broker 2 leads partition 1.
+ */
+@Timeout(180)
+class KafkaCommitFaultTest {
+  /** This many records without a key reach both partitions. */
+  private static final int ROW_COUNT = 3000;
+
+  private static RequestProxy proxy;
+  private static KafkaServer first;
+  private static KafkaServer second;
+  private static Admin admin;
+
+  @TempDir private Path directory;
+  private final String topic = "t" + UUID.randomUUID();
+  private TestTables tables;
+  private TableDefinition table;
+
+  @BeforeAll
+  static void startBrokers() throws Exception {
+    int controllerPort = LoopbackPorts.findFreePort();
+    String properties =
+        """
+        controller.quorum.voters=1@127.0.0.1:%d
+        broker.heartbeat.interval.ms=200
+        """
+            .formatted(controllerPort);
+    proxy = new RequestProxy();
+    first =
+        KafkaServer.start(
+            port ->
+                properties
+                    + "listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d\n"
+                        .formatted(port, controllerPort)
+                    + proxy.attachBroker(port));
+    for (String name : List.of("__consumer_offsets", "__transaction_state")) {
+      first.createTopic(
+          new NewTopic(name, 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    }
+    second =
+        KafkaServer.start(
+            port ->
+                properties
+                    + "node.id=2\nprocess.roles=broker\nlisteners=PLAINTEXT://127.0.0.1:"
+                    + port);
+    admin = first.createAdmin();
+  }
+
+  @AfterAll
+  static void stopBrokers() throws IOException {
+    admin.close(Duration.ZERO);
+    second.close();
+    first.close();
+    proxy.close();
+  }
+
+  @BeforeEach
+  void createTable() throws Exception {
+    createTopic();
+    tables = new TestTables(directory);
+    table =
+        TestTables.defineTable(
+            List.of(new Field("id", DataType.BIGINT)),
+            "connector",
+            "kafka",
+            "topic",
+            topic,
+            "properties.bootstrap.servers",
+            first.getBootstrapServers());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true"})
+  void resendsOnlyThePartitionThatGotNoCommitMarker(boolean isStream, boolean deletesRecords)
+      throws Exception {
+    SinkCommit commit = stageCommit(1, isStream, 0);
+    leaveHangingCommit(commit);
+    List<Long> ids = new ArrayList<>();
+    if (deletesRecords) {
+      ids.addAll(readIds());
+      deleteRecords(0);
+    }
+
+    publishCommit(commit);
+    publishCommit(commit);
+
+    ids.addAll(readIds());
+    assertThat(ids.stream().sorted().toList()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void doesNotAbortHangingRecordsOfEarlierRelease() throws Exception {
+    SinkCommit commit = stageCommit(1, false, 0);
+    leaveHangingCommit(commit);
+    for (Path file : findFiles("/kafka-")) {
+      Files.delete(file);
+    }
+
+    assertFailure(ErrorCode.SERVICE_UNAVAILABLE, () -> publishCommit(commit), "earlier version");
+  }
+
+  @Test
+  void doesNotCommitRecordsThatGotNoAbortMarker() throws Exception {
+    SinkCommit commit = stageCommit(1, false, 0);
+    injectBeforeCommit(
+        () -> {
+          stopSecondBroker();
+          abortTransaction();
+          restartSecondBroker();
+          return true;
+        });
+    assertAttemptFails(commit);
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void returnsFromStreamCommitOnlyAfterItsTransactionMarkers() {
+    AtomicBoolean hasForwardedMarkers = new AtomicBoolean();
+    injectAfterRecords(
+        ApiKeys.WRITE_TXN_MARKERS,
+        () -> {
+          Thread.sleep(500);
+          hasForwardedMarkers.set(true);
+          return true;
+        });
+
+    publishCommit(stageCommit(1, true, 0));
+
+    assertThat(hasForwardedMarkers).isTrue();
+    assertThat(readIds()).hasSize(ROW_COUNT);
+  }
+
+  @Test
+  void writesIntentBeforeMarker() {
+    List<Path> intents = new CopyOnWriteArrayList<>();
+    injectAfterRecords(
+        ApiKeys.TXN_OFFSET_COMMIT,
+        () -> {
+          intents.addAll(findFiles("/kafka-intents-v1/"));
+          return true;
+        });
+
+    publishCommit(stageCommit(1, true, 0));
+
+    assertThat(intents).hasSize(1);
+  }
+
+  @Test
+  void doesNotRepeatBatchCommitWhoseMarkerAndRecordsHaveExpired() throws Exception {
+    SinkCommit commit = stageCommit(1, false, 0);
+    publishCommit(commit);
+    expireMarker(commit);
+    deleteRecords(0, 1);
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEmpty();
+    sweepJob("job");
+    assertThat(findFiles("/kafka-batches-v1/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsAbortedCommitWhoseMarkerHasExpired(boolean isStream) throws Exception {
+    SinkCommit commit = stageCommit(1, isStream, 0);
+    injectBeforeCommit(
+        () -> {
+          abortTransaction();
+          return true;
+        });
+    assertAttemptFails(commit);
+    expireMarker(commit);
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void ignoresMarkerCopyThatPrecedesTheLastCommit() throws Exception {
+    SinkCommit commit = stageCommit(2, true, ROW_COUNT);
+    try (SinkCommitter committer = createCommitter()) {
+      committer.publishCommit(stageCommit(1, true, 0));
+      sweepJob("other");
+      committer.publishCommit(commit);
+    }
+    expireMarker(commit);
+
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> committer.verifyCommit(new SinkCommit("job", 2, true, List.of())),
+          "holds commit 2");
+      committer.verifyCommit(new SinkCommit("job", 3, true, List.of()));
+      committer.publishCommit(commit);
+    }
+    assertThat(readIds()).isEqualTo(listIds(2 * ROW_COUNT));
+  }
+
+  @Test
+  void keepsKeysInTheirPartitionsWhenTopicGrows() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    publishCommit(stageCommit(1, true, 0));
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    waitForLeaderCount(3);
+
+    publishCommit(stageCommit(2, true, 0));
+
+    List<ConsumerRecord<String, String>> records = readRecords();
+    assertThat(records.size()).isEqualTo(2 * ROW_COUNT);
+    assertThat(records.stream().map(record -> record.key() + record.partition()).distinct().count())
+        .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void detectsTopicThatIsRecreatedDuringCommit() {
+    try (SinkCommitter committer = createCommitter()) {
+      committer.publishCommit(stageCommit(1, true, 0));
+      injectAfterRecords(
+          ApiKeys.TXN_OFFSET_COMMIT,
+          () -> {
+            admin.deleteTopics(List.of(topic)).all().get();
+            createTopic();
+            return true;
+          });
+
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> committer.publishCommit(stageCommit(2, true, 0)),
+          "holds commit 0");
+    }
+  }
+
+  @Test
+  void detectsRestoredTopicThatHasNoMarker() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    sweepJob("job");
+    second.kill();
+    second.truncateLog(topic, 1);
+    restartSecondBroker();
+    expireMarker(commit);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT, () -> publishCommit(stageCommit(2, true, 0)), "restored");
+  }
+
+  @Test
+  void refusesStreamJobOfAnotherClusterDuringFirstCommit() {
+    TestTables otherTables = new TestTables(directory.resolve("other"));
+    SinkCommit otherCommit =
+        new SinkCommit(
+            "other",
+            1,
+            true,
+            otherTables.stageRows(table, Mode.APPEND, "other", List.of(createRow(-1L))));
+    try (SinkCommitter committer = createCommitter();
+        SinkCommitter otherCommitter =
+            otherTables
+                .createSink(table, Mode.APPEND)
+                .createCommitter(new FencingToken("other", 1))) {
+      committer.publishAcceptedRows(
+          stageCommit(1, true, 0),
+          _ ->
+              assertFailure(
+                  ErrorCode.SINK_CONFLICT,
+                  () -> otherCommitter.publishCommit(otherCommit),
+                  "stream job job"));
+    }
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  private void leaveHangingCommit(SinkCommit commit) throws Exception {
+    injectBeforeCommit(
+        () -> {
+          stopSecondBroker();
+          return true;
+        });
+    try {
+      assertAttemptFails(commit);
+    } finally {
+      restartSecondBroker();
+    }
+  }
+
+  /** A committer that has not been used before makes only one attempt. */
+  private void assertAttemptFails(SinkCommit commit) {
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(ErrorCode.SERVICE_UNAVAILABLE, () -> committer.publishCommit(commit), topic);
+    }
+  }
+
+  private void injectBeforeCommit(Callable<Boolean> fault) {
+    injectAfterRecords(ApiKeys.END_TXN, fault);
+  }
+
+  /** The producer's timeout is raised, so that it outlasts a fault that restarts a broker. */
+  private void injectAfterRecords(ApiKeys request, Callable<Boolean> fault) {
+    table =
+        table.toBuilder()
+            .putOptions("properties.max.block.ms", "100000")
+            .putOptions("properties.request.timeout.ms", "100000")
+            .putOptions("properties.default.api.timeout.ms", "100000")
+            .build();
+    proxy.injectFault(
+        ApiKeys.PRODUCE,
+        () -> {
+          proxy.injectFault(request, fault);
+          return true;
+        });
+  }
+
+  private void createTopic() throws Exception {
+    first.createTopic(new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(2))));
+    waitForLeaderCount(2);
+  }
+
+  private void stopSecondBroker() throws Exception {
+    second.stop();
+    waitForLeaderCount(1);
+    second.kill();
+  }
+
+  private void restartSecondBroker() throws Exception {
+    second.restart();
+    waitForLeaderCount(2);
+  }
+
+  /** Each request may reach either broker, so several consecutive responses must agree. */
+  private void waitForLeaderCount(int expectedCount) throws InterruptedException {
+    for (int matchCount = 0; matchCount < 10; ) {
+      List<TopicPartitionInfo> partitions =
+          admin
+              .describeTopics(List.of(topic))
+              .topicNameValues()
+              .values()
+              .iterator()
+              .next()
+              .toCompletionStage()
+              .thenApply(description -> description.partitions())
+              .exceptionally(_ -> List.of())
+              .toCompletableFuture()
+              .join();
+      long leaderCount =
+          partitions.stream()
+              .filter(partition -> partition.leader() != null && !partition.leader().isEmpty())
+              .count();
+      matchCount = leaderCount == expectedCount ? matchCount + 1 : 0;
+      Thread.sleep(10);
+    }
+  }
+
+  private void abortTransaction() throws Exception {
+    admin.fenceProducers(List.of("keelson-v1-" + topic + "-epoch-cluster")).all().get();
+  }
+
+  private void expireMarker(SinkCommit commit) throws Exception {
+    String group = "keelson-v1-" + topic + (commit.isStream() ? "-stream" : "-batch-job");
+    admin.deleteConsumerGroups(List.of(group)).all().get();
+  }
+
+  private void deleteRecords(int... partitionIndexes) throws Exception {
+    for (int index : partitionIndexes) {
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, index), RecordsToDelete.beforeOffset(-1)))
+          .all()
+          .get();
+    }
+  }
+
+  private SinkCommitter createCommitter() {
+    return tables.createSink(table, Mode.APPEND).createCommitter(TOKEN);
+  }
+
+  /** Publishes as a new publisher does. */
+  private void publishCommit(SinkCommit commit) {
+    try (SinkCommitter committer = createCommitter()) {
+      committer.fenceTable();
+      committer.publishCommit(commit);
+    }
+  }
+
+  private void sweepJob(String jobId) {
+    try (SinkCommitter committer = createCommitter()) {
+      committer.deleteStagedData(jobId, List.of());
+    }
+  }
+
+  private SinkCommit stageCommit(long sequenceNumber, boolean isStream, long firstId) {
+    List<List<Object>> rows =
+        listIds(ROW_COUNT).stream().map(id -> createRow(firstId + id)).toList();
+    return new SinkCommit(
+        "job", sequenceNumber, isStream, tables.stageRows(table, Mode.APPEND, "job", rows));
+  }
+
+  private static List<Long> listIds(int count) {
+    return LongStream.range(0, count).boxed().toList();
+  }
+
+  private List<Path> findFiles(String pathFragment) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(
+              file ->
+                  Files.isRegularFile(file)
+                      && ("/" + directory.relativize(file)).contains(pathFragment))
+          .toList();
+    }
+  }
+
+  private List<Long> readIds() {
+    return readRecords().stream()
+        .map(record -> Long.valueOf(CharMatcher.anyOf("-0123456789").retainFrom(record.value())))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns what a {@code read_committed} consumer sees now. */
+  private List<ConsumerRecord<String, String>> readRecords() {
+    Map<String, Object> configuration =
+        Map.of(
+            "bootstrap.servers",
+            first.getBootstrapServers(),
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            10);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(configuration, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList());
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment());
+      List<ConsumerRecord<String, String>> records = new ArrayList<>();
+      while (endOffsets.entrySet().stream()
+          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        consumer.poll(Duration.ofMillis(10)).forEach(records::add);
+      }
+      return records;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keelson.connectors.kafka;
+
+import static dev.keelson.connectors.TestTables.assertFailure;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class KafkaProtocolTest {
+  /** A Kafka client takes the first four bytes for a length of 336 MiB. */
+  private static final byte[] TLS_ALERT = {0x15, 3, 3, 0, 2, 2, 0x50};
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PLAINTEXT", "SASL_PLAINTEXT"})
+  void refusesServerOfAnotherProtocol(String securityProtocol) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> sendAlert(server));
+      TableDefinition table =
+          TestTables.defineTable(
+                  List.of(new Field("id", DataType.BIGINT)),
+                  "connector",
+                  "kafka",
+                  "topic",
+                  "events")
+              .toBuilder()
+              .putOptions("properties.bootstrap.servers", "127.0.0.1:" + server.getLocalPort())
+              .putOptions("properties.security.protocol", securityProtocol)
+              .build();
+      var source = (TableSource.Unbounded) new TestTables(directory).createSource(table);
+
+      assertFailure(
+          ErrorCode.INVALID_OPTION,
+          source::resolveStartPositions,
+          "does not answer in Kafka's protocol");
+    }
+  }
+
+  private static void sendAlert(ServerSocket server) {
+    try (Socket client = server.accept()) {
+      client.getOutputStream().write(TLS_ALERT);
+      client.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // The client has closed the connection.
+    }
+  }
+}
