@@ -252,7 +252,7 @@ class CommitProtocolTest {
         .isInstanceOf(LeadershipLostException.class);
     fixture.failOver();
 
-    refuseStep("before publish a");
+    refuseStep("before fence a");
     fixture.runCoordinator();
     assertThat(getWaitCause("job")).contains("earlier commit");
     fixture.stepHook = _ -> {};
