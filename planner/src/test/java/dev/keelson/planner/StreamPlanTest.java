@@ -3,17 +3,25 @@ package dev.keelson.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,6 +197,156 @@ final class StreamPlanTest {
       assertThat(runner.getCommittedRows(0))
           .map(row -> row.subList(1, 3).toString())
           .containsExactlyInAnyOrder("[1, 10]", "[2, null]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, COUNT(*) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY k, window_end",
+        "SELECT k, COUNT(*) FROM TABLE(SESSION(TABLE a PARTITION BY k, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY k, window_end",
+        "SELECT k, COUNT(*) OVER (PARTITION BY k ORDER BY t RANGE INTERVAL '1' MINUTE PRECEDING) FROM a",
+        "SELECT k, 1 FROM (SELECT DISTINCT k, FLOOR(t TO MINUTE) FROM a)"
+      })
+  void resetWatermarkAcceptsOnlyTimesWithoutExpiredState(String query) {
+    String script =
+        "SET 'stream.state.retention' = '1 s';"
+            + APPEND_SINK
+            + DEAD_LETTER_TABLE
+            + "INSERT INTO sink "
+            + query;
+    try (LocalStreamRunner runner = startPastFirstWindow(script)) {
+      runner.editCheckpoint(checkpoint -> checkpoint.setEffectiveWatermarkMicros(0));
+      runner.restart(planScript(script));
+      runner.takeCheckpoint();
+      runner.restart(planScript(script));
+      runner.addRows("a", EventTables.createEvent(1, START_TIME.plusSeconds(59)));
+      runner.addRows("a", EventTables.createEvent(3, START_TIME.plusMinutes(10)));
+      runner.addRows("a", EventTables.createEvent(2, START_TIME.plusHours(1)));
+      runner.takeCheckpoint();
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0))
+          .map(List::toString)
+          .filteredOn(row -> !row.startsWith("[2"))
+          .containsExactly("[1, 1]", "[3, 1]");
+      assertThat(runner.getCommittedRows(1))
+          .singleElement()
+          .asString()
+          .contains("before the watermark was reset");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          TIMESTAMP_LTZ(3) | TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '1' DAY)) GROUP BY window_start
+          TIMESTAMP_LTZ(3) | TABLE(SESSION(TABLE a, DESCRIPTOR(t), INTERVAL '1' HOUR)) GROUP BY window_end
+          TIMESTAMP_LTZ(3) | a GROUP BY CAST(t AS DATE)
+          TIMESTAMP(3) | a GROUP BY TO_DATE(t)
+          TIMESTAMP(3) | a GROUP BY DATE_TRUNC('days', t)
+          TIMESTAMP(3) | a GROUP BY DATE_TRUNC('month', CAST(t AS DATE))
+          DATE | a GROUP BY t
+          """)
+  void groupByTimeBecomesFinalAfterItsLastEvent(String timeType, String groups) {
+    String script =
+        tables.defineTables(true).replace("TIMESTAMP(3)", timeType)
+            + APPEND_SINK
+            + "INSERT INTO sink SELECT 1, COUNT(*) FROM "
+            + groups;
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(
+            LocalJobRunner.planScript(script, Map.of(), directory), directory, random)) {
+      for (long day : new long[] {30, 30, 32}) {
+        LongColumn time =
+            new LongColumn(
+                1, new long[] {timeType.equals("DATE") ? day : TimeUnit.DAYS.toMicros(day)}, null);
+        runner.addRows("a", new RowBatch(1, Collections.nCopies(7, time).toArray(Column[]::new)));
+        runner.takeCheckpoint();
+        runner.takeCheckpoint();
+      }
+
+      assertThat(runner.getCommittedRows(0)).hasToString("[[1, 2]]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BIGINT", "VARCHAR"})
+  void refusesWatermarkOnOtherType(String timeType) {
+    String script =
+        tables.defineTables(true).replace("TIMESTAMP(3)", timeType)
+            + APPEND_SINK
+            + "INSERT INTO sink SELECT 1, COUNT(*) FROM a GROUP BY t";
+
+    assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
+        .hasMessageContaining("expected TIMESTAMP");
+  }
+
+  @Test
+  void readsColumnsThatOnlyDeadLettersNeedAsText() {
+    PlanNode source =
+        planScript(APPEND_SINK + DEAD_LETTER_TABLE + WINDOW_COUNTS)
+            .getStream()
+            .getStages(0)
+            .getFragment()
+            .getNodes(0);
+
+    assertThat(source.getStream().getSource().getTable().getColumnsList())
+        .map(column -> column.getType().getKind())
+        .containsExactly(
+            "VARCHAR", "INTEGER", "VARCHAR", "VARCHAR", "VARCHAR", "VARCHAR", "TIMESTAMP");
+  }
+
+  @Test
+  void verifiesRowsOfReloadedTable() {
+    String script =
+        UPSERT_SINK
+            + "INSERT INTO sink SELECT k, SUM(n * x) FROM (SELECT k, COUNT(*) AS n FROM a GROUP BY k) JOIN numbers AS r (x) ON k = x GROUP BY k";
+    JobPlan.Builder unchanged = planScript(script).toBuilder();
+    JobPlan.Builder changed =
+        LocalJobRunner.planScript(
+            tables.defineTables(true).replace("'6'", "'7'") + script, Map.of(), directory)
+            .toBuilder();
+    Stream.of(unchanged, changed)
+        .forEach(
+            plan -> plan.getStreamBuilder().getSettingsBuilder().addVerifiedTableNames("numbers"));
+    try (LocalStreamRunner runner = startPastFirstWindow(script)) {
+      runner.restart(unchanged.build());
+
+      assertThatThrownBy(() -> runner.restart(changed.build()))
+          .hasMessageContaining("other rows from the tables [numbers]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ROUND(CAST(k AS DOUBLE) / 2, 0) = 3
+          TO_CHAR(t, 'YYYY-MON SSSS') = '2021-Jan 0000'
+          YEAR(TO_DATE(CONCAT('8', k, '-01-01'), 'YY-MM-DD')) = 2085
+          NOT REGEXP_LIKE(CAST(k AS VARCHAR), '[[:digit:]]')
+          DAYNAME(t) = 'Monday'
+          """)
+  void rewrittenPlanHasResultsOfFirstRelease(String condition) {
+    JobPlan plan =
+        planScript(APPEND_SINK + "INSERT INTO sink SELECT k, 1 FROM a WHERE " + condition);
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      for (int expectedRowCount = 0; expectedRowCount < 2; expectedRowCount++) {
+        runner.addRows("a", EventTables.createEvent(5, START_TIME));
+        runner.takeCheckpoint();
+
+        assertThat(runner.getCommittedRows(0)).hasSize(expectedRowCount);
+        runner.restart(
+            plan.toBuilder()
+                .setStream(FirstReleaseFunctions.rewritePlan(plan.getStream()))
+                .build());
+      }
     }
   }
 

@@ -18,9 +18,11 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -108,13 +110,28 @@ public final class SourceFilter implements MalformedRecordHandler {
   /** Adds rows, whose partitions {@code partitionNames} gives by row index. */
   public void addBatch(RowBatch batch, IntFunction<String> partitionNames) {
     if (source.hasTimeColumn()) {
-      watermarks.addEventTimes(batch.getLongColumn(source.getTimeColumn()), partitionNames);
+      watermarks.addEventTimes(getEventTimes(batch), partitionNames);
     }
     fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch) : batch);
   }
 
-  private RowBatch removeLateRows(RowBatch batch) {
+  /** Returns microseconds. The event time of a DATE is its midnight. */
+  private LongColumn getEventTimes(RowBatch batch) {
     LongColumn times = batch.getLongColumn(source.getTimeColumn());
+    if (!isTimeColumnDate()) {
+      return times;
+    }
+    long[] micros = new long[batch.getRowCount()];
+    Arrays.setAll(micros, rowIndex -> TimeUnit.DAYS.toMicros(times.getLong(rowIndex)));
+    return new LongColumn(micros.length, micros, times.getNulls());
+  }
+
+  private boolean isTimeColumnDate() {
+    return columns.get(source.getTimeColumn()).type().equals(DataType.DATE);
+  }
+
+  private RowBatch removeLateRows(RowBatch batch) {
+    LongColumn times = getEventTimes(batch);
     int firstLateIndex = 0;
     while (firstLateIndex < batch.getRowCount() && !isLate(times, firstLateIndex)) {
       firstLateIndex++;
@@ -126,7 +143,7 @@ public final class SourceFilter implements MalformedRecordHandler {
     int rowCount = 0;
     for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
       if (isLate(times, rowIndex)) {
-        rejectLateRow(batch, rowIndex);
+        rejectLateRow(batch, times, rowIndex);
       } else {
         rowIndexes[rowCount++] = rowIndex;
       }
@@ -168,14 +185,13 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   private @Nullable String formatTime(long micros) {
     return ColumnValues.getText(
-        columns.get(source.getTimeColumn()).type(),
+        isTimeColumnDate() ? DataType.TIMESTAMP : columns.get(source.getTimeColumn()).type(),
         new LongColumn(1, new long[] {micros}, null),
         0);
   }
 
-  private void rejectLateRow(RowBatch batch, int rowIndex) {
+  private void rejectLateRow(RowBatch batch, LongColumn times, int rowIndex) {
     String timeColumnName = columns.get(source.getTimeColumn()).name();
-    LongColumn times = batch.getLongColumn(source.getTimeColumn());
     String reason =
         times.isNull(rowIndex)
             ? "the event time %s is NULL".formatted(timeColumnName)

@@ -198,9 +198,8 @@ public final class JobSubmitter {
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
     if (plan.hasStream()) {
-      submission
-          .setScriptDigest(digests.computeScriptDigest(request))
-          .setHasRetainedTables(plan.getStream().getSettings().getRetainedTableNamesCount() > 0);
+      submission.setScriptDigest(digests.computeScriptDigest(request));
+      StreamAdmission.addStateDescription(plan.getStream(), submission);
       StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
     context.blobs().writeSinks(plan.getSinksList(), submission);

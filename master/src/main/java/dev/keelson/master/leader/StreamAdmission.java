@@ -9,9 +9,13 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.IncompatibleResumeException;
+import dev.keelson.master.stream.Predecessor;
 import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.master.stream.ResumedStream;
+import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
@@ -19,6 +23,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.Collections;
 import java.util.Map;
@@ -26,6 +31,9 @@ import java.util.Optional;
 
 /** Checks a stream job against the job that it resumes and the other stream jobs. Thread-safe. */
 final class StreamAdmission {
+  /** A description stays in the job history, in the memory of every master. */
+  private static final int MAX_DESCRIPTION_BYTES = 128 << 10;
+
   private final LeaderContext context;
 
   StreamAdmission(LeaderContext context) {
@@ -60,17 +68,20 @@ final class StreamAdmission {
   /** Returns {@code plan} with the sink columns that the resumed job's operators write. */
   JobPlan adaptSinks(SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint) {
     return resumesUnchangedScript(request)
-        ? findPlan(getResumableJob(requireNonNull(request.resumeJobId())))
-            .map(
-                previousPlan -> ResumeCompatibility.keepSinkColumns(plan, previousPlan, checkpoint))
-            .orElse(plan)
+        ? ResumedStream.keepSinkColumns(plan, readPredecessor(request, checkpoint))
         : plan;
   }
 
-  private Optional<JobPlan> findPlan(JobRecord job) {
-    return Optional.of(job.getSubmission())
-        .filter(Submission::hasPlan)
-        .map(submission -> context.blobs().readBlob(submission.getPlan(), JobPlan.parser()));
+  private Predecessor readPredecessor(SubmitJobRequest request, StreamCheckpoint checkpoint) {
+    JobRecord job = getResumableJob(requireNonNull(request.resumeJobId()));
+    Optional<JobPlan> plan =
+        Optional.of(job.getSubmission())
+            .filter(Submission::hasPlan)
+            .flatMap(
+                submission ->
+                    context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()))
+            .map(stored -> StoredStreams.upgradePlan(job.getSubmission(), stored, checkpoint));
+    return new Predecessor(job, plan, checkpoint, resumesUnchangedScript(request));
   }
 
   /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
@@ -87,10 +98,8 @@ final class StreamAdmission {
           Reason.INVALID_REQUEST,
           "The script is a batch job; only a stream job can resume another");
     }
-    if (!ResumeCompatibility.hasSameSinks(
-        plan,
-        submission.getTableIdentitiesList(),
-        resumed.getSubmission().getTableIdentitiesList())) {
+    Predecessor predecessor = readPredecessor(request, lastCheckpoint);
+    if (!ResumeCompatibility.hasSameSinks(submission.build(), predecessor)) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script writes %s; expected the sinks of job %s in the same order: %s"
@@ -99,9 +108,10 @@ final class StreamAdmission {
                   resumedJobId,
                   resumed.getSubmission().getTableIdentitiesList()));
     }
-    ResumedStream stream = adaptStream(request, plan, lastCheckpoint, resumed);
+    ResumedStream stream = adaptStream(plan, predecessor);
     StreamCheckpoint checkpoint = stream.checkpoint();
-    if (keepsTableRows(plan)) {
+    addStateDescription(stream.plan(), submission);
+    if (submission.getHasRetainedTables() && ResumedStream.getReloadMode(plan).equals("false")) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
@@ -154,37 +164,30 @@ final class StreamAdmission {
         .setSkipsRejectedRows("skip".equals(options.get(JobOptions.REJECTED_ROWS)));
   }
 
-  private ResumedStream adaptStream(
-      SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint, JobRecord resumed) {
-    Optional<StreamPlan> previousPlan = findPlan(resumed).map(JobPlan::getStream);
-    ResumedStream stream = new ResumedStream(plan.getStream(), checkpoint);
-    if (resumesUnchangedScript(request)) {
-      stream = stream.adaptToUnchangedScript(previousPlan);
+  /** Records what a successor needs to know about the state of {@code plan}. */
+  static void addStateDescription(StreamPlan plan, Submission.Builder submission) {
+    StateDescription.Builder description = StateDescriber.describePlan(plan).toBuilder();
+    submission
+        .clearStateDescription()
+        .setHasRetainedTables(
+            description.getScansList().stream().anyMatch(StateDescription.Scan::getIsRetained));
+    if (description.build().getSerializedSize() > MAX_DESCRIPTION_BYTES) {
+      description.clearScans();
     }
-    Optional<String> incompatibility =
-        ResumeCompatibility.findIncompatibility(stream.plan(), stream.checkpoint());
-    if (incompatibility.isEmpty() && previousPlan.isPresent() && keepsTableRows(plan)) {
-      incompatibility =
-          stream
-              .findChangedRetainedTable(previousPlan.get())
-              .map(
-                  table ->
-                      "it reads other columns of table %s, whose rows the job's state depends on. If those rows have not changed, set '%s' to 'true'"
-                          .formatted(table, JobOptions.RELOAD_TABLES));
-      stream = stream.retainTables(previousPlan.get());
+    if (description.build().getSerializedSize() <= MAX_DESCRIPTION_BYTES) {
+      submission.setStateDescription(description);
     }
-    if (incompatibility.isPresent()) {
+  }
+
+  private static ResumedStream adaptStream(JobPlan plan, Predecessor predecessor) {
+    try {
+      return ResumedStream.resumeJob(plan, predecessor);
+    } catch (IncompatibleResumeException e) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script cannot resume job %s: %s"
-              .formatted(resumed.getJobId(), incompatibility.get()));
+              .formatted(predecessor.job().getJobId(), e.getMessage()));
     }
-    return stream;
-  }
-
-  private static boolean keepsTableRows(JobPlan plan) {
-    return plan.getStream().getSettings().getRetainedTableNamesCount() > 0
-        && !Boolean.parseBoolean(plan.getSettings().getOptionsMap().get(JobOptions.RELOAD_TABLES));
   }
 
   private JobRecord getResumableJob(String jobId) {
@@ -208,7 +211,7 @@ final class StreamAdmission {
     } else if (job.getIsResolved()) {
       return Optional.of("its last checkpoint was never published");
     }
-    return job.hasLastCommit() ? Optional.empty() : Optional.of("it has no checkpoint");
+    return JobRecords.isResumable(job) ? Optional.empty() : Optional.of("it has no checkpoint");
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.keelson.master.commit.CheckpointGarbage;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.raft.LeaderLog;
+import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
@@ -23,6 +24,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +76,12 @@ final class StreamJobManager {
     jobs.put(jobId, new ManagedJob());
     coordinator.addJob(
         new StreamJobDefinition(
-            jobId, plan, directory, checkpoint, publishedCheckpointId, isRecovered),
+            jobId,
+            StoredStreams.upgradePlan(job.getSubmission(), plan, checkpoint),
+            directory,
+            StoredStreams.upgradeCheckpoint(job.getSubmission(), plan, checkpoint, Instant.now()),
+            publishedCheckpointId,
+            isRecovered),
         loop.getNowMillis());
     if (!isRecovered) {
       warnAboutUnboundedState(jobId, plan);

@@ -15,10 +15,12 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentMap;
 import java.util.zip.CRC32C;
+import javax.crypto.AEADBadTagException;
 
 /** Keeps the messages that are too large for the log in durable storage. Thread-safe; blocks. */
 public final class BlobStore {
@@ -145,6 +147,18 @@ public final class BlobStore {
     } catch (InvalidProtocolBufferException e) {
       throw new KeelsonException(
           ErrorCode.CORRUPT_DATA, "A message in the master log is malformed", e);
+    }
+  }
+
+  /** As {@link #readBlob}, but returns nothing for a blob under another encryption key. */
+  public <M> Optional<M> readBlobIfDecryptable(Blob blob, Parser<M> parser) {
+    try {
+      return Optional.of(readBlob(blob, parser));
+    } catch (KeelsonException e) {
+      if (e.getCause() instanceof AEADBadTagException) {
+        return Optional.empty();
+      }
+      throw e;
     }
   }
 

@@ -2,15 +2,9 @@ package dev.keelson.master.stream;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamPlan;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Finds expressions whose result type f316c2a may have derived differently. State files do not
@@ -28,32 +22,11 @@ final class ChangedTypeRules {
       // The plan has only the converted literal, so any operator may have stored it as text.
       return true;
     }
-    record Location(int stageId, int nodeIndex) {}
     // A remainder that is now BIGINT moves the cast of a join key, and with it the stored columns.
     boolean isJoin = StatefulOperator.getKind(operator.getId()).equals("join");
-    Set<Location> visited = new HashSet<>();
-    Deque<Location> pending =
-        new ArrayDeque<>(
-            List.of(new Location(operator.stage().getStageId(), operator.nodeIndex())));
-    while (!pending.isEmpty()) {
-      Location location = pending.remove();
-      if (!visited.add(location)) {
-        continue;
-      }
-      PlanNode node =
-          plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
-      if (node.getProject().getProjectionsList().stream()
-          .anyMatch(output -> mayHaveOtherType(output) || (isJoin && hasBigintRemainder(output)))) {
-        return true;
-      }
-      node.getInputNodesList()
-          .forEach(input -> pending.add(new Location(location.stageId(), input)));
-      if (node.hasExchangeRead()) {
-        ExchangeId exchange = node.getExchangeRead().getExchange();
-        pending.add(new Location(exchange.getStageId(), exchange.getNodeIndex()));
-      }
-    }
-    return false;
+    return operator.listUpstreamNodes(plan).stream()
+        .flatMap(node -> node.getProject().getProjectionsList().stream())
+        .anyMatch(output -> mayHaveOtherType(output) || (isJoin && hasBigintRemainder(output)));
   }
 
   private static boolean hasBigintRemainder(Expression expression) {

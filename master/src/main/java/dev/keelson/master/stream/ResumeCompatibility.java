@@ -1,108 +1,139 @@
 package dev.keelson.master.stream;
 
+import com.google.common.collect.Sets;
+import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SourcePositions;
-import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
-import java.util.Comparator;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableOptions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Decides whether an edited script can continue from another job's checkpoint. */
 public final class ResumeCompatibility {
   private ResumeCompatibility() {}
 
-  /** Returns whether the sinks are the old ones, in order, and at most a new dead-letter table. */
-  public static boolean hasSameSinks(
-      JobPlan plan, List<String> tableIdentities, List<String> oldTableIdentities) {
-    boolean hasDeadLetterSink =
-        plan.getStream().getStagesList().stream()
-            .flatMap(stage -> stage.getFragment().getNodesList().stream())
-            .anyMatch(node -> node.getStream().hasDeadLetter());
-    return tableIdentities.equals(oldTableIdentities)
-        || (hasDeadLetterSink
-            && tableIdentities.subList(0, tableIdentities.size() - 1).equals(oldTableIdentities));
+  /**
+   * Returns whether the sinks of {@code submission} continue the predecessor's, in order, with at
+   * most a new dead-letter table.
+   */
+  public static boolean hasSameSinks(Submission submission, Predecessor predecessor) {
+    int oldCount = predecessor.job().getSubmission().getSinksCount();
+    int addedCount = submission.getSinksCount() - oldCount;
+    return (addedCount == 0 || (addedCount == 1 && submission.getHasDeadLetterSink()))
+        && IntStream.range(0, oldCount)
+            .allMatch(index -> canContinueSink(submission, predecessor, index));
   }
 
   /**
-   * Gives the sinks of an unchanged script the columns of {@code previousPlan} if the job will run
-   * that plan. This version may derive other column types for CREATE TABLE AS.
+   * A sink at another address is accepted if the old one has a published commit. Its verification
+   * then requires the marker of that commit, which identifies the table.
    */
-  public static JobPlan keepSinkColumns(
-      JobPlan plan, JobPlan previousPlan, StreamCheckpoint checkpoint) {
-    if (StatefulOperator.listIds(checkpoint)
-        .containsAll(StatefulOperator.listIds(plan.getStream()))) {
-      return plan;
+  private static boolean canContinueSink(
+      Submission submission, Predecessor predecessor, int sinkIndex) {
+    Submission previous = predecessor.job().getSubmission();
+    int oldIndex =
+        previous.getTableIdentitiesList().indexOf(submission.getTableIdentities(sinkIndex));
+    if (oldIndex < 0) {
+      oldIndex =
+          previous
+              .getCanonicalTableIdentitiesList()
+              .indexOf(submission.getCanonicalTableIdentities(sinkIndex));
     }
-    JobPlan.Builder result = plan.toBuilder();
-    for (int index = 0;
-        index < Math.min(plan.getSinksCount(), previousPlan.getSinksCount());
-        index++) {
-      result
-          .getSinksBuilder(index)
-          .getTableBuilder()
-          .clearColumns()
-          .addAllColumns(previousPlan.getSinks(index).getTable().getColumnsList());
+    if (oldIndex >= 0) {
+      return oldIndex == sinkIndex;
     }
-    return result.build();
+    int unpublishedCount = predecessor.job().getUnpublishedCommitsCount();
+    TableDefinition oldTable = previous.getSinks(sinkIndex).getTable();
+    // Unpublished commits refer to files that are staged under the old path.
+    boolean hasStagedFiles = unpublishedCount > 0 && oldTable.containsOptions(TableOptions.PATH);
+    return !hasStagedFiles
+        && oldTable.getName().equals(submission.getSinks(sinkIndex).getTable().getName())
+        && sinkIndex < predecessor.checkpoint().getSinksCount()
+        && predecessor.checkpoint().getSinks(sinkIndex).getSequenceNumber() > unpublishedCount;
   }
 
-  /** Returns why {@code plan} would give wrong results from {@code checkpoint}, if it would. */
-  public static Optional<String> findIncompatibility(StreamPlan plan, StreamCheckpoint checkpoint) {
-    if (checkpoint.getCheckpointId() == 0) {
-      return Optional.empty();
+  static boolean isCompatible(StreamPlan plan, Predecessor predecessor) {
+    try {
+      matchState(plan, predecessor);
+      return true;
+    } catch (IncompatibleResumeException _) {
+      return false;
     }
+  }
+
+  /**
+   * Returns, for each operator in the predecessor's checkpoint whose state {@code plan} uses, its
+   * id in that plan.
+   */
+  static Map<String, String> matchState(StreamPlan plan, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    StreamCheckpoint checkpoint = predecessor.checkpoint();
+    if (checkpoint.getCheckpointId() == 0) {
+      return Map.of();
+    }
+    StateDescription current = StateDescriber.describePlan(plan);
+    Optional<StateDescription> previous = predecessor.findDescription();
+    checkSources(checkpoint, previous.orElse(current), current);
+    Map<String, String> newIdsByOldId =
+        previous.isPresent()
+            ? new OperatorMatcher(plan, previous.get(), current).matchOperators()
+            : OperatorIdMatcher.matchOperators(plan, current, predecessor);
+    // Other state may be dropped, but a buffer holds results that no sink has received.
+    for (String id : StatefulOperator.listIds(checkpoint)) {
+      if (Set.of("buffer", "finalize").contains(StatefulOperator.getKind(id))
+          && !newIdsByOldId.containsKey(id)) {
+        throw new IncompatibleResumeException(
+            "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
+      }
+    }
+    for (Map.Entry<Integer, String> key :
+        previous.orElse(current).getSinkKeyDigestsMap().entrySet()) {
+      if (!current
+          .getSinkKeyDigestsOrDefault(key.getKey(), key.getValue())
+          .equals(key.getValue())) {
+        throw new IncompatibleResumeException(
+            "the primary key of table %s is computed differently, so an update would not delete the row that it replaces"
+                .formatted(
+                    predecessor.job().getSubmission().getSinks(key.getKey()).getTable().getName()));
+      }
+    }
+    return newIdsByOldId;
+  }
+
+  private static void checkSources(
+      StreamCheckpoint checkpoint, StateDescription previous, StateDescription current)
+      throws IncompatibleResumeException {
     Set<String> oldSourceIds = listSourceIds(checkpoint.getSourcesList());
-    Set<String> newSourceIds = listSourceIds(plan.getSettings().getStartPositionsList());
+    Set<String> newSourceIds = listSourceIds(current.getStartPositionsList());
     if (!oldSourceIds.containsAll(newSourceIds) && !newSourceIds.containsAll(oldSourceIds)) {
-      return Optional.of(
+      throw new IncompatibleResumeException(
           "the script reads the tables %s, but the checkpoint has the positions of %s; keep the names"
               .formatted(newSourceIds, oldSourceIds));
     }
-    for (Stage stage : plan.getStagesList()) {
-      for (PlanNode node : stage.getFragment().getNodesList()) {
-        SourceNode source = node.getStream().getSource();
-        if (checkpoint.containsWatermarksBySource(source.getSourceId())
-            && !source.hasTimeColumn()) {
-          return Optional.of(
-              "the checkpoint's state has expired by the event time of table %s, so the script must keep its WATERMARK and retention"
-                  .formatted(source.getSourceId()));
-        }
+    for (String sourceId :
+        Sets.intersection(newSourceIds, checkpoint.getWatermarksBySourceMap().keySet())) {
+      if (!current.containsTimeColumns(sourceId)) {
+        throw new IncompatibleResumeException(
+            "the checkpoint's state has expired by the event time of table %s, so the script must keep its WATERMARK and retention"
+                .formatted(sourceId));
+      }
+      String column = current.getTimeColumnsOrThrow(sourceId);
+      String oldColumn = previous.getTimeColumnsOrDefault(sourceId, column);
+      if (!column.equals(oldColumn)) {
+        throw new IncompatibleResumeException(
+            "the WATERMARK of table %s is on column %s; expected %s, by which the checkpoint's state has expired"
+                .formatted(sourceId, column, oldColumn));
       }
     }
-    List<String> storedIds = StatefulOperator.listIds(checkpoint);
-    // The first stage with a difference has the cause; later operators differ as a consequence.
-    return StatefulOperator.listOperators(plan).stream()
-        .filter(operator -> !storedIds.contains(operator.getId()))
-        .min(
-            Comparator.comparing((StatefulOperator operator) -> operator.stage().getStageId())
-                .thenComparing(StatefulOperator::nodeIndex))
-        .map(
-            operator ->
-                ("the %s is new, or its keys, functions or input expressions have changed, so the checkpoint has no state for it."
-                        + " Resume with the unchanged script; after an upgrade, do that once before you edit it")
-                    .formatted(operator.formatDescription()))
-        .or(() -> findDiscardedBuffer(plan, storedIds));
-  }
-
-  /** Other state may be dropped, but a buffer holds results that no sink has received. */
-  private static Optional<String> findDiscardedBuffer(StreamPlan plan, List<String> storedIds) {
-    List<String> newIds = StatefulOperator.listIds(plan);
-    return storedIds.stream()
-        .filter(
-            id ->
-                Set.of("buffer", "finalize").contains(StatefulOperator.getKind(id))
-                    && !newIds.contains(id))
-        .findAny()
-        .map(
-            _ ->
-                "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
   }
 
   private static Set<String> listSourceIds(List<SourcePositions> sources) {

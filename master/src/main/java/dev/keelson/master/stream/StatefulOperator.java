@@ -1,13 +1,16 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
-import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
-import dev.keelson.protocol.plan.TypeDescriptor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * An operator of a stream plan that has state in checkpoints.
@@ -52,16 +55,6 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
     return getNode().getStream().getOperatorId();
   }
 
-  /** Returns whether both operators store rows of the same types under the same keys. */
-  boolean hasSameLayout(StatefulOperator other) {
-    StreamNode node = getNode().getStream();
-    StreamNode otherNode = other.getNode().getStream();
-    return getKind(getId()).equals(getKind(other.getId()))
-        && node.getKindCase() == otherNode.getKindCase()
-        && node.getIncremental().getInputsList().equals(otherNode.getIncremental().getInputsList())
-        && listInputTypes().equals(other.listInputTypes());
-  }
-
   /** Returns a phrase for error messages, such as "aggregation in totals". */
   String formatDescription() {
     String operation =
@@ -78,13 +71,34 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
     return stage.getName().isEmpty() ? operation : operation + " in " + stage.getName();
   }
 
-  private List<List<TypeDescriptor>> listInputTypes() {
-    return getNode().getInputNodesList().stream()
-        .map(input -> stage.getFragment().getNodes(input).getOutputTypesList())
-        .toList();
+  /** Returns the operator's node, and then the nodes from which its input derives. */
+  List<PlanNode> listUpstreamNodes(StreamPlan plan) {
+    return listUpstreamNodes(plan, stage.getStageId(), nodeIndex);
   }
 
-  private PlanNode getNode() {
+  /** Returns a node, and then the nodes from which its input derives. */
+  static List<PlanNode> listUpstreamNodes(StreamPlan plan, int stageId, int nodeIndex) {
+    record Location(int stageId, int nodeIndex) {}
+    Map<Location, PlanNode> nodes = new LinkedHashMap<>();
+    Deque<Location> pending = new ArrayDeque<>(List.of(new Location(stageId, nodeIndex)));
+    while (!pending.isEmpty()) {
+      Location location = pending.remove();
+      PlanNode node =
+          plan.getStages(location.stageId()).getFragment().getNodes(location.nodeIndex());
+      if (nodes.put(location, node) != null) {
+        continue;
+      }
+      node.getInputNodesList()
+          .forEach(input -> pending.add(new Location(location.stageId(), input)));
+      if (node.hasExchangeRead()) {
+        ExchangeId exchange = node.getExchangeRead().getExchange();
+        pending.add(new Location(exchange.getStageId(), exchange.getNodeIndex()));
+      }
+    }
+    return List.copyOf(nodes.values());
+  }
+
+  PlanNode getNode() {
     return stage.getFragment().getNodes(nodeIndex);
   }
 }

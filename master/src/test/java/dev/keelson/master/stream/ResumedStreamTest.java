@@ -3,138 +3,411 @@ package dev.keelson.master.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StreamPlan;
-import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/**
+ * Resumes the plans of real scripts. Each store has one file, whose URI is its first operator id.
+ */
 final class ResumedStreamTest {
-  private static final String OLD_ID = "aggregate-" + "0".repeat(16);
-  private static final String NEW_ID = "aggregate-" + "1".repeat(16);
-  private static final StreamCheckpoint CHECKPOINT =
-      StreamCheckpoint.newBuilder()
-          .setCheckpointId(7)
-          .addOperators(OperatorSnapshot.newBuilder().setOperatorId(OLD_ID + "/0"))
-          .build();
+  private static final String TABLES =
+      """
+      CREATE TABLE events (id INT, k INT, kind VARCHAR, v BIGINT, w BIGINT, x DOUBLE, t TIMESTAMP(3), u TIMESTAMP(3),
+        WATERMARK FOR t AS t)
+        WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
+      CREATE TABLE rates (k INT, rate BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'rates');
+      SET 'stream.snapshot-tables' = 'rates';
+      CREATE TABLE sink (k BIGINT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = 'sink');
+      CREATE VIEW charges AS SELECT k, SUM(v) AS n FROM events WHERE kind = 'charge' GROUP BY k;
+      CREATE VIEW refunds AS SELECT k, SUM(v) AS n FROM events WHERE kind = 'refund' GROUP BY k;
+      CREATE VIEW prices AS SELECT k, MAX(rate) AS rate FROM rates GROUP BY k;
+      INSERT INTO sink
+      """;
+  private static final String APPEND_TABLES = TABLES.replace(", PRIMARY KEY (k) NOT ENFORCED", "");
+  private static final String SUMS = TABLES + "SELECT k, SUM(v) - SUM(w) FROM events GROUP BY k";
+  private static final String BALANCES =
+      TABLES + "SELECT k, c.n - r.n FROM charges c JOIN refunds r USING (k)";
+  private static final String PRICED =
+      TABLES + "SELECT k, n * rate FROM charges JOIN prices USING (k)";
+  private static final String DAILY =
+      APPEND_TABLES + "SELECT k, SUM(v) FROM events GROUP BY k, CAST(t AS DATE), CAST(u AS DATE)";
 
-  @Test
-  void runsPreviousPlanUnderNewIdsIfLayoutsAgree() {
-    ResumedStream resumed =
-        adaptPlan(createPlan(NEW_ID, "exact_cast", 2), Optional.of(createPlan(OLD_ID, "cast", 2)));
+  @TempDir Path directory;
 
-    assertThat(resumed.plan().getStagesList())
-        .isEqualTo(createPlan(NEW_ID, "cast", 2).getStagesList());
-    assertThat(StatefulOperator.listIds(resumed.checkpoint())).containsExactly(NEW_ID);
+  private final ObjectStores objectStore = new ObjectStores();
+
+  @BeforeEach
+  void createTables() throws IOException {
+    Files.createDirectories(directory.resolve("events"));
+    addRate(1);
+  }
+
+  @AfterEach
+  void closeStore() {
+    objectStore.close();
   }
 
   @Test
-  void appliesEventTimeOptionsToPreviousPlan() {
-    StreamPlan.Builder previous = createPlan(OLD_ID, "cast", 2).toBuilder();
-    addSource(previous);
-    StreamPlan.Builder plan = createPlan(NEW_ID, "exact_cast", 2).toBuilder();
-    SourceNode source = addSource(plan).setIdleTimeoutMillis(5).setMaxClockSkewMillis(6).build();
-    plan.getSettingsBuilder().setWatermarkResetMicros(700);
-
-    StreamPlan adapted = adaptPlan(plan.build(), Optional.of(previous.build())).plan();
-
-    assertThat(adapted.getSettings().getWatermarkResetMicros()).isEqualTo(700);
-    assertThat(adapted.getStages(0).getFragment().getNodes(2).getStream().getSource())
-        .isEqualTo(source);
+  void refusesExchangedJoinInputsThatDifferOnlyInFilters() {
+    assertRefusal(
+        BALANCES.replace("charges c JOIN refunds r", "refunds r JOIN charges c"),
+        createPredecessor(BALANCES, false),
+        "cannot be identified");
+    String selfJoin =
+        APPEND_TABLES
+            + "SELECT a.k, a.v - b.v FROM events a JOIN events b ON a.k = b.k WHERE a.kind = '%s' AND b.kind = '%s'";
+    assertRefusal(
+        selfJoin.formatted("b", "a"),
+        createPredecessor(selfJoin.formatted("a", "b"), false),
+        "cannot be identified");
+    assertRefusal(
+        BALANCES.replace("kind =", "kind <>"),
+        createPredecessor(BALANCES, false),
+        "cannot be identified");
   }
 
   @Test
-  void refusesPlanThatDropsBufferedRows() {
-    StreamCheckpoint.Builder checkpoint = CHECKPOINT.toBuilder();
-    checkpoint.addOperatorsBuilder().setOperatorId("buffer-" + "2".repeat(16) + "/0");
+  void acceptsEditOfOneFilterOrOfCommonFilter() throws Exception {
+    Predecessor predecessor = createPredecessor(BALANCES, false);
 
-    assertThat(
-            ResumeCompatibility.findIncompatibility(
-                    createPlan(OLD_ID, "cast", 2), checkpoint.build())
-                .orElseThrow())
-        .contains("not yet final");
-  }
-
-  @Test
-  void keepsOldIdsIfStateHasOtherTypes() {
-    StreamPlan previous = createPlan(OLD_ID, "cast", 2);
-
-    ResumedStream resumed = adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.of(previous));
-
-    assertThat(resumed.plan().getStagesList()).isEqualTo(previous.getStagesList());
-    assertThat(resumed.checkpoint()).isEqualTo(CHECKPOINT);
-  }
-
-  @Test
-  void matchesByPositionWithoutPreviousPlanUnlessKindOrScaleDiffers() {
-    String joinId = "join-" + "1".repeat(16);
-
-    assertThat(
-            StatefulOperator.listIds(
-                adaptPlan(createPlan(NEW_ID, "cast", 2), Optional.empty()).checkpoint()))
-        .containsExactly(NEW_ID);
-    assertThat(adaptPlan(createPlan(joinId, "cast", 2), Optional.empty()).checkpoint())
-        .isEqualTo(CHECKPOINT);
-    assertThatThrownBy(() -> adaptPlan(createPlan(NEW_ID, "cast", 3), Optional.empty()))
-        .hasMessageContaining("aggregation with other numeric types");
-  }
-
-  @Test
-  void refusesMatchByPositionIfStateMayHaveTextOrShorterQuotient() {
-    StreamPlan.Builder withText = createPlan(NEW_ID, "cast", 2).toBuilder();
-    withText.getSettingsBuilder().setMixesTextWithNumbers(true);
-
-    for (StreamPlan plan : List.of(withText.build(), createPlan(NEW_ID, "divide", 16))) {
-      assertThatThrownBy(() -> adaptPlan(plan, Optional.empty()))
-          .hasMessageContaining("Cast its inputs to the earlier types");
+    for (String script :
+        List.of(
+            BALANCES.replace("= 'refund'", "IN ('refund', 'credit')"),
+            BALANCES.replace("WHERE", "WHERE id > 0 AND"))) {
+      assertThat(resumeJob(script, predecessor).checkpoint()).isEqualTo(predecessor.checkpoint());
     }
   }
 
   @Test
-  void keepsSinkColumnsOnlyIfPreviousPlanRuns() {
-    JobPlan.Builder previous = JobPlan.newBuilder().setStream(createPlan(OLD_ID, "divide", 6));
-    previous.addSinksBuilder().getTableBuilder().addColumnsBuilder().getTypeBuilder().setScale(6);
-    JobPlan.Builder plan = JobPlan.newBuilder().setStream(createPlan(NEW_ID, "divide", 16));
-    plan.addSinksBuilder().getTableBuilder().addColumnsBuilder().getTypeBuilder().setScale(16);
+  void remainingOperatorKeepsItsOwnState() throws Exception {
+    String script = APPEND_TABLES + "%s SELECT DISTINCT k, v FROM events WHERE kind = 'refund'";
+
+    ResumedStream resumed =
+        resumeJob(
+            script.formatted(""),
+            createPredecessor(
+                script.formatted(
+                    "SELECT DISTINCT k, v FROM events WHERE kind = 'charge' UNION ALL"),
+                false));
+
+    String id = StatefulOperator.listIds(resumed.plan()).getFirst();
+    assertThat(resumed.checkpoint().getOperatorsList())
+        .filteredOn(store -> store.getOperatorId().equals(id + "/0"))
+        .map(store -> store.getFiles(0).getUri())
+        .containsExactly(id + "-2");
+  }
+
+  @Test
+  void refusesChangedSourceOperatorSinkKeyOrEventTime() {
+    Predecessor sums = createPredecessor(SUMS, false);
+    assertRefusal(SUMS.replaceAll("events(?!')", "clicks"), sums, "[clicks]");
+    assertRefusal(SUMS.replace("SUM(w)", "MAX(w)"), sums, "is new");
+    String keys = TABLES + "SELECT %s, n FROM (SELECT COUNT(*) AS n FROM events)";
+    assertRefusal(
+        keys.formatted("2"),
+        createPredecessor(keys.formatted("1"), false),
+        "primary key of table sink");
+    Predecessor daily = createPredecessor(DAILY, false);
+    assertRefusal(DAILY.replace("FOR t AS t", "FOR u AS u"), daily, "on column u; expected t");
+    String copy = APPEND_TABLES + "SELECT k, v FROM events WHERE t > u";
+    assertRefusal(copy, daily, "retention");
+    assertRefusal("SET 'stream.state.retention' = '1 h';" + copy, daily, "not yet final");
+  }
+
+  /** The edited text stands for the plan that another release derives from the same script. */
+  @Test
+  void unchangedScriptKeepsPlanWithOtherColumnOrderAtEveryResume() throws Exception {
+    JobPlan replanned =
+        planScript(
+            "SET 'stream.watermark.reset-to' = '1970-01-01 00:00:01';"
+                + SUMS.replace("SUM(v) - SUM(w)", "-SUM(w) + SUM(v)"));
+    JobPlan.Builder stored = planScript(SUMS).toBuilder();
+    // 272d3c3b gave the old plan the new ids at the first resume.
+    stored
+        .getStreamBuilder()
+        .getStagesBuilder(1)
+        .getFragmentBuilder()
+        .getNodesBuilder(1)
+        .getStreamBuilder()
+        .setOperatorId(StatefulOperator.listIds(replanned.getStream()).getFirst());
+
+    StreamPlan resumed =
+        ResumedStream.resumeJob(replanned, createPredecessor(stored.build(), true)).plan();
+
+    assertThat(resumed.getStagesList()).isEqualTo(stored.getStream().getStagesList());
+    assertThat(resumed.getSettings().getWatermarkResetMicros()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void keptPlanGetsEventTimeOptionsAndKeepsSinkColumns() throws Exception {
+    Predecessor predecessor = createPredecessor(DAILY, true);
+    String retyped =
+        "SET 'table.exec.source.idle-timeout' = '5 ms'; SET 'stream.watermark.max-clock-skew' = '6 ms';"
+            + DAILY.replace("n BIGINT", "n DECIMAL(38, 0)");
+    JobPlan replanned = planScript(retyped.replace("SUM(v)", "SUM(v + 1)"));
+
+    SourceNode source =
+        ResumedStream.resumeJob(replanned, predecessor)
+            .plan()
+            .getStages(0)
+            .getFragment()
+            .getNodes(0)
+            .getStream()
+            .getSource();
+
+    assertThat(List.of(source.getIdleTimeoutMillis(), source.getMaxClockSkewMillis()))
+        .containsExactly(5L, 6L);
+    assertThat(ResumedStream.keepSinkColumns(replanned, predecessor).getSinksList())
+        .isEqualTo(planScript(DAILY).getSinksList());
+    assertThat(ResumedStream.keepSinkColumns(planScript(retyped), predecessor).getSinksList())
+        .isEqualTo(replanned.getSinksList());
+  }
+
+  @Test
+  void keyedSinkRetainsTableThatDecidesItsRows() throws Exception {
+    Predecessor inner = createPredecessor(PRICED, false);
+    addRate(2);
+
+    assertThat(countRateFiles(resumeJob(PRICED, inner))).isEqualTo(1);
+    assertThat(countRateFiles(resumeJob(PRICED.replace("JOIN", "LEFT JOIN"), inner))).isEqualTo(2);
+  }
+
+  @Test
+  void reloadsRetractedTableOnlyWithVerification() throws Exception {
+    String script = "SET 'stream.resume.reload-tables' = '%s';" + PRICED;
+    Predecessor predecessor = createPredecessor(PRICED, false);
+    assertThat(countRateFiles(resumeJob(script.formatted("true"), predecessor))).isEqualTo(1);
+    addRate(2);
+
+    assertRefusal(script.formatted("true"), predecessor, "the script reloads it");
+    ResumedStream verified = resumeJob(script.formatted("unchanged"), predecessor);
+    assertThat(countRateFiles(verified)).isEqualTo(2);
+    assertThat(verified.plan().getSettings().getVerifiedTableNamesList()).containsExactly("rates");
+    Predecessor failed =
+        createPredecessor(planScript(PRICED).toBuilder().setStream(verified.plan()).build(), true);
+    assertThat(resumeJob(PRICED, failed).plan().getSettings().getVerifiedTableNamesList())
+        .containsExactly("rates");
+  }
+
+  @Test
+  void resumesByDescriptionAfterKeyRotation() throws Exception {
+    Predecessor stopped = createPredecessor(PRICED, false);
+    JobPlan plan = stopped.plan().orElseThrow();
+    Blob blob =
+        new BlobStore(objectStore, "", new EncryptionKey("old")).writeEncryptedBlob("job", plan);
+    JobRecord.Builder job = stopped.job().toBuilder();
+    job.getSubmissionBuilder().setStateDescription(StateDescriber.describePlan(plan.getStream()));
+    Predecessor rotated =
+        new Predecessor(
+            job.build(),
+            new BlobStore(objectStore, "", new EncryptionKey("new"))
+                .readBlobIfDecryptable(blob, JobPlan.parser()),
+            stopped.checkpoint(),
+            false);
+    addRate(2);
+
+    assertThat(rotated.plan()).isEmpty();
+    assertThat(resumeJob(PRICED, rotated))
+        .isEqualTo(new ResumedStream(plan.getStream(), stopped.checkpoint()));
+  }
+
+  @Test
+  void jobWithoutCheckpointPassesOnItsStartPositions() throws Exception {
+    JobPlan.Builder plan = planScript(SUMS).toBuilder();
+    SourcePositions start =
+        plan.getStreamBuilder()
+            .getSettingsBuilder()
+            .getStartPositionsBuilder(0)
+            .putPositions("0", ByteString.copyFromUtf8("17"))
+            .build();
+    Predecessor predecessor =
+        new Predecessor(
+            createPredecessor(SUMS, true).job(),
+            Optional.of(plan.build()),
+            StreamCheckpoint.getDefaultInstance(),
+            true);
+
+    assertThat(resumeJob(SUMS, predecessor).checkpoint().getSourcesList()).containsExactly(start);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CASE WHEN COUNT(*) < 9 THEN SUM(v) WHEN SUM(w) > 9 THEN 1 END | in another order
+          SUM(SUM(v)) OVER (PARTITION BY k ORDER BY SUM(w)) | in another order
+          CAST(SUM(v / 3.0) AS BIGINT) | other numeric types
+          COUNT(DISTINCT COALESCE(v, '0')) | other numeric types
+          """)
+  void refusesMatchByPositionIfFirstReleaseMayHaveStoredOtherColumns(
+      String value, String expectedMessage) {
+    String script = TABLES + "SELECT k, %s FROM events GROUP BY k".formatted(value);
+
+    assertRefusal(script, createFirstReleasePredecessor(script), expectedMessage);
+  }
+
+  @Test
+  void matchesByPositionAndKindWithoutPreviousPlan() throws Exception {
+    String script = TABLES + "SELECT k, SUM(LENGTH(DAYNAME(t))) FROM events GROUP BY k";
+
+    ResumedStream resumed = resumeJob(script, createFirstReleasePredecessor(script));
+
+    assertThat(StatefulOperator.listIds(resumed.checkpoint()))
+        .isEqualTo(StatefulOperator.listIds(resumed.plan()));
+    assertThat(resumed.plan().toString()).contains("\"dayname\"");
+    assertRefusal(
+        TABLES
+            + "SELECT k, v FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1",
+        createFirstReleasePredecessor(script),
+        "is new");
+  }
+
+  @Test
+  void firstReleasePlanKeepsTheFunctionsOfItsLastCheckpoint() {
+    JobPlan plan =
+        planScript(TABLES + "SELECT k, SUM(CAST(ROUND(x, 0) AS BIGINT)) FROM events GROUP BY k");
+    Submission submission = Submission.getDefaultInstance();
+    StreamCheckpoint upgraded =
+        StoredStreams.upgradeCheckpoint(
+            submission, plan, StreamCheckpoint.getDefaultInstance(), Instant.EPOCH);
 
     assertThat(
-            ResumeCompatibility.keepSinkColumns(plan.build(), previous.build(), CHECKPOINT)
-                .getSinksList())
-        .isEqualTo(previous.getSinksList());
-    plan.setStream(previous.getStream());
-    assertThat(ResumeCompatibility.keepSinkColumns(plan.build(), previous.build(), CHECKPOINT))
-        .isEqualTo(plan.build());
+            StoredStreams.upgradePlan(
+                    submission, plan, upgraded.toBuilder().setRecordLimit(1).build())
+                .toString())
+        .contains("round_v0");
+    assertThat(
+            StoredStreams.upgradePlan(
+                submission, plan, StreamCheckpoint.newBuilder().setRecordLimit(1).build()))
+        .isEqualTo(plan);
   }
 
-  private static SourceNode.Builder addSource(StreamPlan.Builder plan) {
-    PlanNode.Builder node = plan.getStagesBuilder(0).getFragmentBuilder().addNodesBuilder();
-    return node.getStreamBuilder().getSourceBuilder().setSourceId("events");
+  @ParameterizedTest
+  @CsvSource({"a, b, 0, true", "moved, b, 1, true", "moved, b, 0, false", "b, a, 1, false"})
+  void acceptsMovedSinkOnlyWithPublishedCommit(
+      String first, String second, long commitCount, boolean isAccepted) {
+    SinkWrites writes = SinkWrites.newBuilder().setSequenceNumber(commitCount).build();
+    Predecessor predecessor =
+        new Predecessor(
+            JobRecord.newBuilder().setSubmission(createSubmission("a", "b")).build(),
+            Optional.empty(),
+            StreamCheckpoint.newBuilder().addSinks(writes).addSinks(writes).build(),
+            false);
+
+    assertThat(ResumeCompatibility.hasSameSinks(createSubmission(first, second), predecessor))
+        .isEqualTo(isAccepted);
   }
 
-  private static ResumedStream adaptPlan(StreamPlan plan, Optional<StreamPlan> previousPlan) {
-    return new ResumedStream(plan, CHECKPOINT).adaptToUnchangedScript(previousPlan);
+  private static Submission createSubmission(String... tableIdentities) {
+    Submission.Builder submission = Submission.newBuilder();
+    for (String identity : tableIdentities) {
+      submission
+          .addTableIdentities(identity)
+          .addCanonicalTableIdentities(identity)
+          .addSinks(SinkDefinition.getDefaultInstance());
+    }
+    return submission.build();
   }
 
-  /** Returns a plan whose operator stores a DECIMAL(38, 2) that is converted to {@code scale}. */
-  private static StreamPlan createPlan(String operatorId, String castName, int scale) {
-    TypeDescriptor.Builder type = TypeDescriptor.newBuilder().setKind("DECIMAL").setPrecision(38);
-    Expression.Builder cast = Expression.newBuilder().setType(type.setScale(scale));
-    cast.getCallBuilder().setFunctionName(castName).addArgumentsBuilder().setType(type.setScale(2));
-    StreamPlan.Builder plan = StreamPlan.newBuilder();
-    Fragment.Builder fragment = plan.addStagesBuilder().getFragmentBuilder();
-    fragment
-        .addNodesBuilder()
-        .addOutputTypes(cast.getType())
-        .getProjectBuilder()
-        .addProjections(cast);
-    fragment.addNodesBuilder().addInputNodes(0).getStreamBuilder().setOperatorId(operatorId);
-    return plan.build();
+  private void assertRefusal(String script, Predecessor predecessor, String expectedMessage) {
+    assertThatThrownBy(() -> resumeJob(script, predecessor))
+        .isInstanceOf(IncompatibleResumeException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private ResumedStream resumeJob(String script, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    return ResumedStream.resumeJob(planScript(script), predecessor);
+  }
+
+  private static long countRateFiles(ResumedStream resumed) {
+    return Stream.of("rate-1", "rate-2").filter(resumed.plan().toString()::contains).count();
+  }
+
+  private void addRate(int key) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("rates")).resolve("rate-" + key),
+        "{\"k\":%d,\"rate\":1}".formatted(key));
+  }
+
+  private Predecessor createFirstReleasePredecessor(String script) {
+    StreamCheckpoint.Builder checkpoint = createPredecessor(script, true).checkpoint().toBuilder();
+    for (int index = 0; index < checkpoint.getOperatorsCount(); index++) {
+      OperatorSnapshot.Builder store = checkpoint.getOperatorsBuilder(index);
+      store.setOperatorId(
+          store.getOperatorId().replaceFirst("\\p{XDigit}{16}", "%016x".formatted(index)));
+    }
+    return new Predecessor(
+        JobRecord.getDefaultInstance(), Optional.empty(), checkpoint.build(), true);
+  }
+
+  private Predecessor createPredecessor(String script, boolean isScriptUnchanged) {
+    return createPredecessor(planScript(script), isScriptUnchanged);
+  }
+
+  private static Predecessor createPredecessor(JobPlan plan, boolean isScriptUnchanged) {
+    StreamCheckpoint.Builder checkpoint =
+        StreamCheckpoint.newBuilder()
+            .setCheckpointId(7)
+            .addAllSources(plan.getStream().getSettings().getStartPositionsList());
+    StateDescriber.describePlan(plan.getStream())
+        .getTimeColumnsMap()
+        .keySet()
+        .forEach(sourceId -> checkpoint.putWatermarksBySource(sourceId, 100));
+    StatefulOperator.listIds(plan.getStream())
+        .forEach(
+            id ->
+                checkpoint
+                    .addOperatorsBuilder()
+                    .setOperatorId(id + "/0")
+                    .addFilesBuilder()
+                    .setUri(id));
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setJobId("previous")
+            .setSubmission(
+                Submission.newBuilder().setScriptDigest(1).addAllSinks(plan.getSinksList()));
+    return new Predecessor(job.build(), Optional.of(plan), checkpoint.build(), isScriptUnchanged);
+  }
+
+  private JobPlan planScript(String script) {
+    return ScriptPlanner.planScript(
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0),
+        new ConnectorContext(
+            objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }
 }

@@ -1,10 +1,14 @@
 package dev.keelson.planner.stream;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ResultNode;
@@ -15,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the fragments of batch operators inside stream operators; see {@code stream.proto}. */
-final class Bodies {
+public final class Bodies {
   private Bodies() {}
 
   static LogicalNode createInput(int inputIndex, List<TypeDescriptor> types) {
@@ -38,6 +42,14 @@ final class Bodies {
         LogicalNode.create(
             PlanNode.newBuilder().setResult(ResultNode.getDefaultInstance()), List.of(), output);
     return new LogicalPlan(List.of(result)).encodeFragment().toByteString();
+  }
+
+  public static Fragment decodeBody(ByteString body) {
+    try {
+      return Fragment.parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      throw new KeelsonException(ErrorCode.CORRUPT_DATA, "A stored stream plan is invalid", e);
+    }
   }
 
   static IncrementalNode.Input describeInput(

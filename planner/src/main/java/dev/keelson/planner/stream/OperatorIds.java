@@ -20,11 +20,10 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Names stateful operators by what their state means, so that an edited script resumes with the
- * state that it can use. The name covers the operator and the derivation of its input columns. It
- * omits filters that only decide which events enter the state, and the options and contents of
- * tables. An unchanged script does not depend on these names, which change when a later version
- * plans an expression differently.
+ * Names stateful operators by the operator and the derivation of its input columns, without input
+ * filters and table options. A resume relies on these names only if it has no {@code
+ * StateDescription} of its predecessor, so the digests must stay as the earlier releases computed
+ * them.
  */
 final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
   private static final int DIGEST_LENGTH = 16;
@@ -142,11 +141,11 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
                     expression, column -> Expressions.createString(input.columns().get(column)))));
   }
 
-  private static String formatMessage(MessageLite message) {
+  static String formatMessage(MessageLite message) {
     return HexFormat.of().formatHex(message.toByteArray());
   }
 
-  private static String computeDigest(String text) {
+  static String computeDigest(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_LENGTH);
   }
 }

@@ -1,14 +1,22 @@
 package dev.keelson.planner.stream;
 
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.PinnedSplit;
@@ -21,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -29,6 +38,8 @@ import java.util.TreeSet;
  * they see the same prefix of it at every checkpoint.
  */
 final class Sources {
+  private static final Set<TypeKind> TIME_KINDS =
+      Set.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_TZ, TypeKind.DATE);
 
   private final Map<LogicalNode, TableSource> tables;
   private final Map<LogicalNode, List<PinnedSplit>> splits;
@@ -102,7 +113,7 @@ final class Sources {
           int timeColumn = findWatermarkColumn(table);
           if (retentionMicros.isPresent() && columns.contains(timeColumn)) {
             if (keepsLateRecords) {
-              columns.addAll(Nodes.listRange(0, table.getColumnsCount()));
+              addUnreadColumns(source.getTableBuilder(), columns);
             }
 
             source
@@ -115,12 +126,48 @@ final class Sources {
           StreamNode.Builder operator =
               StreamNode.newBuilder().setSource(source.addAllColumns(columns));
           List<TypeDescriptor> types =
-              columns.stream().map(column -> table.getColumns(column).getType()).toList();
+              columns.stream()
+                  .map(column -> source.getTable().getColumns(column).getType())
+                  .toList();
           nodes.put(
               name,
               LogicalNode.create(PlanNode.newBuilder().setStream(operator), types).setName(name));
         });
     return nodes;
+  }
+
+  /**
+   * Adds the columns that only the dead letter of a late event has. They are read as text, so that
+   * a value that the query does not use cannot make its event malformed. Parquet has no such
+   * conversion.
+   */
+  private static void addUnreadColumns(TableDefinition.Builder table, Set<Integer> columns) {
+    boolean isText = !table.getOptionsOrDefault("format", "").equals("parquet");
+    for (int column = 0; column < table.getColumnsCount(); column++) {
+      if (isText && columns.add(column)) {
+        table.getColumnsBuilder(column).setType(Expressions.VARCHAR);
+      }
+    }
+  }
+
+  /** Throws if {@code plan} depends on a WATERMARK whose column is no point in time. */
+  static void checkTimeColumns(StreamPlan plan, boolean isResumed) {
+    for (Stage stage : plan.getStagesList()) {
+      PlanNode node = stage.getFragment().getNodes(0);
+      SourceNode source = node.getStream().getSource();
+      if (!source.hasTimeColumn()) {
+        continue;
+      }
+      DataType type = TypeCodec.decodeType(node.getOutputTypes(source.getTimeColumn()));
+      // Earlier releases read any integer as microseconds, and such a job stays resumable.
+      if (!TIME_KINDS.contains(type.kind())
+          && !(isResumed && type.getLayout() == ColumnLayout.LONG)) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_SQL,
+            "The WATERMARK of table %s is on column %s of type %s; expected TIMESTAMP, TIMESTAMP_LTZ or DATE"
+                .formatted(source.getSourceId(), source.getTable().getWatermarkColumn(), type));
+      }
+    }
   }
 
   TableSource.Unbounded getUnboundedTable(String name) {

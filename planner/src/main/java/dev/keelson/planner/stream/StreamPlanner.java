@@ -84,12 +84,17 @@ public final class StreamPlanner {
     StreamSettings.Builder settings = StreamSettings.newBuilder();
     JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.WATERMARK_RESET, ""))
         .ifPresent(settings::setWatermarkResetMicros);
-    return stages.buildPlan(
-        settings
-            .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
-            .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
-            .addAllRetainedTableNames(sinks.getRetainedTableNames())
-            .addAllStartPositions(sources.resolveStartPositions()));
+    JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.LAST_FINAL_TIME, ""))
+        .ifPresent(settings::setLastFinalTimeMicros);
+    StreamPlan result =
+        stages.buildPlan(
+            settings
+                .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
+                .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
+                .addAllRetainedTableNames(sinks.getRetainedTableNames())
+                .addAllStartPositions(sources.resolveStartPositions()));
+    Sources.checkTimeColumns(result, !resumedOperatorIds.isEmpty());
+    return result;
   }
 
   private SinkPlanner createSinkPlanner(

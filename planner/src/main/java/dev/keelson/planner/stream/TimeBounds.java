@@ -55,6 +55,16 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
           "YEAR",
           366 * DAY_MICROS);
 
+  private static final Map<String, String> UNIT_ALIASES =
+      Map.of("YYYY", "YEAR", "YY", "YEAR", "MM", "MONTH", "MON", "MONTH", "DD", "DAY");
+
+  private static final List<BuiltInScalar> CONVERSIONS =
+      List.of(
+          BuiltInScalar.CAST,
+          BuiltInScalar.EXACT_CAST,
+          BuiltInScalar.TO_DATE,
+          BuiltInScalar.TO_TIMESTAMP);
+
   private final Sources sources;
 
   TimeBounds(Sources sources) {
@@ -84,7 +94,11 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     return switch (node.getKind()) {
       case SCAN -> {
         OptionalInt column = sources.findTimeColumn(node);
-        yield column.isPresent() ? Map.of(column.getAsInt(), createBound(1, 1, 1)) : Map.of();
+        yield column.isPresent()
+            ? Map.of(
+                column.getAsInt(),
+                createBound(getUnitMicros(node.getColumn(column.getAsInt())), 1, 1))
+            : Map.of();
       }
       case PROJECT -> projectBounds(node.getInput(0), operator.getProject());
       case EXPAND ->
@@ -280,45 +294,47 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
         && TimeShift.isConstantInterval(arguments.getFirst())
         && arguments.stream().skip(2).allMatch(origin -> origin.getLiteral().hasLongValue())) {
       return roundDown(
-          input, arguments.get(1), arguments.getFirst().getLiteral().getLongValue(), 1);
+          input, arguments.get(1), arguments.getFirst().getLiteral().getLongValue(), expression);
+    }
+    if (arguments.size() == 1
+        && CONVERSIONS.stream().anyMatch(function -> Expressions.isCall(expression, function))) {
+      return roundDown(input, arguments.getFirst(), getUnitMicros(expression), expression);
     }
     if (Expressions.isCall(expression, BuiltInScalar.FLOOR)) {
       arguments = arguments.reversed();
-    }
-    // In a time zone, a day may be longer than 24 hours.
-    if (arguments.isEmpty()
-        || Expressions.getTypeKind(arguments.getLast().getType()) != TypeKind.TIMESTAMP) {
+    } else if (!Expressions.isCall(expression, BuiltInScalar.DATE_TRUNC)) {
       return Optional.empty();
     }
-    if (Expressions.isCall(expression, BuiltInScalar.CAST)
-        && Expressions.getTypeKind(expression.getType()) == TypeKind.DATE) {
-      return roundDown(input, arguments.getLast(), DAY_MICROS, DAY_MICROS);
-    }
-    Long unitMicros =
-        UNIT_MICROS.get(
-            arguments
-                .getFirst()
-                .getLiteral()
-                .getBytesValue()
-                .toStringUtf8()
-                .toUpperCase(Locale.ROOT));
-    return (Expressions.isCall(expression, BuiltInScalar.DATE_TRUNC)
-                || Expressions.isCall(expression, BuiltInScalar.FLOOR))
-            && unitMicros != null
-        ? roundDown(input, arguments.getLast(), unitMicros, 1)
-        : Optional.empty();
+    String unit =
+        arguments.getFirst().getLiteral().getBytesValue().toStringUtf8().toUpperCase(Locale.ROOT);
+    Long stepMicros = UNIT_MICROS.get(UNIT_ALIASES.getOrDefault(unit, unit.replaceFirst("S$", "")));
+    return stepMicros == null
+        ? Optional.empty()
+        : roundDown(input, arguments.getLast(), stepMicros, expression);
   }
 
+  /** The session time zone is UTC, so every day of a TIMESTAMP_LTZ has 24 hours too. */
   private static Optional<TimeBound> roundDown(
-      Map<Integer, TimeBound> input, Expression timestamp, long stepMicros, long unitMicros) {
-    return findBound(input, timestamp)
-        .filter(bound -> stepMicros >= bound.getUnitMicros())
+      Map<Integer, TimeBound> input, Expression time, long stepMicros, Expression result) {
+    if (!isPointInTime(time) || !isPointInTime(result)) {
+      return Optional.empty();
+    }
+    long maxDecreaseMicros = Math.max(0, stepMicros - getUnitMicros(time));
+    return findBound(input, time)
         .map(
             bound ->
                 createBound(
-                    unitMicros,
-                    bound.getOffsetMicros() + stepMicros - bound.getUnitMicros(),
-                    widenSpan(bound, stepMicros - bound.getUnitMicros()).getSpanMicros()));
+                    getUnitMicros(result),
+                    bound.getOffsetMicros() + maxDecreaseMicros,
+                    widenSpan(bound, maxDecreaseMicros).getSpanMicros()));
+  }
+
+  private static boolean isPointInTime(Expression value) {
+    return TimeShift.isTimestamp(value) || getUnitMicros(value) == DAY_MICROS;
+  }
+
+  private static long getUnitMicros(Expression time) {
+    return Expressions.getTypeKind(time.getType()) == TypeKind.DATE ? DAY_MICROS : 1;
   }
 
   /** Returns the bounds of the input's {@code columns}, at the same indexes. */

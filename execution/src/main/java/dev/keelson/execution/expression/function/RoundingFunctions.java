@@ -1,9 +1,9 @@
 package dev.keelson.execution.expression.function;
 
-import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 

@@ -280,6 +280,52 @@ final class KeyedStateStoreTest {
         RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < minLiveKey;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergesLargeRunOnceItsEntriesAreExpiredOrDeleted(boolean isDeleted) {
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      writeValues(store, 0, 1000, "x".repeat(4000));
+      List<StateFile> files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+      writeValues(store, 0, isDeleted ? 1000 : 0, null);
+      for (int key = 1000; key < 1040; key++) {
+        addKeys(store, key, key + 1);
+        files =
+            store
+                .takeSnapshot(
+                    isDeleted ? KeyExpiry.NEVER : createExpiryBelow(1000), ValueExpiry.NEVER)
+                .join();
+      }
+
+      assertThat(files.stream().mapToLong(StateFile::getByteCount).sum()).isLessThan(100_000);
+      assertThat(scanKeys(store)).hasSize(40);
+    }
+  }
+
+  @Test
+  void boundsUploadsWhileStorageStalls() {
+    inlineLimits = new InlineLimits(64 << 10, Duration.ZERO);
+    uploadGate = new CountDownLatch(1);
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads)) {
+      for (int key = 0; key < 100; key++) {
+        addKeys(store, key, key + 1);
+        store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+      }
+
+      assertThat(uploadCount).hasValueLessThan(10);
+    }
+  }
+
+  @Test
+  void stopsReadingValuesAboveLimit() {
+    StateKeys keys = encodeKeys(LongStream.range(0, 1000).toArray());
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      writeValues(store, 0, 1000, "x".repeat(4000));
+
+      assertThat(store.tryReadValues(keys, 3_999_999)).isEmpty();
+      assertThat(store.tryReadValues(keys, 4_000_000)).isPresent();
+    }
+  }
+
   @Test
   void mergesBoundFileCountAndDropExpiredKeys() throws IOException {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {

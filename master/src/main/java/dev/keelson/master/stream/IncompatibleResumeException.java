@@ -1,0 +1,13 @@
+package dev.keelson.master.stream;
+
+/**
+ * A plan would give wrong results from the checkpoint that it is to resume. The message is a clause
+ * that says why.
+ */
+public final class IncompatibleResumeException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  IncompatibleResumeException(String reason) {
+    super(reason);
+  }
+}

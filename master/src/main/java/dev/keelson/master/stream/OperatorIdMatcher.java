@@ -1,0 +1,68 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Matches state by operator ids, for a job of an earlier release whose plan is unavailable. */
+final class OperatorIdMatcher {
+  private OperatorIdMatcher() {}
+
+  /** Returns the new id of each stored operator whose state is still used. */
+  static Map<String, String> matchOperators(
+      StreamPlan plan, StateDescription current, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    if (!predecessor.isScriptUnchanged() && OperatorMatcher.dependsOnFilters(current)) {
+      throw new IncompatibleResumeException(
+          "only their filters distinguish some of its operators or inputs, and the previous plan is unavailable. Resume once with the unchanged script, under the encryption.key that the job was submitted with");
+    }
+    List<String> storedIds = StatefulOperator.listIds(predecessor.checkpoint());
+    List<String> newIds = StatefulOperator.listIds(plan);
+    Optional<StateDescription.Operator> unknown =
+        current.getOperatorsList().stream()
+            .filter(operator -> !storedIds.contains(operator.getOperatorId()))
+            .findFirst();
+    if (unknown.isEmpty()) {
+      return newIds.stream().collect(Collectors.toMap(id -> id, id -> id));
+    }
+    if (!predecessor.isScriptUnchanged()
+        || storedIds.size() != newIds.size()
+        || !IntStream.range(0, newIds.size())
+            .allMatch(index -> canRename(storedIds.get(index), newIds.get(index), newIds))) {
+      throw OperatorMatcher.createMissingStateError(plan, unknown.get());
+    }
+    for (StatefulOperator operator : StatefulOperator.listOperators(plan)) {
+      if (!storedIds.contains(operator.getId())) {
+        checkStoredColumns(plan, operator);
+      }
+    }
+    return IntStream.range(0, newIds.size())
+        .boxed()
+        .collect(Collectors.toMap(storedIds::get, newIds::get));
+  }
+
+  /** An id at another position of the new plan shows that the order of the operators differs. */
+  private static boolean canRename(String storedId, String newId, List<String> newIds) {
+    return storedId.equals(newId)
+        || (!newIds.contains(storedId)
+            && StatefulOperator.getKind(storedId).equals(StatefulOperator.getKind(newId)));
+  }
+
+  private static void checkStoredColumns(StreamPlan plan, StatefulOperator operator)
+      throws IncompatibleResumeException {
+    if (ChangedTypeRules.mayAffectInput(plan, operator)) {
+      throw new IncompatibleResumeException(
+          "the release f316c2a may have stored the state of the %s with other numeric types than this version derives. Cast its inputs to the earlier types; see the changelog"
+              .formatted(operator.formatDescription()));
+    }
+    if (ChangedOrderRules.mayAffectOperator(plan, operator)) {
+      throw new IncompatibleResumeException(
+          "the release f316c2a may have stored the columns of the %s in another order. Compute its calls in a subquery, in the earlier order; see the changelog"
+              .formatted(operator.formatDescription()));
+    }
+  }
+}

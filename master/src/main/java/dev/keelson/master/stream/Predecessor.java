@@ -1,0 +1,44 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.StateDescription;
+import java.util.Optional;
+
+/**
+ * What is known about the job that a submission resumes.
+ *
+ * @param plan absent if f316c2a has discarded it, or if it is stored under another encryption key
+ */
+public record Predecessor(
+    JobRecord job, Optional<JobPlan> plan, StreamCheckpoint checkpoint, boolean isScriptUnchanged) {
+  boolean isFromFirstRelease() {
+    return StoredStreams.isFromFirstRelease(job.getSubmission());
+  }
+
+  boolean hasOwnCheckpoint() {
+    return checkpoint.getExecution().getJobId().equals(job.getJobId());
+  }
+
+  /** The operator ids do not identify the state: 272d3c3b gave an old plan the ids of a new one. */
+  Optional<StateDescription> findDescription() {
+    return plan.map(stored -> StateDescriber.describePlan(stored.getStream()))
+        .or(
+            () ->
+                Optional.of(job.getSubmission())
+                    .filter(Submission::hasStateDescription)
+                    .map(Submission::getStateDescription));
+  }
+
+  /** 272d3c3b kept no copy of a table that only a keyed sink depended on. */
+  boolean hasLostCopy(String tableName) {
+    return !JobRecords.hasRetainedTables(job)
+        && plan.stream()
+            .flatMap(stored -> stored.getTableCopiesList().stream())
+            .anyMatch(copy -> copy.getTable().getName().equals(tableName));
+  }
+}

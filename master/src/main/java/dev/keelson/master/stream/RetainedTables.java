@@ -1,0 +1,112 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.StateDescription.Scan;
+import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.Task;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Decides which rows of its bounded tables a resumed job reads. */
+final class RetainedTables {
+  private RetainedTables() {}
+
+  /**
+   * Returns {@code plan} with the predecessor's splits of the tables that both retain.
+   *
+   * @param reloadMode the value of {@link JobOptions#RELOAD_TABLES}
+   */
+  static StreamPlan applyRetention(StreamPlan plan, Predecessor predecessor, String reloadMode)
+      throws IncompatibleResumeException {
+    StateDescription current = StateDescriber.describePlan(plan);
+    Optional<StateDescription> description = predecessor.findDescription();
+    if (predecessor.checkpoint().getCheckpointId() == 0
+        || (description.isEmpty() && predecessor.isFromFirstRelease())) {
+      return plan;
+    }
+    StateDescription previous =
+        description.orElseGet(() -> current.toBuilder().clearScans().build());
+    Set<String> verifiedNames =
+        new TreeSet<>(
+            predecessor.hasOwnCheckpoint() ? List.of() : previous.getVerifiedTableNamesList());
+    verifiedNames.retainAll(current.getRetractionTableNamesList());
+    StreamPlan.Builder result = plan.toBuilder();
+    for (Scan scan : current.getScansList()) {
+      String name = scan.getTableName();
+      boolean mustKeepRows =
+          current.getRetractionTableNamesList().contains(name)
+              && previous.getRetractionTableNamesList().contains(name);
+      Optional<List<ScanSplit>> oldSplits =
+          findScan(previous, scan)
+              .filter(match -> match.getIsRetained() && !predecessor.hasLostCopy(name))
+              .map(Scan::getSplitsList);
+      if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode.equals("false")) {
+        setSplits(result, scan, oldSplits.get());
+      } else if (mustKeepRows && reloadMode.equals("unchanged")) {
+        verifiedNames.add(name);
+      } else if (mustKeepRows && !oldSplits.equals(Optional.of(scan.getSplitsList()))) {
+        throw new IncompatibleResumeException(
+            "an update takes back what was added only while table %s has the rows that the job has read, but %s. If those rows have not changed, set '%s' to 'unchanged'; other rows need a new job"
+                .formatted(
+                    name,
+                    oldSplits.isPresent()
+                        ? "the script reloads it"
+                        : "the script reads it with other columns or filters, or the earlier rows were not kept",
+                    JobOptions.RELOAD_TABLES));
+      }
+    }
+    result.getSettingsBuilder().addAllVerifiedTableNames(verifiedNames);
+    return result.build();
+  }
+
+  /** Gives the scans of {@code target} the splits of {@code source}, a plan of the same script. */
+  static StreamPlan.Builder copySplits(StreamPlan source, StreamPlan target) {
+    StateDescription description = StateDescriber.describePlan(source);
+    StreamPlan.Builder result = target.toBuilder();
+    for (Scan scan : StateDescriber.describePlan(target).getScansList()) {
+      List<Scan> candidates = listScans(description, scan.getDigest());
+      // Another release may plan the filter of a table's only scan differently.
+      (candidates.size() == 1 ? Optional.of(candidates.getFirst()) : findScan(description, scan))
+          .ifPresent(
+              match ->
+                  setSplits(
+                      result,
+                      scan,
+                      StateDescriber.listSplits(
+                          source.getStages(match.getStageId()), match.getNodeIndex())));
+    }
+    return result;
+  }
+
+  /** Returns a scan whose splits have all rows that {@code scan} needs. */
+  private static Optional<Scan> findScan(StateDescription description, Scan scan) {
+    return Stream.of(scan.getFilterDigest(), "")
+        .flatMap(
+            filter ->
+                listScans(description, scan.getDigest()).stream()
+                    .filter(other -> other.getFilterDigest().equals(filter)))
+        .findFirst();
+  }
+
+  private static List<Scan> listScans(StateDescription description, String digest) {
+    return description.getScansList().stream()
+        .filter(scan -> scan.getDigest().equals(digest))
+        .toList();
+  }
+
+  private static void setSplits(StreamPlan.Builder plan, Scan scan, List<ScanSplit> splits) {
+    Task.Builder task = plan.getStagesBuilder(scan.getStageId()).getTasksBuilder(0);
+    List<ScanSplit> otherSplits =
+        task.getSplitsList().stream()
+            .filter(split -> split.getNodeIndex() != scan.getNodeIndex())
+            .toList();
+    task.clearSplits().addAllSplits(otherSplits);
+    splits.forEach(split -> task.addSplits(split.toBuilder().setNodeIndex(scan.getNodeIndex())));
+  }
+}

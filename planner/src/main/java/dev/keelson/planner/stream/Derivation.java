@@ -1,0 +1,141 @@
+package dev.keelson.planner.stream;
+
+import com.google.common.collect.Sets;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * How a relation of a physical stream plan is derived from the tables.
+ *
+ * @param rows determines which rows exist, apart from editable filters
+ * @param isDerivedFromState whether a stateful operator precedes the relation. Its filters are then
+ *     not editable, because a deletion must pass the same ones as its insertion did.
+ * @param joinedTableNames the bounded tables that changing rows were joined with since that
+ *     operator
+ */
+record Derivation(
+    Term rows,
+    List<Term> columns,
+    List<StateDescription.Origin> origins,
+    boolean isDerivedFromState,
+    Set<String> joinedTableNames) {
+  /**
+   * A digest of a derivation.
+   *
+   * @param tableNames the bounded tables that the derivation joins with changing rows
+   */
+  record Term(String digest, Set<String> tableNames) {
+    static Term createTerm(String operation, List<Term> operands) {
+      Set<String> tableNames = new TreeSet<>();
+      operands.forEach(operand -> tableNames.addAll(operand.tableNames()));
+      return new Term(
+          OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList()),
+          tableNames);
+    }
+  }
+
+  static Derivation createForTable(TableDefinition table, List<Integer> columnIndexes) {
+    Term rows = Term.createTerm(table.getName(), List.of());
+    return new Derivation(
+        rows,
+        columnIndexes.stream()
+            .map(
+                column ->
+                    Term.createTerm(
+                        OperatorIds.formatMessage(table.getColumns(column)), List.of(rows)))
+            .toList(),
+        List.of(StateDescription.Origin.newBuilder().setDigest(rows.digest()).build()),
+        false,
+        Set.of());
+  }
+
+  /** Returns the derivation of an operator without state. */
+  static Derivation combineInputs(Term rows, List<Term> columns, List<Derivation> inputs) {
+    return new Derivation(
+        rows,
+        columns,
+        inputs.stream().flatMap(input -> input.origins().stream()).toList(),
+        inputs.stream().anyMatch(Derivation::isDerivedFromState),
+        inputs.stream()
+            .flatMap(input -> input.joinedTableNames().stream())
+            .collect(Collectors.toSet()));
+  }
+
+  Derivation addJoinedTables(Set<String> tableNames) {
+    return new Derivation(
+        rows, columns, origins, isDerivedFromState, Sets.union(joinedTableNames, tableNames));
+  }
+
+  /** Returns one term for the rows and all columns in order. */
+  Term combineTerms() {
+    return Term.createTerm("relation", Nodes.concatenate(List.of(rows), columns));
+  }
+
+  Derivation applyProjection(ProjectNode project) {
+    List<Term> outputs =
+        project.getProjectionsList().stream()
+            .map(output -> describeExpression(output, columns))
+            .toList();
+    List<Term> conjuncts =
+        Nodes.listConjuncts(project).stream()
+            .map(conjunct -> describeExpression(conjunct, columns))
+            .sorted(Comparator.comparing(Term::digest))
+            .toList();
+    if (conjuncts.isEmpty()) {
+      return new Derivation(rows, outputs, origins, isDerivedFromState, joinedTableNames);
+    }
+    if (isDerivedFromState) {
+      return new Derivation(
+          Term.createTerm("filter", Nodes.concatenate(List.of(rows), conjuncts)),
+          outputs,
+          origins,
+          true,
+          joinedTableNames);
+    }
+    return new Derivation(
+        rows,
+        outputs,
+        origins.stream().map(origin -> addFilters(origin, conjuncts)).toList(),
+        false,
+        joinedTableNames);
+  }
+
+  private static StateDescription.Origin addFilters(
+      StateDescription.Origin origin, List<Term> conjuncts) {
+    Set<String> filters = new TreeSet<>(origin.getFiltersList());
+    conjuncts.forEach(conjunct -> filters.add(conjunct.digest()));
+    return origin.toBuilder().clearFilters().addAllFilters(filters).build();
+  }
+
+  /** The result does not depend on how the expression is divided among projections. */
+  static Term describeExpression(Expression expression, List<Term> columns) {
+    if (expression.hasColumnIndex()) {
+      return columns.get(expression.getColumnIndex());
+    }
+    if (!expression.hasCall()) {
+      return Term.createTerm(OperatorIds.formatMessage(expression), List.of());
+    }
+    // An exact cast fails or equals the plain one, which f316c2a planned in its place.
+    String name =
+        Expressions.isCall(expression, BuiltInScalar.EXACT_CAST)
+            ? "cast"
+            : expression.getCall().getFunctionName();
+    return Term.createTerm(
+        name
+            + expression.getCall().getClassName()
+            + OperatorIds.formatMessage(expression.getType()),
+        Expressions.getArguments(expression).stream()
+            .map(argument -> describeExpression(argument, columns))
+            .toList());
+  }
+}
