@@ -14,6 +14,7 @@ import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.execution.stream.state.StateFiles;
 import dev.keelson.execution.stream.state.StateKeys;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
@@ -114,7 +115,8 @@ public final class KeyedStateBenchmark {
               KeyGroupRange.ofTask(0, 1),
               List.of(),
               TaskContext.createStandalone(MEMORY_BYTES, directory).createReservation("state"),
-              threads);
+              threads,
+              StoreSizes.DEFAULT);
     }
 
     /** Returns the count of keys that were absent. */
