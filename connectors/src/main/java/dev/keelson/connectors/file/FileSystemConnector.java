@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.csv.CsvFormat;
@@ -41,6 +42,10 @@ public final class FileSystemConnector implements Connector {
     Optional<Duration> monitorInterval = options.findPositiveDuration("source.monitor-interval");
     DataLossPolicy dataLossPolicy =
         monitorInterval.isPresent() ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
+    RepeatedTextPolicy repeatedTextPolicy =
+        monitorInterval.isPresent()
+            ? RepeatedTextPolicy.parseOption(options)
+            : RepeatedTextPolicy.FAIL;
     options.rejectUnknownOptions();
     if (monitorInterval.isPresent()) {
       if (!(format instanceof JsonLinesFormat json)) {
@@ -52,7 +57,8 @@ public final class FileSystemConnector implements Connector {
           json.getFiles(),
           TableColumns.getDeclaredColumns(table),
           monitorInterval.get(),
-          dataLossPolicy);
+          dataLossPolicy,
+          repeatedTextPolicy);
     }
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.connectors.file.read.DirectoryReader;
 import dev.keelson.connectors.file.read.DirectoryScanner;
 import dev.keelson.formats.text.TextFiles;
@@ -26,7 +27,8 @@ record MonitoredDirectory(
     TextFiles files,
     List<Field> columns,
     Duration interval,
-    DataLossPolicy dataLossPolicy)
+    DataLossPolicy dataLossPolicy,
+    RepeatedTextPolicy repeatedTextPolicy)
     implements TableSource.Unbounded {
   /** Every reader lists the whole directory, so more readers cost more than they gain. */
   private static final int MAX_READER_COUNT = 16;
@@ -68,7 +70,7 @@ record MonitoredDirectory(
         uri,
         Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
         new DirectoryScanner(
-            new MonitoredPath(store, uri, files, interval, dataLossPolicy),
+            new MonitoredPath(store, uri, files, interval, dataLossPolicy, repeatedTextPolicy),
             readerIndex,
             readerCount,
             positions,

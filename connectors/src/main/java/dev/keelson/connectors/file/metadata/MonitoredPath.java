@@ -12,7 +12,8 @@ public record MonitoredPath(
     String uri,
     TextFiles files,
     Duration interval,
-    DataLossPolicy dataLossPolicy) {
+    DataLossPolicy dataLossPolicy,
+    RepeatedTextPolicy repeatedTextPolicy) {
   /**
    * Returns the metadata for reading {@code file}, whose writer may append to plain text meanwhile.
    */

@@ -21,12 +21,28 @@ final class ContentChecksums {
     DIFFERENT
   }
 
+  /** The text of a file before {@code offset}. */
+  record Prefix(long offset, int checksum, boolean hasMoreText) {
+    static final Prefix EMPTY = new Prefix(0, 0, true);
+
+    boolean matchesPosition(FilePosition position) {
+      return offset >= position.getOffset()
+          && (!position.hasContentChecksum() || checksum == position.getContentChecksum());
+    }
+  }
+
   private ContentChecksums() {}
 
   /**
    * Returns the checksum of the text with {@code checksum}, followed by {@code bytes[0..length)}.
    */
   static int extendChecksum(int checksum, byte[] bytes, int length) {
+    CRC32C crc = restoreChecksum(checksum);
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+
+  private static CRC32C restoreChecksum(int checksum) {
     // CRC32C cannot be initialized with a value. Running its register backward for 32 bits gives
     // the four input bytes that bring a new instance to that value.
     int register = ~checksum;
@@ -37,8 +53,7 @@ final class ContentChecksums {
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
       crc.update(~register >>> shift);
     }
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
+    return crc;
   }
 
   static Comparison compareContent(
@@ -47,26 +62,32 @@ final class ContentChecksums {
     if (files.isSplittable(file) && file.length() < position.getOffset()) {
       return Comparison.SHORTER;
     }
+    Prefix prefix = readPrefix(directory, file, Prefix.EMPTY, position.getOffset());
+    if (prefix.offset < position.getOffset()) {
+      return Comparison.SHORTER;
+    }
+    if (!prefix.matchesPosition(position)) {
+      return Comparison.DIFFERENT;
+    }
+    return prefix.hasMoreText ? Comparison.EXTENDED : Comparison.EQUAL;
+  }
+
+  /**
+   * Extends {@code start} by the text of {@code file} up to {@code endOffset} or the file's end.
+   */
+  static Prefix readPrefix(
+      MonitoredPath directory, ObjectMetadata file, Prefix start, long endOffset) {
     try (TextInput input =
-        files.openFile(directory.getReadableVersion(file), 0, position.getOffset())) {
+        directory.files().openFile(directory.getReadableVersion(file), start.offset, endOffset)) {
       input.skipByteOrderMark();
-      CRC32C crc = new CRC32C();
-      while (input.getPosition() < position.getOffset()) {
-        if (!input.hasBytes()) {
-          return Comparison.SHORTER;
-        }
+      CRC32C crc = restoreChecksum(start.checksum);
+      while (input.getPosition() < endOffset && input.hasBytes()) {
         int length =
-            (int)
-                Math.min(
-                    input.getLimit() - input.getOffset(),
-                    position.getOffset() - input.getPosition());
+            (int) Math.min(input.getLimit() - input.getOffset(), endOffset - input.getPosition());
         crc.update(input.getBuffer(), input.getOffset(), length);
         input.setOffset(input.getOffset() + length);
       }
-      if (position.hasContentChecksum() && (int) crc.getValue() != position.getContentChecksum()) {
-        return Comparison.DIFFERENT;
-      }
-      return input.hasBytes() ? Comparison.EXTENDED : Comparison.EQUAL;
+      return new Prefix(input.getPosition(), (int) crc.getValue(), input.hasBytes());
     }
   }
 }

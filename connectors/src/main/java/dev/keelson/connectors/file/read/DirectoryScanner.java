@@ -46,6 +46,7 @@ public final class DirectoryScanner implements AutoCloseable {
   // Only the scanner's thread accesses these.
   private final FilePositions positions;
   private final FileMatcher matcher;
+  private final GrowthVerifier verifier;
 
   // Only the scanner's thread writes these.
   private final AtomicLong unqueuedBytes = new AtomicLong();
@@ -63,7 +64,8 @@ public final class DirectoryScanner implements AutoCloseable {
     this.directory = directory;
     this.clock = clock;
     positions = new FilePositions(readerIndex, readerCount, checkpoint, this::queueEvent);
-    matcher = new FileMatcher(directory, positions, this::queueEvent, clock);
+    verifier = new GrowthVerifier(directory);
+    matcher = new FileMatcher(directory, positions, verifier, this::queueEvent, clock);
     thread = Thread.ofPlatform().daemon().name("directory-scanner").start(this::scanRepeatedly);
   }
 
@@ -136,7 +138,7 @@ public final class DirectoryScanner implements AutoCloseable {
 
   private void scanDirectory() {
     long startTimeMillis = clock.millis();
-    List<UnreadFile> unreadFiles = matcher.matchListing(listFiles());
+    List<UnreadFile> unreadFiles = matcher.matchListing(listFiles(), startTimeMillis);
     long remainingBytes = unreadFiles.stream().mapToLong(this::estimateUnreadBytes).sum();
     for (UnreadFile unread : unreadFiles) {
       unqueuedBytes.set(remainingBytes);
@@ -152,7 +154,9 @@ public final class DirectoryScanner implements AutoCloseable {
     Map<String, ObjectMetadata> files = new HashMap<>();
     for (ObjectMetadata file : directory.store().listObjects(uri)) {
       if (DirectoryListing.isDataFile(uri, file) && !file.uri().endsWith(".tmp")) {
-        files.put(DirectoryListing.getRelativePath(uri, file), file);
+        files.put(
+            DirectoryListing.getRelativePath(uri, file),
+            DirectoryListing.checkFileName(directory.store(), file));
       }
     }
     if (files.isEmpty()
@@ -177,19 +181,10 @@ public final class DirectoryScanner implements AutoCloseable {
     ObjectMetadata file = unread.metadata();
     // The file may have been replaced while the earlier files of the listing were read.
     FileHead head = FileHead.readHead(directory, file);
-    Optional<FilePosition> knownPosition = unread.key().map(positions::getPosition);
-    if (knownPosition.isPresent()
-        ? !matcher.continuesPosition(file, head, knownPosition.get())
-        : !matcher.claimNewFile(unread.name(), file, head)) {
-      matcher.deferFile(file);
+    FilePosition position = matcher.findStartPosition(unread, head).orElse(null);
+    if (position == null) {
       return;
     }
-    if (knownPosition.isEmpty() && matcher.deferIfCopy(file, head)) {
-      return;
-    }
-    FilePosition position =
-        knownPosition.orElseGet(
-            () -> FilePosition.newBuilder().setName(unread.name()).setContentChecksum(0).build());
     try (TextInput input =
         directory
             .files()
@@ -232,12 +227,7 @@ public final class DirectoryScanner implements AutoCloseable {
 
   private void queueChunk(
       String key, ObjectMetadata file, TextInput input, int end, FilePosition.Builder position) {
-    // A read that allows appends would also succeed on a file that has replaced this one.
-    if (!directory.getReadableVersion(file).equals(file)
-        && !FileHead.readHead(directory, file).matchesPosition(position.build())) {
-      throw new KeelsonException(
-          ErrorCode.INPUT_CHANGED, file.uri() + " was replaced during a read");
-    }
+    verifier.verifyChunk(key, file, position.build());
     int length = end - input.getOffset();
     byte[] bytes = BufferPool.acquireBuffer(length);
     System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.file.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.KeelsonException;
@@ -11,6 +13,7 @@ import dev.keelson.formats.text.TextInput;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.storage.ObjectMetadata;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -84,7 +87,44 @@ final class FileHead {
     return position.toBuilder()
         .setHeadLength(text.length)
         .setHeadChecksum(BatchCodec.computeChecksum(text, 0, text.length))
-        .setFirstLineChecksum(getFirstLineChecksum());
+        .setFirstLineChecksum(getFirstLineChecksum())
+        .clearPrefixChecksums()
+        .addAllPrefixChecksums(listPrefixChecksums());
+  }
+
+  boolean isBlank() {
+    return text.length < MAX_LENGTH && new String(text, UTF_8).isBlank();
+  }
+
+  /** Returns whether {@code position} is within a first line that the file has continued since. */
+  boolean continuesFirstLine(FilePosition position) {
+    return position.hasFirstLineChecksum()
+        && hasHead(text, position)
+        && position.getFirstLineChecksum() != getFirstLineChecksum();
+  }
+
+  /**
+   * Returns whether the file is shorter than the head of {@code position}, and may be its start.
+   */
+  boolean mayBeStartOf(FilePosition position) {
+    if (text.length >= position.getHeadLength()
+        || position.getFirstLineChecksum() != getFirstLineChecksum()) {
+      return false;
+    }
+    List<Integer> checksums = listPrefixChecksums();
+    int count = Math.min(checksums.size(), position.getPrefixChecksumsCount());
+    return checksums.subList(0, count).equals(position.getPrefixChecksumsList().subList(0, count));
+  }
+
+  /** Returns the checksums of the first 2, 4, 8 and so on complete lines. */
+  List<Integer> listPrefixChecksums() {
+    List<Integer> checksums = new ArrayList<>();
+    for (int index = 0, lineCount = 0; index < text.length; index++) {
+      if (text[index] == '\n' && ++lineCount == 2 << checksums.size()) {
+        checksums.add(BatchCodec.computeChecksum(text, 0, index));
+      }
+    }
+    return checksums;
   }
 
   private static boolean hasHead(byte[] bytes, FilePosition position) {

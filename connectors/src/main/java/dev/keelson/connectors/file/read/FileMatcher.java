@@ -3,10 +3,8 @@ package dev.keelson.connectors.file.read;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
-import dev.keelson.connectors.file.read.ContentChecksums.Comparison;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.storage.ObjectMetadata;
-import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Decides which listed files continue a known position and which are new. Files are identified by
@@ -31,10 +28,8 @@ final class FileMatcher {
   /** How long an incomplete file may stay unchanged, or a partly read one missing. */
   private static final Duration INCOMPLETE_FILE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** How long a short copy with an unrelated name waits for its original's deletion. */
-  private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[a-zA-Z]+)+$");
+  /** A listing is not atomic, so it can miss both names of a file that is being renamed. */
+  private static final int MOVE_LISTING_COUNT = 2;
 
   /** A file with unread text. It has no key if it matches no position. */
   record UnreadFile(String name, ObjectMetadata metadata, Optional<String> key) {}
@@ -44,13 +39,15 @@ final class FileMatcher {
   private final Consumer<ScanEvent> events;
   private final InstantSource clock;
 
-  /** When each version of a file was first found to be incomplete or a copy. */
+  /** When each version of a file was first found to be incomplete. */
   private final Map<ObjectMetadata, Long> deferralTimesMillis = new HashMap<>();
 
   /** The positions whose names belonged to other files in the previous listing. */
   private final Set<String> replacedKeys = new HashSet<>();
 
-  private final Set<ObjectMetadata> suspectedCopies = new HashSet<>();
+  private final GrowthVerifier verifier;
+  private final CopyDetector copies;
+  private long listingTimeMillis;
   private Optional<String> deferralCause = Optional.empty();
 
   /** The only field that other threads read. */
@@ -59,12 +56,15 @@ final class FileMatcher {
   FileMatcher(
       MonitoredPath directory,
       FilePositions positions,
+      GrowthVerifier verifier,
       Consumer<ScanEvent> events,
       InstantSource clock) {
     this.directory = directory;
     this.positions = positions;
     this.events = events;
     this.clock = clock;
+    this.verifier = verifier;
+    copies = new CopyDetector(directory, positions, clock);
   }
 
   /** Returns why some input of the current listing is left for a later scan. */
@@ -78,11 +78,12 @@ final class FileMatcher {
   }
 
   /** Updates the positions to a new listing, and returns this reader's files with unread text. */
-  List<UnreadFile> matchListing(Map<String, ObjectMetadata> files) {
+  List<UnreadFile> matchListing(Map<String, ObjectMetadata> files, long startTimeMillis) {
+    copies.checkUndecidedCopies();
+    listingTimeMillis = startTimeMillis;
     deferralCause = Optional.empty();
     Set<ObjectMetadata> versions = new HashSet<>(files.values());
     deferralTimesMillis.keySet().retainAll(versions);
-    suspectedCopies.retainAll(versions);
 
     List<UnreadFile> unreadFiles = new ArrayList<>();
     Map<String, ObjectMetadata> unmatchedFiles = new TreeMap<>(files);
@@ -94,10 +95,12 @@ final class FileMatcher {
           && !position.hasMissingSinceMillis()
           && matchByName(key, file, unreadFiles)) {
         unmatchedFiles.remove(position.getName());
-      } else {
+      } else if (positions.containsKey(key)) {
         absentKeys.add(key);
       }
     }
+    copies.retainNames(unmatchedFiles.keySet());
+    verifier.removeKeys(absentKeys);
     boolean hasUnidentifiedFile = false;
     for (Map.Entry<String, ObjectMetadata> entry : unmatchedFiles.entrySet()) {
       String name = entry.getKey();
@@ -111,7 +114,7 @@ final class FileMatcher {
     for (String key : absentKeys) {
       FilePosition position = positions.getPosition(key);
       if (position.hasMissingSinceMillis() || !files.containsKey(position.getName())) {
-        handleMissingFile(key, position);
+        handleMissingFile(key, position, hasUnidentifiedFile);
       } else if (replacedKeys.add(key) || hasUnidentifiedFile) {
         // After a rotation, this listing may lack the old file's new name, or that file may be
         // unfinished.
@@ -140,27 +143,29 @@ final class FileMatcher {
         file,
         () -> {
           FileHead head = FileHead.readHead(directory, file);
-          if (continuesPosition(file, head, position)) {
+          if (head.matchesPosition(position) && verifier.hasReadText(key, file, position)) {
             attachFile(key, position.getName(), file, head, unreadFiles);
           } else {
             isReplaced.set(true);
+            if (head.continuesFirstLine(position)) {
+              // The complete line may select another reader, which starts at its beginning.
+              positions.removePosition(key);
+            }
           }
         });
     return !isReplaced.get();
   }
 
-  boolean continuesPosition(ObjectMetadata file, FileHead head, FilePosition position) {
-    return head.matchesPosition(position)
-        && (!directory.files().isSplittable(file) || file.length() >= position.getOffset());
-  }
-
   private void matchByContent(
       String name, ObjectMetadata file, Set<String> absentKeys, List<UnreadFile> unreadFiles) {
     FileHead head = FileHead.readHead(directory, file);
+    if (head.isBlank()) {
+      positions.ignoreFile(name, file);
+      return;
+    }
     List<String> keys = positions.findKeys(head);
     for (String key : keys) {
-      if (absentKeys.contains(key)
-          && isMovedFile(name, file, positions.getPosition(key), keys.size())) {
+      if (absentKeys.contains(key) && copies.isMovedFile(name, file, key, keys.size())) {
         absentKeys.remove(key);
         attachFile(key, name, file, head, unreadFiles);
         return;
@@ -172,7 +177,7 @@ final class FileMatcher {
   }
 
   /** Returns whether a file without a position has a first line that assigns it to this reader. */
-  boolean claimNewFile(String name, ObjectMetadata file, FileHead head) {
+  private boolean claimNewFile(String name, ObjectMetadata file, FileHead head) {
     return (head.hasFirstLine() || hasTimedOut(file)) && positions.claimFile(name, file, head);
   }
 
@@ -180,8 +185,16 @@ final class FileMatcher {
   private void attachFile(
       String key, String name, ObjectMetadata file, FileHead head, List<UnreadFile> unreadFiles) {
     FilePosition position = positions.getPosition(key);
-    FilePosition attached =
-        head.applyToPosition(position).setName(name).clearMissingSinceMillis().build();
+    FilePosition.Builder builder =
+        head.applyToPosition(position)
+            .setName(name)
+            .clearMissingSinceMillis()
+            .clearRemainingMoveListingCount();
+    if (directory.files().isSplittable(file) && file.length() > position.getOffset()) {
+      // If the file is deleted before its new lines are read, they are lost input.
+      builder.clearCompletedVersion();
+    }
+    FilePosition attached = builder.build();
     if (!attached.equals(position)) {
       positions.releasePosition(key);
       if (!positions.claimFile(name, file, head)) {
@@ -194,95 +207,38 @@ final class FileMatcher {
     }
   }
 
-  /**
-   * Returns for how long equal text suggests that {@code file} is a copy of {@code original}; zero
-   * if it does not. Short files are often equal by chance, especially once their text has repeated.
-   *
-   * @param matchCount the number of known files that begin like {@code file}
-   */
-  private static Duration getCopyTimeout(
-      ObjectMetadata file, FilePosition original, int matchCount) {
-    if (original.getOffset() >= FileHead.MAX_LENGTH) {
-      return INCOMPLETE_FILE_TIMEOUT;
+  /** Returns the position from which {@code unread} is read, or nothing if it has to wait. */
+  Optional<FilePosition> findStartPosition(UnreadFile unread, FileHead head) {
+    Optional<FilePosition> position = unread.key.map(positions::getPosition);
+    if (position.isPresent()
+        ? !head.matchesPosition(position.get())
+        : !claimNewFile(unread.name, unread.metadata, head)) {
+      deferFile(unread.metadata);
+      return Optional.empty();
     }
-    String baseName = original.getName().substring(original.getName().lastIndexOf('/') + 1);
-    if (hasSameStem(ObjectUris.getFileName(file.uri()), baseName)) {
-      return INCOMPLETE_FILE_TIMEOUT;
+    position =
+        position.or(
+            () -> copies.findStartPosition(unread.name, unread.metadata, head, listingTimeMillis));
+    if (position.isEmpty()) {
+      deferralCause = Optional.of(copies.getDeferralCause(unread.name));
     }
-    return matchCount == 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+    return position;
   }
 
-  private static boolean hasSameStem(String name, String originalName) {
-    return (name + ".").startsWith(EXTENSIONS.matcher(originalName).replaceFirst("") + ".");
-  }
-
-  private boolean isMovedFile(
-      String name, ObjectMetadata file, FilePosition position, int matchCount) {
-    // A move keeps the version of a local file. The version of an S3 object only reflects its text.
-    boolean hasSameVersion =
-        position.getCompletedVersion().equals(FilePositions.getVersion(file))
-            && (ObjectUris.isFileUri(file.uri()) || name.equals(position.getName()));
-    boolean wasJustDeleted =
-        !position.hasMissingSinceMillis()
-            || clock.millis() - position.getMissingSinceMillis()
-                <= 2 * directory.interval().toMillis();
-    // Equal text alone is no evidence: a periodic export may repeat one that was deleted.
-    boolean isRestored =
-        position.getOffset() >= FileHead.MAX_LENGTH && hasSameStem(name, position.getName());
-    boolean hasEvidence =
-        isRestored
-            || position.getCompletedVersion().isEmpty()
-            || hasSameVersion
-            || (wasJustDeleted && getCopyTimeout(file, position, matchCount).isPositive());
-    if (!hasEvidence) {
-      return false;
-    }
-    Comparison comparison = ContentChecksums.compareContent(directory, file, position);
-    return comparison == Comparison.EQUAL || comparison == Comparison.EXTENDED;
-  }
-
-  /**
-   * Returns whether a file without a position has to wait, because it may be the first half of a
-   * move by copy and deletion. If its original outlasts the timeout, both files are input.
-   */
-  boolean deferIfCopy(ObjectMetadata file, FileHead head) {
-    List<String> keys = positions.findKeys(head);
-    for (String key : keys) {
-      FilePosition original = positions.getPosition(key);
-      Duration timeout = getCopyTimeout(file, original, keys.size());
-      if (timeout.isPositive()
-          && !hasTimedOut(file, timeout)
-          && (suspectedCopies.contains(file) || isPossibleCopy(file, original))) {
-        suspectedCopies.add(file);
-        deferralCause =
-            Optional.of("%s may be a copy of %s".formatted(file.uri(), original.getName()));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isPossibleCopy(ObjectMetadata file, FilePosition original) {
-    Comparison comparison = ContentChecksums.compareContent(directory, file, original);
-    return comparison == Comparison.SHORTER
-        || (!original.hasMissingSinceMillis()
-            && (comparison == Comparison.EQUAL
-                || (comparison == Comparison.EXTENDED && !isUnchanged(original))));
-  }
-
-  /** Returns whether the file of {@code position} still exists and ends at that position. */
-  private boolean isUnchanged(FilePosition position) {
-    return directory
-        .store()
-        .getMetadata(directory.uri() + "/" + position.getName())
-        .map(FilePositions::getVersion)
-        .equals(Optional.of(position.getCompletedVersion()));
-  }
-
-  private void handleMissingFile(String key, FilePosition position) {
+  private void handleMissingFile(String key, FilePosition position, boolean hasUnidentifiedFile) {
     if (!position.hasMissingSinceMillis()) {
       positions.updatePosition(
-          key, position.toBuilder().setMissingSinceMillis(clock.millis()).build());
+          key,
+          position.toBuilder()
+              .setMissingSinceMillis(clock.millis())
+              .setRemainingMoveListingCount(MOVE_LISTING_COUNT)
+              .build());
+    } else if (position.getRemainingMoveListingCount() > 0 && !hasUnidentifiedFile) {
+      positions.updatePosition(
+          key,
+          position.toBuilder()
+              .setRemainingMoveListingCount(position.getRemainingMoveListingCount() - 1)
+              .build());
     }
     if (!position.getCompletedVersion().isEmpty()) {
       return;
@@ -342,12 +298,8 @@ final class FileMatcher {
 
   /** Returns whether an incomplete file has been unchanged for too long to wait for its end. */
   boolean hasTimedOut(ObjectMetadata file) {
-    return hasTimedOut(file, INCOMPLETE_FILE_TIMEOUT);
-  }
-
-  private boolean hasTimedOut(ObjectMetadata file, Duration timeout) {
-    long nowMillis = clock.millis();
-    return nowMillis - deferralTimesMillis.computeIfAbsent(file, _ -> nowMillis)
-        > timeout.toMillis();
+    // Back pressure can delay a scan, and the file may have changed since its listing.
+    return listingTimeMillis - deferralTimesMillis.computeIfAbsent(file, _ -> clock.millis())
+        > INCOMPLETE_FILE_TIMEOUT.toMillis();
   }
 }

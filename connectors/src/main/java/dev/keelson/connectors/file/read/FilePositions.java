@@ -11,6 +11,7 @@ import dev.keelson.storage.ObjectMetadata;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,12 @@ final class FilePositions {
   /** The most recently missing files of all readers together that are remembered for longer. */
   private static final int RETAINED_MISSING_FILE_COUNT = 1024;
 
+  /**
+   * Starts the key under which a position that is keyed by name is recorded as missing. Under its
+   * own key, that record could overwrite the progress of an owner that has just found the file.
+   */
+  private static final String MISSING_KEY_PREFIX = "/missing/";
+
   private final int readerIndex;
   private final int readerCount;
   private final Consumer<ScanEvent> events;
@@ -50,13 +57,36 @@ final class FilePositions {
     this.readerIndex = readerIndex;
     this.readerCount = readerCount;
     this.events = events;
+    Set<String> presentNames = new HashSet<>();
+    Map<String, FilePosition> positionsByName = new HashMap<>();
     checkpoint.forEach(
         (key, bytes) -> {
           FilePosition position = Messages.parseMessage(FilePosition.parser(), bytes);
           if (!position.hasFirstLineChecksum()) {
-            putPosition(key, position.toBuilder().setName(key).build());
-          } else if (isAssigned(position.getFirstLineChecksum())) {
+            positionsByName.put(key, position);
+            return;
+          }
+          if (isAssigned(position.getFirstLineChecksum())) {
             putPosition(key, position);
+          }
+          if (!position.hasMissingSinceMillis()) {
+            presentNames.add(position.getName());
+          }
+        });
+    positionsByName.forEach(
+        (name, position) -> {
+          if (!name.startsWith(MISSING_KEY_PREFIX)) {
+            FilePosition.Builder named = position.toBuilder().setName(name);
+            // Release 272d3c3b did not record that such a file was missing when another took its
+            // name.
+            if (positionsByName.containsKey(MISSING_KEY_PREFIX + name)
+                || presentNames.contains(name)) {
+              named.setMissingSinceMillis(
+                  positionsByName
+                      .getOrDefault(MISSING_KEY_PREFIX + name, position)
+                      .getMissingSinceMillis());
+            }
+            putPosition(name, named.build());
           }
         });
   }
@@ -74,6 +104,10 @@ final class FilePositions {
     return List.copyOf(positions.keySet());
   }
 
+  boolean containsKey(String key) {
+    return positions.containsKey(key);
+  }
+
   FilePosition getPosition(String key) {
     return requireNonNull(positions.get(key));
   }
@@ -88,6 +122,18 @@ final class FilePositions {
         .toList();
   }
 
+  /** Returns the keys of the positions of files that {@code head} may be a short part of. */
+  List<String> findLongerKeys(FileHead head) {
+    return keysByFirstLine.get(head.getFirstLineChecksum()).stream()
+        .filter(key -> head.mayBeStartOf(getPosition(key)))
+        .toList();
+  }
+
+  /** Skips this version of the file in later listings. */
+  void ignoreFile(String name, ObjectMetadata file) {
+    foreignVersions.put(name, getVersion(file));
+  }
+
   boolean isKnownAsForeign(String name, ObjectMetadata file) {
     return getVersion(file).equals(foreignVersions.get(name));
   }
@@ -96,7 +142,7 @@ final class FilePositions {
   boolean claimFile(String name, ObjectMetadata file, FileHead head) {
     boolean isAssigned = isAssigned(head.getFirstLineChecksum());
     if (!isAssigned) {
-      foreignVersions.put(name, getVersion(file));
+      ignoreFile(name, file);
     }
     return isAssigned;
   }
@@ -111,6 +157,9 @@ final class FilePositions {
     putPosition(key, position);
     if (position.hasFirstLineChecksum()) {
       events.accept(new ScanEvent.PositionChange(key, position.toByteString()));
+    } else if (readerIndex == 0) {
+      events.accept(
+          new ScanEvent.PositionChange(MISSING_KEY_PREFIX + key, position.toByteString()));
     }
   }
 
@@ -121,10 +170,14 @@ final class FilePositions {
   }
 
   void removePosition(String key) {
-    boolean isOwner = getPosition(key).hasFirstLineChecksum() || readerCount == 1;
+    boolean isKeyedByName = !getPosition(key).hasFirstLineChecksum();
+    boolean isOwner = !isKeyedByName || readerCount == 1;
     releasePosition(key);
     if (isOwner) {
       events.accept(new ScanEvent.PositionChange(key, ByteString.EMPTY));
+    }
+    if (isOwner && isKeyedByName) {
+      events.accept(new ScanEvent.PositionChange(MISSING_KEY_PREFIX + key, ByteString.EMPTY));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.ForwardingStore;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -24,6 +25,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -38,12 +40,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes the files of a monitored directory between and during the runs of several readers. */
@@ -62,7 +66,9 @@ final class DirectoryReaderTest {
   private final List<Long> ids = new ArrayList<>();
   private final List<String> deadLetterReasons = new ArrayList<>();
   private DataLossPolicy dataLossPolicy = DataLossPolicy.FAIL;
+  private RepeatedTextPolicy repeatedTextPolicy = RepeatedTextPolicy.FAIL;
   private long eventCount;
+  private final AtomicReference<Runnable> afterNextListing = new AtomicReference<>(() -> {});
 
   @AfterEach
   void closeReaders() {
@@ -152,6 +158,7 @@ final class DirectoryReaderTest {
 
   @Test
   void readsEqualFileWhoseOriginalStays() throws IOException {
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
     Path file = appendEvents(directory.resolve("a.json"), 1);
     startReaders(1);
     Files.copy(file, directory.resolve("b.json"));
@@ -168,6 +175,7 @@ final class DirectoryReaderTest {
 
   @Test
   void readsRepeatedShortTextAtOnceWhileOldFilesAreDeleted() throws IOException {
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
     startReaders(2);
     for (int index = 0; index < 12; index++) {
       Path file = Files.writeString(outsideDirectory.resolve("next"), "{\"id\":1}\n");
@@ -194,6 +202,7 @@ final class DirectoryReaderTest {
 
   @Test
   void readsNewFilesThatResembleDeletedOnes() throws IOException {
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
     Path shortFile = appendEvents(directory.resolve("a.json"), 1);
     Path longFile = appendEvents(directory.resolve("b.json"), 500);
     String longText = Files.readString(longFile);
@@ -213,6 +222,7 @@ final class DirectoryReaderTest {
 
   @Test
   void readsLongFileThatRepeatsDeletedOneUnderAnotherName() throws IOException {
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
     Path file = appendEvents(directory.resolve("monday.json"), 500);
     String text = Files.readString(file);
     byte[] compressedText = compressFile(file);
@@ -326,6 +336,201 @@ final class DirectoryReaderTest {
     assertThat(reader.pollStatus().waitCause().orElseThrow()).contains("does not exist");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 300_000})
+  void failsForReplacedFileWithSameHead(int lineCount) throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), lineCount);
+    startReaders(1);
+    appendEvents(file, 1);
+    waitForScans();
+    assertEachEventReadOnce();
+    writeAtomically("a.json", Files.readString(file).replace(":500}", ":-50}") + "{\"id\":-1}\n");
+
+    assertThatThrownBy(this::waitForScans).hasMessageContaining("a.json was replaced");
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void continuesGrownFileThatSlowListingMissedDuringRename() throws IOException {
+    Path file = appendEvents(directory.resolve("open.json"), 5);
+    startReaders(1);
+    stopReaders();
+    Path hiddenFile = appendEvents(Files.move(file, outsideDirectory.resolve("hidden")), 1);
+    String text = Files.readString(hiddenFile);
+    afterNextListing.set(
+        () ->
+            afterNextListing.set(
+                () -> {
+                  nowMillis.addAndGet(10_000);
+                  writeAtomically("closed.json", text);
+                }));
+
+    startReaders(1);
+    waitForScans();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void doesNotTimeOutCopyAgainstOldListing() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 500);
+    startReaders(1);
+    writeAtomically("b.json", Files.readString(file));
+    waitForScans();
+
+    afterNextListing.set(
+        () -> {
+          store.deleteObject(ObjectUris.toUri(file));
+          nowMillis.addAndGet(65_000);
+        });
+    waitForScans();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void continuesSmallFileThatReturnsGrown() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 5);
+    startReaders(1);
+    Path hiddenFile = appendEvents(Files.move(file, outsideDirectory.resolve("hidden")), 1);
+    advanceClock();
+
+    Files.move(hiddenFile, file);
+    waitForScans();
+
+    assertEachEventReadOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 500})
+  void waitsForPartialCopyAndDeletionOfOriginal(int lineCount) throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), lineCount);
+    startReaders(1);
+    writeAtomically("b.json", Files.readString(file).substring(0, 20));
+    waitForScans();
+    writeAtomically("b.json", Files.readString(file));
+    waitForScans();
+    nowMillis.addAndGet(5000);
+    waitForScans();
+
+    Files.delete(file);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b.json,500,READ,1000",
+    "b.json,500,SKIP,500",
+    "a.json,500,READ,1000",
+    "a.json,300,SKIP,500",
+    "a.json,20,SKIP,500"
+  })
+  void stopsAtRepeatedTextUntilPolicyIsSet(
+      String name, int repeatedLineCount, RepeatedTextPolicy policy, int expectedCount)
+      throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 500);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    String text = String.join("\n", Files.readAllLines(file).subList(0, repeatedLineCount)) + "\n";
+    startReaders(1);
+    Files.deleteIfExists(directory.resolve(name));
+    advanceClock();
+    writeAtomically(name, text);
+
+    assertThatThrownBy(this::advanceClock)
+        .hasMessageContainingAll(name + " repeats text", "source.on-repeated-text");
+    assertEachEventReadOnce();
+
+    stopReaders();
+    repeatedTextPolicy = policy;
+    startReaders(1);
+    advanceClock();
+    appendEvents(directory.resolve(name), 1);
+    waitForScans();
+    assertThat(ids).hasSize(expectedCount + 1);
+  }
+
+  @Test
+  void recognizesFileThatIsRestoredWithWholeSeconds() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 5);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(5678));
+    startReaders(1);
+    Path backup = Files.move(file, outsideDirectory.resolve("backup"));
+    advanceClock();
+
+    Files.move(Files.setLastModifiedTime(backup, FileTime.fromMillis(5000)), file);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void readsFilesThatShareOnlyTheirFirstLineAtOnce() throws IOException {
+    writeAtomically("a.json", "{\"id\":1}\n{\"id\":2}\n{\"id\":3}\n");
+    startReaders(1);
+    writeAtomically("b.json", "{\"id\":1}\n{\"id\":4}\n");
+    Files.delete(directory.resolve("a.json"));
+    waitForScans();
+
+    assertThat(ids).containsExactly(1L, 2L, 3L, 1L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void readsFirstLineThatIsCompletedAfterTimeout(int firstLength) {
+    String text = "\n{\"id\":7}\n";
+    writeAtomically("a.json", text.substring(0, firstLength));
+    startReaders(3);
+    advanceClock();
+
+    writeAtomically("a.json", text);
+    waitForScans();
+
+    assertThat(ids).containsExactly(7L);
+  }
+
+  @Test
+  void remembersThatPositionKeyedByNameIsMissing() throws IOException {
+    checkpoint.put(
+        "a.json",
+        FilePosition.newBuilder()
+            .setOffset(5)
+            .setCompletedVersion("5:1")
+            .setHeadLength(5)
+            .build()
+            .toByteString());
+    startReaders(2);
+    stopReaders();
+    appendEvents(directory.resolve("a.json"), 1);
+    startReaders(2);
+    stopReaders();
+    // This is the checkpoint that release 272d3c3b wrote.
+    checkpoint.remove("/missing/a.json");
+
+    startReaders(2);
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void failsForFileNameThatIsNotUtf8() throws IOException {
+    appendEvents(Path.of(URI.create(directory.toUri() + "z%FCrich.json")), 1);
+
+    assertThatThrownBy(() -> startReaders(1)).hasMessageContainingAll("rich.json", "UTF-8");
+  }
+
+  private void writeAtomically(String name, String text) {
+    store.writeObject(ObjectUris.toUri(directory.resolve(name)), text.getBytes(UTF_8));
+  }
+
+  /** Lets the timeouts of the current files expire. */
+  private void advanceClock() {
+    waitForScans();
+    nowMillis.addAndGet(61_000);
+    waitForScans();
+  }
+
   private void assertEachEventReadOnce() {
     assertThat((long) ids.size()).isEqualTo(eventCount);
     assertThat(ids.stream().distinct().count()).isEqualTo(eventCount);
@@ -367,7 +572,8 @@ final class DirectoryReaderTest {
               ObjectUris.toUri(directory),
               new TextFiles(store, options, 1 << 20),
               Duration.ofMillis(1),
-              dataLossPolicy);
+              dataLossPolicy,
+              repeatedTextPolicy);
       readers.add(
           new DirectoryReader(
               path.uri(),
@@ -387,7 +593,10 @@ final class DirectoryReaderTest {
       @Override
       public List<ObjectMetadata> listObjects(String uri) {
         listingCount.incrementAndGet();
-        return super.listObjects(uri);
+        Runnable action = afterNextListing.getAndSet(() -> {});
+        List<ObjectMetadata> objects = super.listObjects(uri);
+        action.run();
+        return objects;
       }
     };
   }

@@ -1,0 +1,263 @@
+package dev.keelson.connectors.file.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
+import dev.keelson.connectors.file.read.ContentChecksums.Comparison;
+import dev.keelson.connectors.file.read.ContentChecksums.Prefix;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a file without a position that repeats text which has been read is a moved file
+ * or new input. Where nothing shows it, the {@link RepeatedTextPolicy} applies. Only the scanner's
+ * thread calls it.
+ */
+final class CopyDetector {
+  /** How long a copy waits for its original's deletion, or a partial copy for more text. */
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The timeout for a short file with an unrelated name, if repeated text is declared as input. */
+  private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[a-zA-Z]+)+$");
+
+  /** {@code wasOriginalPresent} tells whether the original's deletion completes a move. */
+  private record Copy(
+      ObjectMetadata file,
+      String key,
+      FilePosition original,
+      Comparison comparison,
+      long startMillis,
+      boolean wasOriginalPresent) {}
+
+  private final MonitoredPath directory;
+  private final FilePositions positions;
+  private final InstantSource clock;
+  private final Map<String, Copy> copiesByName = new HashMap<>();
+  private @Nullable Copy undecidedCopy;
+
+  CopyDetector(MonitoredPath directory, FilePositions positions, InstantSource clock) {
+    this.directory = directory;
+    this.positions = positions;
+    this.clock = clock;
+  }
+
+  /** Forgets the copies that are not among the files without a position. */
+  void retainNames(Set<String> unmatchedNames) {
+    copiesByName.keySet().retainAll(unmatchedNames);
+  }
+
+  /**
+   * Returns whether {@code file} continues the position {@code key}, whose file is not in the
+   * listing.
+   *
+   * @param matchCount the number of known files that begin like {@code file}
+   */
+  boolean isMovedFile(String name, ObjectMetadata file, String key, int matchCount) {
+    FilePosition position = positions.getPosition(key);
+    Copy copy = copiesByName.get(name);
+    boolean isRenamed = !name.equals(position.getName());
+    boolean hasSameStem = hasSameStem(name, position.getName());
+    // Equal text alone is no evidence: a periodic export may repeat one that was deleted.
+    boolean hasEvidence =
+        position.getCompletedVersion().isEmpty()
+            || hasSameTime(file, position)
+            || (copy != null && copy.key.equals(key) && copy.wasOriginalPresent)
+            || (isRenamed
+                && mayBeMoving(position)
+                && getCopyTimeout(file, position, matchCount).isPositive())
+            || (isRenamed && hasSameStem && position.getOffset() >= FileHead.MAX_LENGTH);
+    if (!hasEvidence && !hasSameStem) {
+      return false;
+    }
+    Comparison comparison = ContentChecksums.compareContent(directory, file, position);
+    return comparison == Comparison.EXTENDED || (hasEvidence && comparison == Comparison.EQUAL);
+  }
+
+  /**
+   * Returns the position from which a file without one is read, or nothing if it has to wait,
+   * because it may be the first half of a move by copy and deletion.
+   *
+   * @param listingTimeMillis when the listing began that shows whether the original still exists
+   */
+  Optional<FilePosition> findStartPosition(
+      String name, ObjectMetadata file, FileHead head, long listingTimeMillis) {
+    List<String> keys = positions.findKeys(head);
+    Function<String, Duration> timeouts =
+        key -> getCopyTimeout(file, positions.getPosition(key), keys.size());
+    List<String> candidates =
+        Stream.concat(keys.stream(), positions.findLongerKeys(head).stream())
+            .filter(
+                key ->
+                    timeouts.apply(key).isPositive() && positions.getPosition(key).getOffset() > 0)
+            .sorted(
+                Comparator.comparing(timeouts)
+                    .thenComparingLong(key -> positions.getPosition(key).getOffset())
+                    .thenComparing(key -> mayBeMoving(positions.getPosition(key)))
+                    .reversed())
+            .toList();
+    FilePosition start = FilePosition.newBuilder().setName(name).setContentChecksum(0).build();
+    for (String key : candidates) {
+      Copy copy = findCopy(name, file, head, key).orElse(null);
+      if (copy != null) {
+        copiesByName.put(name, copy);
+        return listingTimeMillis - copy.startMillis > timeouts.apply(key).toMillis()
+            ? applyPolicy(copy, start)
+            : Optional.empty();
+      }
+    }
+    copiesByName.remove(name);
+    return Optional.of(start);
+  }
+
+  /** Returns why {@link #findStartPosition} lets the file with {@code name} wait. */
+  String getDeferralCause(String name) {
+    Copy copy = requireNonNull(copiesByName.get(name));
+    return "%s may be a copy of %s".formatted(copy.file.uri(), copy.original.getName());
+  }
+
+  private Optional<Copy> findCopy(String name, ObjectMetadata file, FileHead head, String key) {
+    FilePosition original = positions.getPosition(key);
+    Optional<Copy> previous =
+        Optional.ofNullable(copiesByName.get(name)).filter(copy -> copy.key.equals(key));
+    if (previous
+        .filter(copy -> copy.file.equals(file) && copy.original.equals(original))
+        .isPresent()) {
+      return previous;
+    }
+    Comparison comparison = ContentChecksums.compareContent(directory, file, original);
+    boolean readsRepeatedText = directory.repeatedTextPolicy() == RepeatedTextPolicy.READ;
+    boolean mayBeCopy =
+        switch (comparison) {
+          case DIFFERENT -> false;
+          case SHORTER -> mayBePartialCopy(name, file, head, original);
+          case EQUAL -> !readsRepeatedText || !original.hasMissingSinceMillis();
+          case EXTENDED ->
+              !readsRepeatedText || (!original.hasMissingSinceMillis() && !isUnchanged(original));
+        };
+    if (!mayBeCopy) {
+      return Optional.empty();
+    }
+    // The timeout starts again while a partial copy grows.
+    long startMillis =
+        previous
+            .filter(copy -> copy.file.equals(file) || copy.comparison != Comparison.SHORTER)
+            .map(Copy::startMillis)
+            .orElseGet(clock::millis);
+    boolean wasOriginalPresent =
+        previous.filter(Copy::wasOriginalPresent).isPresent()
+            || (mayBeMoving(original) && !name.equals(original.getName()));
+    return Optional.of(new Copy(file, key, original, comparison, startMillis, wasOriginalPresent));
+  }
+
+  private boolean mayBePartialCopy(
+      String name, ObjectMetadata file, FileHead head, FilePosition original) {
+    Optional<ObjectMetadata> originalFile =
+        original.hasMissingSinceMillis() ? Optional.empty() : findFile(original);
+    if (originalFile.isEmpty()) {
+      // Only the checksums of the head are left, and many files may share their first line.
+      return mayBeMoving(original)
+          || head.matchesPosition(original)
+          || hasSameStem(name, original.getName())
+          || (original.getPrefixChecksumsCount() > 0 && !head.listPrefixChecksums().isEmpty());
+    }
+    Prefix text = ContentChecksums.readPrefix(directory, file, Prefix.EMPTY, Long.MAX_VALUE);
+    Prefix originalText =
+        ContentChecksums.readPrefix(directory, originalFile.get(), Prefix.EMPTY, text.offset());
+    // The original may have been truncated or replaced since the listing.
+    return originalText.checksum() == text.checksum()
+        || !FileHead.readHead(directory, originalFile.get()).matchesPosition(original);
+  }
+
+  private Optional<FilePosition> applyPolicy(Copy copy, FilePosition start) {
+    return switch (directory.repeatedTextPolicy()) {
+      case READ -> Optional.of(start);
+      case SKIP -> {
+        Prefix text =
+            ContentChecksums.readPrefix(
+                directory, copy.file, Prefix.EMPTY, copy.original.getOffset());
+        yield Optional.of(
+            start.toBuilder().setOffset(text.offset()).setContentChecksum(text.checksum()).build());
+      }
+      case FAIL -> {
+        undecidedCopy = copy;
+        yield Optional.empty();
+      }
+    };
+  }
+
+  /** Throws if a file has waited for its whole timeout, and only the user can decide what it is. */
+  void checkUndecidedCopies() {
+    if (undecidedCopy != null) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "%s repeats text that was read from %s, so it may be a copy or new input. Delete the file, or set the table option '%s' to 'skip' or 'read', and resume the job"
+              .formatted(
+                  undecidedCopy.file.uri(),
+                  undecidedCopy.original.getName(),
+                  RepeatedTextPolicy.OPTION));
+    }
+  }
+
+  /**
+   * Returns for how long {@code file} waits as a possible copy of {@code original}. Where repeated
+   * text is input, short files are often equal by chance, especially once their text has repeated.
+   */
+  private Duration getCopyTimeout(ObjectMetadata file, FilePosition original, int matchCount) {
+    if (directory.repeatedTextPolicy() != RepeatedTextPolicy.READ
+        || original.getOffset() >= FileHead.MAX_LENGTH
+        || hasSameStem(
+            ObjectUris.getFileName(file.uri()), ObjectUris.getFileName(original.getName()))) {
+      return COPY_TIMEOUT;
+    }
+    return matchCount <= 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+  }
+
+  private static boolean mayBeMoving(FilePosition position) {
+    return !position.hasMissingSinceMillis() || position.getRemainingMoveListingCount() > 0;
+  }
+
+  private static boolean hasSameStem(String name, String originalName) {
+    return (name + ".").startsWith(EXTENSIONS.matcher(originalName).replaceFirst("") + ".");
+  }
+
+  /**
+   * A move keeps the length and modification time of a local file, and an archive keeps the time in
+   * whole seconds. The version of an S3 object only reflects its text.
+   */
+  private static boolean hasSameTime(ObjectMetadata file, FilePosition position) {
+    String version = FilePositions.getVersion(file);
+    String readVersion = position.getCompletedVersion();
+    return ObjectUris.isFileUri(file.uri())
+        && (version.equals(readVersion)
+            || version.equals(readVersion.replaceFirst("\\d{9}$", "000000000")));
+  }
+
+  /** Returns whether the file of {@code position} still exists and ends at that position. */
+  private boolean isUnchanged(FilePosition position) {
+    return findFile(position)
+        .map(FilePositions::getVersion)
+        .equals(Optional.of(position.getCompletedVersion()));
+  }
+
+  private Optional<ObjectMetadata> findFile(FilePosition position) {
+    return directory.store().getMetadata(directory.uri() + "/" + position.getName());
+  }
+}

@@ -1,0 +1,14 @@
+# A replaced monitored file was taken for a grown one
+
+**Found by** an independent model tester of tables, directories and storage.
+
+**Symptom.** Ten events were lost and ten counted twice.
+
+**Cause.** Under its old name, a file was identified by its first KiB and its length.
+
+**Fix.** `GrowthVerifier` compares the checksum of the text that was read, before a read and between its chunks. Rereading a large log at
+every scan would be quadratic, so a local file over 2 MiB that has kept its inode and has grown is verified by its last MiB. That misses
+only an earlier in-place edit of the same length. Local text is now read twice. A file that is deleted after it was listed as grown counts
+as partly read.
+
+**Test.** `DirectoryReaderTest.failsForReplacedFileWithSameHead`.
