@@ -15,8 +15,8 @@ public interface FileFormat {
   /** Returns the union of the columns of {@code sampledFiles}, which is not empty. */
   List<Field> inferColumns(List<ObjectMetadata> sampledFiles);
 
-  /** Returns whether the metadata of {@code file} shows that it has no column {@code name}. */
-  default boolean lacksColumn(ObjectMetadata file, String name) {
+  /** Returns whether the metadata of {@code file} shows that it has no value of {@code column}. */
+  default boolean lacksColumn(ObjectMetadata file, Field column) {
     return false;
   }
 

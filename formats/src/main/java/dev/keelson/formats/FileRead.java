@@ -10,10 +10,21 @@ import java.util.Optional;
  * The {@code columns} of the rows of a {@link FileRange} of {@code file}.
  *
  * @param deletionVector only a Parquet file has one
+ * @param isSchemaInferred whether the columns are the union of those of several files
  */
 public record FileRead(
     ObjectMetadata file,
     long start,
     long end,
     List<Field> columns,
-    Optional<DeletionVector> deletionVector) {}
+    Optional<DeletionVector> deletionVector,
+    boolean isSchemaInferred) {
+  public FileRead(
+      ObjectMetadata file,
+      long start,
+      long end,
+      List<Field> columns,
+      Optional<DeletionVector> deletionVector) {
+    this(file, start, end, columns, deletionVector, false);
+  }
+}

@@ -1,12 +1,12 @@
 package dev.keelson.formats;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Combines the columns of files whose schema has changed over time. */
 public final class SchemaUnion {
@@ -36,14 +36,12 @@ public final class SchemaUnion {
     }
     List<Field> merged = new ArrayList<>(columns);
     List<String> names = Lists.transform(columns, Field::name);
+    List<String> otherNames = Lists.transform(otherColumns, Field::name);
     for (Field other : otherColumns) {
       int index =
-          names.contains(other.name())
+          names.contains(other.name()) || hasOtherSpelling(otherNames, other.name())
               ? names.indexOf(other.name())
-              : IntStream.range(0, names.size())
-                  .filter(candidate -> names.get(candidate).equalsIgnoreCase(other.name()))
-                  .findFirst()
-                  .orElse(-1);
+              : Iterables.indexOf(names, other.name()::equalsIgnoreCase);
       if (index < 0) {
         merged.add(other);
       } else {
@@ -55,7 +53,26 @@ public final class SchemaUnion {
     return merged;
   }
 
-  private static DataType mergeTypes(DataType type, DataType other) {
+  /** Returns whether one of {@code names} differs from {@code name} only in letter case. */
+  public static boolean hasOtherSpelling(List<String> names, String name) {
+    return names.stream().anyMatch(other -> other.equalsIgnoreCase(name) && !other.equals(name));
+  }
+
+  /**
+   * Returns {@code type}, or for an integer beside a DECIMAL or a REAL, a type that merges with it.
+   */
+  private static DataType widenInteger(DataType type, DataType other) {
+    int bitWidth = IntegerTypes.getBitWidth(type);
+    if (bitWidth > 0 && other.kind() == TypeKind.DECIMAL) {
+      return DataType.ofDecimal(
+          Long.toString(Long.MAX_VALUE >> (Long.SIZE - bitWidth)).length(), 0);
+    }
+    return bitWidth > 0 && other.kind() == TypeKind.REAL ? DataType.DOUBLE : type;
+  }
+
+  private static DataType mergeTypes(DataType first, DataType second) {
+    DataType type = widenInteger(first, second);
+    DataType other = widenInteger(second, first);
     if (type.kind() != other.kind()) {
       boolean isOtherWider =
           WIDENINGS.stream()

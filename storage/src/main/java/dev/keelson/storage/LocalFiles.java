@@ -14,6 +14,7 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
 
 /** Durable directory operations on a POSIX file system, and the error codes of their failures. */
 public final class LocalFiles {
@@ -50,6 +51,22 @@ public final class LocalFiles {
 
   static BasicFileAttributes readAttributes(Path path) throws IOException {
     return lookUpUncached(path, _ -> Files.readAttributes(path, BasicFileAttributes.class));
+  }
+
+  /**
+   * Returns the attributes with the comma-separated {@code names}, or none if {@code uri} names no
+   * local file.
+   */
+  public static Map<String, Object> readUnixAttributes(String uri, String names) {
+    try {
+      return ObjectUris.isFileUri(uri)
+          ? Files.readAttributes(ObjectUris.toPath(uri), "unix:" + names)
+          : Map.of();
+    } catch (NoSuchFileException _) {
+      return Map.of();
+    } catch (IOException e) {
+      throw translateFailure("read", uri, e);
+    }
   }
 
   /** Makes the entries of {@code directory} durable. */

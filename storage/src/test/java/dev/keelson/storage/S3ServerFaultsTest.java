@@ -345,6 +345,8 @@ class S3ServerFaultsTest {
     server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+    // A cancelled upload leaves its request unfinished, which must not block the next one.
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     environment =
         Map.of(

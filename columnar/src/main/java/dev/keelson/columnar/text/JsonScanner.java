@@ -6,6 +6,7 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import java.util.Arrays;
 
 /**
  * Validates JSON tokens. Each method takes the offset of a token and returns the offset after it.
@@ -19,6 +20,11 @@ public final class JsonScanner {
   private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
   private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_LENGTH = 6;
+
+  /** These are not JSON, but Python's json module writes them by default. */
+  private static final byte[][] NON_FINITE_NUMBERS = {
+    "NaN".getBytes(UTF_8), "Infinity".getBytes(UTF_8), "-Infinity".getBytes(UTF_8)
+  };
 
   private JsonScanner() {}
 
@@ -43,15 +49,34 @@ public final class JsonScanner {
   }
 
   public static int skipValue(byte[] bytes, int offset, int depth) {
+    return skipValue(bytes, offset, depth, false);
+  }
+
+  public static int skipValue(byte[] bytes, int offset, int depth, boolean allowsNonFinite) {
+    int end = allowsNonFinite ? skipNonFiniteNumber(bytes, offset) : offset;
+    if (end > offset) {
+      return end;
+    }
     return switch (bytes[offset]) {
       case '"' -> skipString(bytes, offset);
-      case '{' -> skipContainer(bytes, offset, '}', depth);
-      case '[' -> skipContainer(bytes, offset, ']', depth);
+      case '{' -> skipContainer(bytes, offset, '}', depth, allowsNonFinite);
+      case '[' -> skipContainer(bytes, offset, ']', depth, allowsNonFinite);
       case 't' -> skipLiteral(bytes, offset, "true");
       case 'f' -> skipLiteral(bytes, offset, "false");
       case 'n' -> skipLiteral(bytes, offset, "null");
       default -> skipNumber(bytes, offset);
     };
+  }
+
+  /** Returns {@code start} if no such number is there. */
+  public static int skipNonFiniteNumber(byte[] bytes, int start) {
+    for (byte[] number : NON_FINITE_NUMBERS) {
+      if (bytes[start] == number[0]
+          && Arrays.equals(bytes, start, start + number.length, number, 0, number.length)) {
+        return start + number.length;
+      }
+    }
+    return start;
   }
 
   /** Returns the offset of the first quote, backslash, control character or non-ASCII byte. */
@@ -155,7 +180,8 @@ public final class JsonScanner {
     return offset + literal.length();
   }
 
-  private static int skipContainer(byte[] bytes, int start, char closer, int depth) {
+  private static int skipContainer(
+      byte[] bytes, int start, char closer, int depth, boolean allowsNonFinite) {
     if (depth == MAX_DEPTH) {
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,
@@ -169,7 +195,7 @@ public final class JsonScanner {
       if (closer == '}') {
         offset = skipSymbol(bytes, skipString(bytes, offset), ':', "a colon");
       }
-      offset = skipWhitespace(bytes, skipValue(bytes, offset, depth + 1));
+      offset = skipWhitespace(bytes, skipValue(bytes, offset, depth + 1, allowsNonFinite));
     }
     return offset + 1;
   }

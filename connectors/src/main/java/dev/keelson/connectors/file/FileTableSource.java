@@ -26,17 +26,17 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.SchemaUnion;
 import dev.keelson.formats.ValueRange;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
-import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
-import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -57,6 +57,7 @@ public final class FileTableSource implements TableSource.Bounded {
   private final Supplier<FileListing> listing;
   private final Supplier<List<Field>> inferredColumns;
   private final Supplier<List<DataFile>> sampledFiles;
+  private boolean requiresCompleteSchema;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
   public FileTableSource(
@@ -74,24 +75,37 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
+  public void requireCompleteSchema() {
+    requiresCompleteSchema = true;
+  }
+
+  @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     if (!declaredColumns.isEmpty()) {
       listing.get().validateColumns(Arrays.stream(columns).mapToObj(declaredColumns::get).toList());
     }
-    boolean isSchemaUnverified =
-        declaredColumns.isEmpty()
-            && columns.length == getColumns().size()
-            && listing.get().isSchemaSampled();
+    boolean isSampled = declaredColumns.isEmpty() && listing.get().isSchemaSampled();
+    FileSplit template =
+        FileSplit.newBuilder()
+            .setIsSchemaInferred(declaredColumns.isEmpty())
+            .setIsSchemaUnverified(
+                isSampled && (requiresCompleteSchema || columns.length == getColumns().size()))
+            .setHasUnverifiedFields(
+                isSampled
+                    && Arrays.stream(columns)
+                        .anyMatch(index -> !getColumns().get(index).type().fields().isEmpty()))
+            .build();
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
     List<DataFile> files =
         listing.get().listFiles(values -> PartitionPaths.canMatch(values, filter));
+    verifyLetterCase(files, columns);
     List<List<FileRange>> ranges =
         SplitPlanner.listRanges(
             format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
     List<Split> splits = new ArrayList<>();
     for (int index = 0; index < files.size(); index++) {
       DataFile file = files.get(index);
-      ranges.get(index).forEach(range -> splits.add(file.createSplit(range, isSchemaUnverified)));
+      ranges.get(index).forEach(range -> splits.add(file.createSplit(range, template)));
     }
     return splits;
   }
@@ -115,8 +129,8 @@ public final class FileTableSource implements TableSource.Bounded {
       @Override
       public void readNextSplit(BatchConsumer output) {
         FileSplit split = remainingSplits.next();
-        if (split.getIsSchemaUnverified()) {
-          verifySchema(DataFile.ofSplit(split).object());
+        if (split.getIsSchemaUnverified() || split.getHasUnverifiedFields()) {
+          verifySchema(split, columns);
         }
         List<PartitionValue> partitionValues = split.getPartitionValuesList();
         List<Optional<Column>> constants =
@@ -137,17 +151,66 @@ public final class FileTableSource implements TableSource.Bounded {
     };
   }
 
-  /** Keeps {@code SELECT *} from omitting a column that none of the sampled files has. */
-  private void verifySchema(ObjectMetadata file) {
+  /** Keeps a query from omitting a column or a field that none of the sampled files has. */
+  private void verifySchema(FileSplit split, int[] columns) {
     List<String> names = Lists.transform(getColumns(), Field::name);
-    for (Field column : format.inferColumns(List.of(file))) {
-      if (TableColumns.findName(names, column.name()).isEmpty()) {
-        throw new KeelsonException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "File %s has the column %s, which the files sampled for the table's columns lack; declare the columns"
-                .formatted(file.uri(), column.name()));
-      }
+    List<Field> storedColumns = format.inferColumns(List.of(DataFile.ofSplit(split).object()));
+    List<Field> merged = SchemaUnion.mergeColumns(getColumns(), storedColumns);
+    Optional<String> missingName =
+        split.getIsSchemaUnverified() && merged.size() > names.size()
+            ? Optional.of(merged.get(names.size()).name())
+            : Arrays.stream(columns)
+                .mapToObj(index -> findAddedField(getColumns().get(index), merged.get(index)))
+                .flatMap(Optional::stream)
+                .findFirst();
+    if (missingName.isPresent()) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "File %s has the column %s, which the files sampled for the table's columns lack; declare the columns"
+              .formatted(split.getUri(), missingName.get()));
     }
+  }
+
+  /** Returns the path of a field that {@code merged} has after those of {@code field}. */
+  private static Optional<String> findAddedField(Field field, Field merged) {
+    List<Field> fields = field.type().fields();
+    List<Field> mergedFields = merged.type().fields();
+    return IntStream.range(0, mergedFields.size())
+        .mapToObj(
+            index ->
+                index < fields.size()
+                    ? findAddedField(fields.get(index), mergedFields.get(index))
+                    : Optional.of(mergedFields.get(index).name()))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map(path -> field.name() + "." + path);
+  }
+
+  /** Keeps a column from being read from the field of another one that differs in letter case. */
+  private void verifyLetterCase(List<DataFile> files, int[] columns) {
+    List<String> names = Lists.transform(getColumns(), Field::name);
+    List<String> similarNames =
+        Arrays.stream(columns)
+            .mapToObj(names::get)
+            .filter(name -> SchemaUnion.hasOtherSpelling(names, name))
+            .toList();
+    if (similarNames.isEmpty() || !declaredColumns.isEmpty()) {
+      return;
+    }
+    ParallelRequests.runInParallel(
+        files,
+        file -> {
+          List<String> storedNames =
+              Lists.transform(format.inferColumns(List.of(file.object())), Field::name);
+          for (String name : similarNames) {
+            if (!storedNames.contains(name) && SchemaUnion.hasOtherSpelling(storedNames, name)) {
+              throw new KeelsonException(
+                  ErrorCode.SCHEMA_MISMATCH,
+                  "Column %s is ambiguous: the table has several columns of that name in different letter case, and file %s has only some of them; read such files as separate tables"
+                      .formatted(name, file.object().uri()));
+            }
+          }
+        });
   }
 
   private FileRead createRead(FileSplit split, int[] columns) {
@@ -157,7 +220,8 @@ public final class FileTableSource implements TableSource.Bounded {
         split.getStart(),
         split.getEnd(),
         selectStoredColumns(columns, file),
-        file.deletionVector());
+        file.deletionVector(),
+        split.getIsSchemaInferred());
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.formats.text.RowEncoder;
 import dev.keelson.formats.text.ValueWriter;
@@ -45,7 +46,15 @@ final class CsvEncoder implements RowEncoder {
         output.writeByte(dialect.delimiter());
       }
       Column column = batch.getColumn(index);
-      if (column.isNull(rowIndex)) {
+      if (column.isNull(rowIndex)
+          && types.size() == 1
+          && nullLiteral.length == 0
+          && column.getLayout() != ColumnLayout.BYTES
+          && dialect.quote() != CsvDialect.NO_QUOTE) {
+        // A blank line could be taken for padding. Only in a string column are these quotes a
+        // value.
+        writeField(nullLiteral, 0, 0, output);
+      } else if (column.isNull(rowIndex)) {
         output.writeBytes(nullLiteral, 0, nullLiteral.length);
       } else if (types.get(index).kind() == TypeKind.VARCHAR
           && column instanceof BytesColumn strings) {
@@ -90,7 +99,15 @@ final class CsvEncoder implements RowEncoder {
         return true;
       }
     }
-    return (start < end && dialect.isSkippedSpace(bytes[start]))
+    boolean resemblesPadding =
+        (types.size() == 1 && ByteSearch.isBlank(bytes, start, end))
+            || (end - start >= 3
+                && bytes[start] == (byte) 0xEF
+                && bytes[start + 1] == (byte) 0xBB
+                && bytes[start + 2] == (byte) 0xBF);
+    // A reader skips a blank line, and a byte order mark at the start of a file.
+    return (resemblesPadding && dialect.quote() != CsvDialect.NO_QUOTE)
+        || (start < end && dialect.isSkippedSpace(bytes[start]))
         || Arrays.equals(bytes, start, end, nullLiteral, 0, nullLiteral.length);
   }
 }

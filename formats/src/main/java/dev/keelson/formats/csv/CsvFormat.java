@@ -32,6 +32,8 @@ import java.util.List;
 
 /** Delimited text. With a header, fields map to columns by name; otherwise by position. */
 public final class CsvFormat implements FileFormat {
+  private static final int MISSING_FIELD = -1;
+
   private final TextFiles files;
   private final CsvDialect dialect;
   private final PreambleReader preambles;
@@ -98,11 +100,16 @@ public final class CsvFormat implements FileFormat {
   private void readRange(FileRead read, BatchConsumer output) {
     ObjectMetadata file = read.file();
     List<Field> columns = read.columns();
-    CsvPreamble preamble = preambles.readPreamble(file, columns);
+    CsvPreamble preamble =
+        preambles.readPreamble(file, read.isSchemaInferred() ? List.of() : columns);
     if (preamble.fieldNames().isEmpty()) {
       return;
     }
-    int[] fieldIndexes = columns.stream().mapToInt(preamble::findField).toArray();
+    int[] fieldIndexes =
+        columns.stream()
+            .mapToInt(
+                column -> preamble.lacksField(column) ? MISSING_FIELD : preamble.findField(column))
+            .toArray();
     BatchParser batch = new BatchParser(columns);
     CsvBoundaries boundaries =
         new CsvBoundaries(
@@ -128,7 +135,7 @@ public final class CsvFormat implements FileFormat {
     files.validateWritable();
     if (dialect.skippedLineCount() != 0
         || dialect.escape() != CsvDialect.NO_QUOTE
-        || dialect.values().hasOptions()) {
+        || dialect.values().isReadOnly()) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "Options 'csv.skip-lines', 'csv.escape-character', '%s' and '%s' apply only to a table that is read"
@@ -152,7 +159,7 @@ public final class CsvFormat implements FileFormat {
         new CsvEncoder(dialect, columns.stream().map(Field::type).toList()));
   }
 
-  /** Returns false at the end of the file. A blank line is a NULL if records have one field. */
+  /** Returns false at the end of the file. */
   private boolean parseRecord(
       CsvTokenizer tokenizer, CsvPreamble preamble, int[] fieldIndexes, BatchParser batch) {
     if (!tokenizer.peekRecord()) {
@@ -165,13 +172,25 @@ public final class CsvFormat implements FileFormat {
             "the record has only delimiters, so it may be a row of NULLs or spreadsheet padding",
             "csv.skip-empty-records");
       }
+    } else if (fieldCount == 1
+        && tokenizer.isBlankRecord()
+        && dialect.skipsEmptyRecords().orElse(true)) {
+      if (dialect.skipsEmptyRecords().isEmpty()) {
+        throw CsvDialect.createAmbiguityError(
+            "the line is blank, so it may be an empty value of the only column or padding",
+            "csv.skip-empty-records");
+      }
     } else if (tokenizer.getFieldCount() == fieldCount) {
       for (int index = 0; index < fieldIndexes.length; index++) {
-        tokenizer.parseField(
-            fieldIndexes[index],
-            batch.getColumn(index),
-            batch.getRowIndex(),
-            preamble.mayQuoteNulls());
+        if (fieldIndexes[index] == MISSING_FIELD) {
+          batch.getColumn(index).setNull(batch.getRowIndex());
+        } else {
+          tokenizer.parseField(
+              fieldIndexes[index],
+              batch.getColumn(index),
+              batch.getRowIndex(),
+              preamble.mayQuoteNulls());
+        }
       }
       batch.finishRow(tokenizer.getRecordLength());
     } else if (!tokenizer.isBlankRecord()) {

@@ -24,6 +24,10 @@ record CsvPreamble(
                 TableColumns.findName(fieldNames, column.name()).stream().anyMatch(this::isUnique));
   }
 
+  boolean lacksField(Field column) {
+    return TableColumns.findName(fieldNames, column.name()).isEmpty();
+  }
+
   private boolean isUnique(int fieldIndex) {
     return Collections.frequency(fieldNames, fieldNames.get(fieldIndex)) == 1;
   }

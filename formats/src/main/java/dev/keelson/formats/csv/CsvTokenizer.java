@@ -14,6 +14,7 @@ import dev.keelson.formats.text.TextValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  */
 final class CsvTokenizer {
   private static final int INCOMPLETE = -1;
+  private static final String DELIMITER_HINT = "sep=";
 
   private final CsvDialect dialect;
   private final TextInput input;
@@ -39,7 +41,7 @@ final class CsvTokenizer {
     this.dialect = dialect;
     this.input = input;
     // Spreadsheets separate fields by semicolons where the comma starts a fraction.
-    mayGroupWithPoints = dialect.detectsDelimiter() && dialect.delimiter() == ';';
+    mayGroupWithPoints = dialect.delimiter() == ';';
     acceptsCommonText = !mayGroupWithPoints && !dialect.values().hasOptions();
   }
 
@@ -95,6 +97,16 @@ final class CsvTokenizer {
     return texts;
   }
 
+  /** Returns the delimiter that the record names, if it is a line such as Excel's {@code sep=;}. */
+  OptionalInt findDelimiterHint() {
+    int length = fieldStarts[fieldCount] - 1 - fieldStarts[0];
+    return length == DELIMITER_HINT.length() + 1
+            && new String(input.getBuffer(), fieldStarts[0], length - 1, UTF_8)
+                .equalsIgnoreCase(DELIMITER_HINT)
+        ? OptionalInt.of(input.getBuffer()[fieldStarts[0] + length - 1])
+        : OptionalInt.empty();
+  }
+
   /** Returns whether the record has several fields, all of them empty. */
   boolean hasOnlyDelimiters() {
     return fieldCount > 1 && fieldStarts[fieldCount] - fieldStarts[0] == fieldCount;
@@ -130,7 +142,7 @@ final class CsvTokenizer {
         if (dialect.allowsQuotedNulls().isEmpty()
             && column.getColumn().type().getLayout() == ColumnLayout.BYTES) {
           throw CsvDialect.createAmbiguityError(
-              "the file quotes every field, so field %d may be a string or NULL"
+              "the header quotes every field, so field %d may be a string or NULL"
                   .formatted(fieldIndex + 1),
               "csv.allow-quoted-nulls");
         }

@@ -34,6 +34,11 @@ record CsvValues(Optional<Boolean> isDayFirst, Optional<Boolean> hasDecimalComma
             .map(_ -> options.getChoice(DECIMAL_SEPARATOR, ".", ",").equals(",")));
   }
 
+  /** Returns whether the options differ from the spellings of written files. */
+  boolean isReadOnly() {
+    return isDayFirst.isPresent() || hasDecimalComma.orElse(false);
+  }
+
   boolean hasOptions() {
     return isDayFirst.isPresent() || hasDecimalComma.isPresent();
   }
@@ -58,7 +63,7 @@ record CsvValues(Optional<Boolean> isDayFirst, Optional<Boolean> hasDecimalComma
     if (mayGroupWithPoints
         && hasDecimalComma.isEmpty()
         && end - start > 4
-        && bytes[end - 4] == '.'
+        && (bytes[end - 4] == '.' || !Character.isDigit(bytes[end - 1]))
         && TextValues.isNumber(type)
         && ValueSpellings.needsDecimalSeparator(decodeText(bytes, start, end))) {
       throw createSeparatorError(column, decodeText(bytes, start, end));
@@ -81,15 +86,14 @@ record CsvValues(Optional<Boolean> isDayFirst, Optional<Boolean> hasDecimalComma
           "column %s: the order of day and month in '%s' depends on the locale; set '%s' to 'day-first' or 'month-first'"
               .formatted(column.getColumn().name(), text, DATE_ORDER));
     }
-    return ValueSpellings.applyDateOrder(text, isDayFirst.orElse(false));
+    return isDayFirst.map(order -> ValueSpellings.applyDateOrder(text, order)).orElse(text);
   }
 
   private String convertDecimalPoint(ColumnParser column, String text) {
     String digits = ValueSpellings.removeGroupSeparators(text);
     if (hasDecimalComma.isEmpty()
         && text.indexOf(',') >= 0
-        && (digits.indexOf(',') >= 0
-            || ValueSpellings.needsDecimalSeparator(text.replace('\u2212', '-')))) {
+        && (digits.indexOf(',') >= 0 || ValueSpellings.needsDecimalSeparator(text))) {
       throw createSeparatorError(column, text);
     }
     return digits;

@@ -3,12 +3,18 @@ package dev.keelson.formats.csv;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.storage.ObjectMetadata;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 
 /**
  * Finds the header of a file. The names of {@code storedColumns}, which is empty for a table
@@ -20,30 +26,104 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
   /** Throws unless the file has {@code columns}, or no records. */
   CsvPreamble readPreamble(ObjectMetadata file, List<Field> columns) {
     if (!dialect.hasHeader()) {
-      return readRecords(file, dialect, false, columns);
+      return readRecords(file, dialect, _ -> false, columns);
     }
-    CsvPreamble best = null;
+    List<CsvPreamble> candidates = new ArrayList<>();
     for (CsvDialect candidate : dialect.listCandidates()) {
-      CsvPreamble preamble = findHeader(file, candidate).orElse(null);
-      if (preamble != null && (best == null || countMatches(preamble) > countMatches(best))) {
-        best = preamble;
-        if (countMatches(best) >= (storedColumns.isEmpty() ? 2 : storedColumns.size())) {
-          break;
-        }
+      findHeader(file, candidate).ifPresent(candidates::add);
+      if (!candidates.isEmpty() && countMatches(candidates.getLast()) == storedColumns.size()) {
+        break;
       }
+    }
+    CsvPreamble best =
+        (storedColumns.isEmpty() ? selectConsistentHeaders(file, candidates) : candidates)
+            .stream().max(Comparator.comparingLong(this::countMatches)).orElse(null);
+    List<String> betterHeader = best == null ? null : findBetterHeader(file, best).orElse(null);
+    if (best != null && betterHeader != null) {
+      return readRecords(
+          file, best.dialect(), texts -> isTitleBefore(betterHeader, texts), columns);
     }
     if (best != null && best.hasFields(columns)) {
       return best;
     }
     // This reports the missing column or the syntax error with its line, unless the file is empty.
     return best != null
-        ? readRecords(file, best.dialect(), true, columns)
-        : readRecords(file, dialect, false, columns);
+        ? readRecords(file, best.dialect(), this::isTitle, columns)
+        : readRecords(file, dialect, _ -> false, columns);
+  }
+
+  /**
+   * If a header has several delimiters, only the field counts of the records can tell them apart.
+   */
+  private List<CsvPreamble> selectConsistentHeaders(
+      ObjectMetadata file, List<CsvPreamble> candidates) {
+    List<CsvPreamble> splitHeaders =
+        candidates.stream().filter(preamble -> preamble.fieldNames().size() > 1).toList();
+    if (splitHeaders.size() < 2) {
+      return candidates;
+    }
+    List<CsvPreamble> consistent =
+        splitHeaders.stream()
+            .filter(
+                preamble ->
+                    readNextRecords(file, preamble).stream()
+                        .allMatch(texts -> texts.size() == preamble.fieldNames().size()))
+            .toList();
+    if (consistent.size() > 1) {
+      throw files.addLocation(
+          file,
+          0,
+          TextValues.createRecordError(
+              "both '%c' and '%c' separate the header and the first records; set 'csv.field-delimiter'"
+                  .formatted(
+                      (char) consistent.getFirst().dialect().delimiter(),
+                      (char) consistent.getLast().dialect().delimiter())));
+    }
+    return consistent.isEmpty() ? candidates : consistent;
+  }
+
+  /** Returns the first records after a header. An empty list stands for a malformed one. */
+  private List<List<String>> readNextRecords(ObjectMetadata file, CsvPreamble preamble) {
+    List<List<String>> records = new ArrayList<>();
+    try (TextInput input = files.openFile(file, preamble.endPosition(), 0)) {
+      CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
+      for (;
+          records.size() < MAX_TITLE_RECORD_COUNT && tokenizer.peekRecord();
+          tokenizer.consumeRecord()) {
+        if (!tokenizer.isBlankRecord()) {
+          records.add(tokenizer.getTexts().stream().map(String::strip).toList());
+        }
+      }
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+        throw e;
+      }
+      records.add(List.of());
+    }
+    return records;
+  }
+
+  /**
+   * Returns a later record that fits the declared names better than {@code preamble}, which is then
+   * a title with a cell that equals a column name.
+   */
+  private Optional<List<String>> findBetterHeader(ObjectMetadata file, CsvPreamble preamble) {
+    List<String> names = preamble.fieldNames();
+    boolean isPadded = 2 * countValues(names) <= names.size();
+    if (storedColumns.isEmpty() || (countMatches(names) == storedColumns.size() && !isPadded)) {
+      return Optional.empty();
+    }
+    Comparator<List<String>> fit =
+        Comparator.<List<String>>comparingLong(this::countMatches)
+            .thenComparingLong(texts -> isPadded ? countValues(texts) : 0);
+    return readNextRecords(file, preamble).stream()
+        .max(fit)
+        .filter(texts -> fit.compare(texts, names) > 0);
   }
 
   private Optional<CsvPreamble> findHeader(ObjectMetadata file, CsvDialect candidate) {
     try {
-      return Optional.of(readRecords(file, candidate, true, List.of()))
+      return Optional.of(readRecords(file, candidate, this::isTitle, List.of()))
           .filter(preamble -> countMatches(preamble) > 0);
     } catch (KeelsonException e) {
       if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
@@ -54,7 +134,10 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
   }
 
   private CsvPreamble readRecords(
-      ObjectMetadata file, CsvDialect candidate, boolean skipsTitles, List<Field> columns) {
+      ObjectMetadata file,
+      CsvDialect candidate,
+      Predicate<List<String>> isTitle,
+      List<Field> columns) {
     try (TextInput input = files.openFile(file, 0, 0)) {
       try {
         input.skipByteOrderMark();
@@ -63,7 +146,9 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
           tokenizer.skipLine();
         }
         List<String> names =
-            dialect.hasHeader() ? peekHeader(tokenizer, skipsTitles) : getDeclaredNames(tokenizer);
+            dialect.hasHeader()
+                ? peekHeader(tokenizer, candidate, isTitle)
+                : getDeclaredNames(tokenizer);
         if (!dialect.hasHeader() || names.isEmpty()) {
           return new CsvPreamble(
               candidate, names, dialect.allowsQuotedNulls().orElse(false), input.getPosition());
@@ -89,11 +174,18 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
     }
   }
 
-  private List<String> peekHeader(CsvTokenizer tokenizer, boolean skipsTitles) {
+  private List<String> peekHeader(
+      CsvTokenizer tokenizer, CsvDialect candidate, Predicate<List<String>> isTitle) {
     for (int titleCount = 0; tokenizer.peekRecord(); tokenizer.consumeRecord()) {
-      if (!tokenizer.isBlankRecord()) {
+      OptionalInt hint = tokenizer.findDelimiterHint();
+      if (hint.isPresent() && hint.getAsInt() != candidate.delimiter()) {
+        throw TextValues.createRecordError(
+            "the file names the delimiter '%c'; set 'csv.field-delimiter' to it"
+                .formatted((char) hint.getAsInt()));
+      }
+      if (hint.isEmpty() && !tokenizer.isBlankRecord()) {
         List<String> names = tokenizer.getTexts().stream().map(String::strip).toList();
-        if (!skipsTitles || !isTitle(names) || titleCount++ == MAX_TITLE_RECORD_COUNT) {
+        if (!isTitle.test(names) || titleCount++ == MAX_TITLE_RECORD_COUNT) {
           return names;
         }
       }
@@ -105,10 +197,22 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
    * Only declared names confirm a later header. A misspelled one has too many values for a title.
    */
   private boolean isTitle(List<String> texts) {
-    long valueCount = texts.stream().filter(text -> !text.isEmpty()).count();
     return !storedColumns.isEmpty()
-        && valueCount <= Math.max(1, storedColumns.size() / 2)
+        && countValues(texts) <= Math.max(1, storedColumns.size() / 2)
         && countMatches(texts) == 0;
+  }
+
+  private static boolean isTitleBefore(List<String> header, List<String> texts) {
+    if (!texts.equals(header) && countValues(texts) > Math.max(1, header.size() / 2)) {
+      throw TextValues.createRecordError(
+          "the later record %s has more of the declared columns; set 'csv.skip-lines' if it is the header"
+              .formatted(Excerpts.getExcerpt(header.toString())));
+    }
+    return !texts.equals(header);
+  }
+
+  private static long countValues(List<String> texts) {
+    return texts.stream().filter(text -> !text.isEmpty()).count();
   }
 
   private long countMatches(CsvPreamble preamble) {
@@ -119,17 +223,20 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
     return storedColumns.isEmpty()
         ? names.size()
         : storedColumns.stream()
-            .filter(column -> TableColumns.findName(names, column.name()).isPresent())
+            .filter(column -> names.stream().anyMatch(column.name()::equalsIgnoreCase))
             .count();
   }
 
   private List<String> getDeclaredNames(CsvTokenizer tokenizer) {
     List<String> names = storedColumns.stream().map(Field::name).toList();
-    if (dialect.header().isEmpty()
-        && tokenizer.peekRecord()
-        && tokenizer.getTexts().stream()
-            .allMatch(text -> TableColumns.findName(names, text.strip()).isPresent())) {
-      throw CsvDialect.createAmbiguityError("the record consists of column names", "csv.header");
+    if (dialect.header().isEmpty() && tokenizer.peekRecord()) {
+      // pandas writes no name for its index column.
+      List<String> texts =
+          tokenizer.getTexts().stream().map(String::strip).dropWhile(String::isEmpty).toList();
+      if (!texts.isEmpty()
+          && texts.stream().allMatch(text -> TableColumns.findName(names, text).isPresent())) {
+        throw CsvDialect.createAmbiguityError("the record consists of column names", "csv.header");
+      }
     }
     return names;
   }

@@ -30,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class JsonDecoder {
   private static final int MAX_PREFIX_COUNT = 1024;
 
-  /** These are not JSON, but Python's json module writes them by default. */
-  private static final byte[][] NON_FINITE_NUMBERS = {
-    "NaN".getBytes(UTF_8), "Infinity".getBytes(UTF_8), "-Infinity".getBytes(UTF_8)
-  };
-
   private final List<Field> columns;
   private final BatchParser batch;
   private final BytesDictionary prefixIndexes =
@@ -102,9 +97,9 @@ public final class JsonDecoder {
     batch.finishRow(end - start);
   }
 
-  /** Returns whether exactly one record was decoded, and it had none of the columns. */
-  boolean hasOnlyOneUnmatchedRecord() {
-    return recordNumber == 1 && Arrays.stream(lastRecordNumbers).allMatch(number -> number == 0);
+  /** Returns whether records were decoded, and none of them had one of the columns. */
+  boolean hasOnlyUnmatchedRecords() {
+    return recordNumber > 0 && Arrays.stream(lastRecordNumbers).allMatch(number -> number == 0);
   }
 
   /** Returns the members that the next record is predicted to have. Any such list is valid JSON. */
@@ -231,19 +226,7 @@ public final class JsonDecoder {
   }
 
   private static int skipOtherValue(byte[] bytes, int start) {
-    int end = skipNonFiniteNumber(bytes, start);
-    return end > start ? end : JsonScanner.skipValue(bytes, start, 0);
-  }
-
-  /** Returns {@code start} if no such number is there. */
-  private static int skipNonFiniteNumber(byte[] bytes, int start) {
-    for (byte[] number : NON_FINITE_NUMBERS) {
-      if (bytes[start] == number[0]
-          && Arrays.equals(bytes, start, start + number.length, number, 0, number.length)) {
-        return start + number.length;
-      }
-    }
-    return start;
+    return JsonScanner.skipValue(bytes, start, 0, true);
   }
 
   private int decodeValue(byte[] bytes, int start, int columnIndex) {
@@ -262,8 +245,22 @@ public final class JsonDecoder {
     } else {
       return decodeOtherValue(bytes, JsonScanner.skipWhitespace(bytes, start), column);
     }
-    column.setText(batch.getRowIndex(), bytes, textStart, textEnd);
+    if (first == '"') {
+      column.setText(batch.getRowIndex(), bytes, textStart, textEnd);
+    } else {
+      setNumber(column, bytes, textStart, textEnd);
+    }
     return textEnd + (textStart - start);
+  }
+
+  private void setNumber(ColumnParser column, byte[] bytes, int start, int end) {
+    if (!column.trySetCommonText(batch.getRowIndex(), bytes, start, end)) {
+      column.setObject(
+          batch.getRowIndex(),
+          () ->
+              TextValues.parseJsonNumber(
+                  column.getColumn().type(), new String(bytes, start, end - start, UTF_8)));
+    }
   }
 
   private int decodeOtherValue(byte[] bytes, int start, ColumnParser column) {
@@ -277,10 +274,12 @@ public final class JsonDecoder {
     } else if (bytes[start] == '"') {
       JsonScanner.unescapeString(bytes, start, end, unescaped);
       column.setText(rowIndex, unescaped.getArray(), 0, unescaped.getSize());
-    } else if (!type.isFloatingPoint() && skipNonFiniteNumber(bytes, start) == end) {
+    } else if (!type.isFloatingPoint() && JsonScanner.skipNonFiniteNumber(bytes, start) == end) {
       throw TextValues.createRecordError(
           "column %s: unquoted %s is valid only for REAL and DOUBLE; write null for a missing value"
               .formatted(column.getColumn().name(), new String(bytes, start, end - start, UTF_8)));
+    } else if (isFiniteNumber(bytes, start)) {
+      setNumber(column, bytes, start, end);
     } else {
       column.setText(rowIndex, bytes, start, end);
     }

@@ -6,18 +6,20 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import dev.keelson.formats.text.TextValues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a file that is one array of objects, or a sequence of indented objects. */
 final class JsonDocumentReader {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .build();
 
   private final InputStream text;
   private final int maxRecordBytes;
@@ -28,31 +30,6 @@ final class JsonDocumentReader {
   JsonDocumentReader(InputStream text, int maxRecordBytes) {
     this.text = text;
     this.maxRecordBytes = maxRecordBytes;
-  }
-
-  /**
-   * Returns a field of the first object that is an array of objects, unless a field is a column.
-   */
-  static Optional<String> findEnvelopeField(InputStream text, List<String> columnNames) {
-    Optional<String> envelopeField = Optional.empty();
-    try (JsonParser parser = FACTORY.createParser(text)) {
-      parser.nextToken();
-      for (String name; (name = parser.nextFieldName()) != null; ) {
-        if (columnNames.stream().anyMatch(name::equalsIgnoreCase)) {
-          return Optional.empty();
-        }
-        if (parser.nextToken() == JsonToken.START_ARRAY
-            && parser.nextToken() == JsonToken.START_OBJECT) {
-          envelopeField = Optional.of(name);
-        }
-        while (parser.getParsingContext().getNestingDepth() > 1) {
-          parser.nextToken();
-        }
-      }
-      return envelopeField;
-    } catch (IOException e) {
-      throw TextValues.createRecordError("invalid JSON: " + e.getMessage());
-    }
   }
 
   /** Returns the byte position of the record that was started last. */

@@ -15,7 +15,6 @@ import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
-import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
@@ -23,7 +22,6 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -37,10 +35,10 @@ public final class JsonLinesFormat implements FileFormat {
   private static final Pattern DOCUMENT_START = Pattern.compile("\\s*(\\[|\\{[ \\t\\r]*\\n)");
 
   private final TextFiles files;
-  private final List<String> columnNames;
+  private final List<Field> tableColumns;
 
   public JsonLinesFormat(ObjectStore store, TableOptions options, List<Field> tableColumns) {
-    columnNames = tableColumns.stream().map(Field::name).toList();
+    this.tableColumns = tableColumns;
     files = new TextFiles(store, options, MAX_RECORD_BYTES);
     acceptOptions(options);
   }
@@ -78,25 +76,17 @@ public final class JsonLinesFormat implements FileFormat {
       FileRead read = remainingReads.next();
       JsonDecoder decoder = new JsonDecoder(read.columns());
       readRange(read, decoder, output);
-      if (read.start() == 0 && decoder.hasOnlyOneUnmatchedRecord()) {
+      if (read.start() == 0 && decoder.hasOnlyUnmatchedRecords()) {
         refuseEnvelope(read.file());
       }
     };
   }
 
-  /** A file such as {@code {"data": [...]}} would otherwise be read as one row of NULLs. */
   private void refuseEnvelope(ObjectMetadata file) {
     try (TextInput input = files.openFile(file, 0, file.length())) {
-      Optional<String> field =
-          JsonDocumentReader.findEnvelopeField(input.openRemainingText(), columnNames);
-      if (field.isPresent()) {
-        throw files.addLocation(
-            file,
-            0,
-            TextValues.createRecordError(
-                "the only record has none of the columns %s; if its field '%s' has the rows, declare it as an ARRAY of ROW and use UNNEST"
-                    .formatted(columnNames, field.get())));
-      }
+      new EnvelopeDetector(tableColumns).checkText(input.openRemainingText());
+    } catch (KeelsonException e) {
+      throw files.addLocation(file, 0, e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.formats.parquet;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -23,6 +24,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ final class ChunkReader implements AutoCloseable {
   private final CompressionCodec codec;
   private final UnaryOperator<Column> converter;
   private final RangeInput input;
+  private final Runnable pageListener;
   private byte[] pageBuffer = BufferPool.EMPTY_BUFFER;
   private @Nullable Column dictionary;
   private @Nullable Page page;
@@ -51,8 +54,17 @@ final class ChunkReader implements AutoCloseable {
       Encoding encoding,
       PageInput values) {}
 
-  /** Takes ownership of {@code input}, which has the bytes of {@code chunk}. */
-  ChunkReader(RangeInput input, ColumnMetaData chunk, SchemaNode leaf, LeafType type) {
+  /**
+   * Takes ownership of {@code input}, which has the bytes of {@code chunk}. {@code pageListener}
+   * runs after each page is read, which may have raised {@link #getRetainedBytes}.
+   */
+  ChunkReader(
+      RangeInput input,
+      ColumnMetaData chunk,
+      SchemaNode leaf,
+      LeafType type,
+      Runnable pageListener) {
+    this.pageListener = pageListener;
     this.leaf = leaf;
     this.codec = requireNonNull(chunk.getCodec());
     this.converter = type.converter();
@@ -60,12 +72,31 @@ final class ChunkReader implements AutoCloseable {
     this.input = input;
   }
 
+  @Nullable Column getDictionary() {
+    return dictionary;
+  }
+
   SchemaNode getLeaf() {
     return leaf;
   }
 
   long getRetainedBytes() {
-    return (long) pageBuffer.length + input.getRetainedBytes();
+    return (long) pageBuffer.length
+        + input.getRetainedBytes()
+        + (dictionary == null ? 0 : dictionary.getRetainedBytes());
+  }
+
+  /** Estimates the size of the remaining entries once they are copied into nested values. */
+  long estimateExpandedBytes() {
+    long entryBytes = Long.BYTES;
+    if (leaf.getPhysicalType() == Type.BYTE_ARRAY && hasEntries()) {
+      openNonEmptyPage();
+      entryBytes +=
+          dictionary instanceof BytesColumn entries
+              ? entries.computeValueBytes() / Math.max(1, entries.getRowCount())
+              : 0;
+    }
+    return entryBytes * countRemainingEntries();
   }
 
   boolean hasEntries() {
@@ -211,6 +242,9 @@ final class ChunkReader implements AutoCloseable {
       int entryCount = requireNonNull(header.getDictionary_page_header()).getNum_values();
       dictionary =
           DictionaryDecoder.prepareDictionary(decodePlain(decompress(body, length), entryCount));
+      // The pages of indexes that follow are much smaller.
+      BufferPool.releaseBuffer(pageBuffer);
+      pageBuffer = BufferPool.EMPTY_BUFFER;
     } else if (header.isSetData_page_header()) {
       openPage(requireNonNull(header.getData_page_header()), decompress(body, length));
       if (codec != CompressionCodec.UNCOMPRESSED && input.getRemainingBytes() == 0) {
@@ -220,6 +254,7 @@ final class ChunkReader implements AutoCloseable {
     } else if (header.isSetData_page_header_v2()) {
       openPage(requireNonNull(header.getData_page_header_v2()), body, length);
     }
+    pageListener.run();
   }
 
   private PageHeader readHeader() {

@@ -1,8 +1,12 @@
 package dev.keelson.formats.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Int128Column;
@@ -12,6 +16,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.Utf8Validator;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.formats.text.TextValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -54,18 +59,61 @@ final class ColumnCoercions {
           mapInPlace(
               values, value -> checkInteger(convertToLong(value, target), target, targetBitWidth));
     }
-    if (source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE) {
+    if (isTimestamp(source) && target.kind() == TypeKind.DATE) {
       return values -> mapInPlace(values, ColumnCoercions::convertToDate);
     }
-    if (source.kind() == TypeKind.DATE && target.kind() == TypeKind.TIMESTAMP) {
+    if (source.kind() == TypeKind.DATE && isTimestamp(target)) {
       return values -> mapInPlace(values, ColumnCoercions::convertToTimestamp);
     }
     if ((sourceBitWidth > 0 || source.kind() == TypeKind.DECIMAL)
         && target.kind() == TypeKind.DECIMAL) {
       return values -> rescaleDecimals(values, source.scale(), target);
     }
+    if (TextValues.isNumber(source) && TextValues.isNumber(target)) {
+      return values -> convertNumbers(values, source, target);
+    }
     throw new KeelsonException(
         ErrorCode.SCHEMA_MISMATCH, "its type is %s; expected %s".formatted(source, target));
+  }
+
+  private static boolean isTimestamp(DataType type) {
+    return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_TZ;
+  }
+
+  private static Column convertNumbers(Column values, DataType source, DataType target) {
+    ColumnBuilder result = ColumnBuilder.create(target.getLayout(), values.getRowCount());
+    for (int index = 0; index < values.getRowCount(); index++) {
+      Number value = (Number) requireNonNull(ColumnValues.getObject(source, values, index));
+      ColumnValues.appendObject(result, target, convertNumber(value, source, target));
+    }
+    return result.build();
+  }
+
+  /** A floating-point value equals both its exact expansion and its shortest decimal spelling. */
+  private static Number convertNumber(Number value, DataType source, DataType target) {
+    if (source.isFloatingPoint() && target.isFloatingPoint()) {
+      if (Double.compare(value.floatValue(), value.doubleValue()) != 0) {
+        throw createInexactError(value, target);
+      }
+      return value;
+    }
+    try {
+      BigDecimal decimal = new BigDecimal(value.toString());
+      if (!target.isFloatingPoint()) {
+        return decimal.setScale(target.scale(), RoundingMode.UNNECESSARY);
+      }
+      Number converted =
+          target.kind() == TypeKind.REAL
+              ? (Number) decimal.floatValue()
+              : (Number) decimal.doubleValue();
+      if (decimal.compareTo(new BigDecimal(converted.toString())) != 0
+          && decimal.compareTo(new BigDecimal(converted.doubleValue())) != 0) {
+        throw createInexactError(value, target);
+      }
+      return converted;
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw createInexactError(value, target);
+    }
   }
 
   static Column mapInPlace(Column column, LongUnaryOperator function) {

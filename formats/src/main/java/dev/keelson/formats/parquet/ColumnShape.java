@@ -1,5 +1,6 @@
 package dev.keelson.formats.parquet;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the leaf, the group of a ROW, or the repeated node of an ARRAY or a MAP
  * @param definitionLevel the level from which the value is not NULL
- * @param components one per field of {@code type}; empty for a declared field that the file lacks
+ * @param components one per field of {@code type}; empty for a declared field that the file lacks.
+ *     If it lacks all, one stored field follows, whose levels show which ROW values are NULL.
  */
 record ColumnShape(
     DataType type, SchemaNode node, int definitionLevel, List<Optional<ColumnShape>> components) {
@@ -30,6 +32,12 @@ record ColumnShape(
 
   boolean isLeaf() {
     return components.isEmpty();
+  }
+
+  /** Returns whether one of the ROW types has none of its declared fields in the file. */
+  boolean hasRowWithoutFields() {
+    return components.size() > type.fields().size()
+        || components.stream().flatMap(Optional::stream).anyMatch(ColumnShape::hasRowWithoutFields);
   }
 
   List<ColumnShape> getLeaves() {
@@ -88,12 +96,18 @@ record ColumnShape(
       return new ColumnShape(
           new DataType(TypeKind.ROW, 0, 0, fields), node, node.definitionLevel(), components);
     }
+    List<String> declaredNames = Lists.transform(declaredType.fields(), Field::name);
     for (Field field : declaredType.fields()) {
-      components.add(node.findChild(field.name()).map(child -> resolveShape(child, field.type())));
+      components.add(
+          node.findChild(field.name())
+              .filter(
+                  child ->
+                      child.getName().equals(field.name())
+                          || !declaredNames.contains(child.getName()))
+              .map(child -> resolveShape(child, field.type())));
     }
     if (components.stream().allMatch(Optional::isEmpty)) {
-      throw new KeelsonException(
-          ErrorCode.SCHEMA_MISMATCH, "it has none of the fields of " + declaredType);
+      components.add(Optional.of(resolveShape(node.children().getFirst(), null)));
     }
     return new ColumnShape(declaredType, node, node.definitionLevel(), components);
   }

@@ -1,12 +1,17 @@
 package dev.keelson.formats.parquet;
 
+import com.google.common.primitives.Booleans;
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
 import dev.keelson.formats.parquet.encoding.HybridDecoder;
 import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.spi.read.RowFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a column that has at most one value per row. */
@@ -35,15 +40,47 @@ final class FlatColumnReader implements ColumnReader {
     if (offset == rows.totalCount()) {
       return first;
     }
-    ColumnBuilder builder = ColumnBuilder.create(first.getLayout(), rows.count());
-    builder.appendRange(first, 0, first.getRowCount());
+    List<Column> parts = new ArrayList<>(List.of(first));
     while (offset < rows.totalCount()) {
       int entryCount = chunk.startEntries(rows.totalCount() - offset);
-      Column next = readFromPage(rows.sliceRange(offset, entryCount), ArrayArena.NO_REUSE);
-      builder.appendRange(next, 0, next.getRowCount());
+      parts.add(readFromPage(rows.sliceRange(offset, entryCount), ArrayArena.NO_REUSE));
       offset += entryCount;
     }
+    if (first instanceof BytesColumn
+        && chunk.getDictionary() instanceof BytesColumn dictionary
+        && parts.stream().allMatch(part -> refersToDictionary((BytesColumn) part, dictionary))) {
+      return concatenateIndexes(parts, dictionary, rows.count());
+    }
+    ColumnBuilder builder = ColumnBuilder.create(first.getLayout(), rows.count());
+    parts.forEach(part -> builder.appendRange(part, 0, part.getRowCount()));
     return builder.build();
+  }
+
+  private static boolean refersToDictionary(BytesColumn part, BytesColumn dictionary) {
+    return part.getOffsets() == dictionary.getOffsets()
+        || IntStream.range(0, part.getRowCount()).allMatch(part::isNull);
+  }
+
+  /** Copying the values instead would multiply the size of a long entry by its row count. */
+  private static Column concatenateIndexes(
+      List<Column> parts, BytesColumn dictionary, int rowCount) {
+    int[] entryIndexes = new int[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    int row = 0;
+    for (Column part : parts) {
+      for (int index = 0; index < part.getRowCount(); index++, row++) {
+        nulls[row] = part.isNull(index);
+        entryIndexes[row] =
+            nulls[row] ? dictionary.getEntryCount() - 1 : ((BytesColumn) part).getEntryIndex(index);
+      }
+    }
+    return new BytesColumn(
+        rowCount,
+        dictionary.getData(),
+        dictionary.getOffsets(),
+        dictionary.getEntryCount(),
+        entryIndexes,
+        Booleans.contains(nulls, true) ? nulls : null);
   }
 
   @Override

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Int128Column;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatches;
@@ -60,6 +63,25 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
     }
     LeafType stored = inferType(element).rebaseCalendar(element, writer);
     return stored.appendConverter(type, ColumnCoercions.createCoercion(stored.type, type));
+  }
+
+  /** Like {@link #resolveType}, but a leaf without values has any declared type. */
+  static LeafType resolveLeaf(ParquetFooter footer, ColumnShape leaf) {
+    try {
+      return resolveType(leaf.node().element(), leaf.type(), footer.writer());
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.SCHEMA_MISMATCH || !footer.hasOnlyNulls(leaf.node())) {
+        throw e;
+      }
+      return new LeafType(
+          leaf.type(),
+          values -> {
+            if (values.getRowCount() > 0) {
+              throw e;
+            }
+            return ColumnBuilder.create(leaf.type().getLayout(), 0).build();
+          });
+    }
   }
 
   private LeafType rebaseCalendar(SchemaElement element, WriterTraits writer) {

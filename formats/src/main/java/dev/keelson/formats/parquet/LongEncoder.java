@@ -2,6 +2,8 @@ package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.formats.parquet.encoding.DeltaIntegerEncoder;
@@ -84,6 +86,12 @@ final class LongEncoder extends ValueEncoder {
     for (int index = 0; index < count; index++) {
       pageMin = Math.min(pageMin, values[index]);
       pageMax = Math.max(pageMax, values[index]);
+    }
+    if (type == Type.INT32 && (pageMin < Integer.MIN_VALUE || pageMax > Integer.MAX_VALUE)) {
+      throw new KeelsonException(
+          ErrorCode.NUMERIC_OVERFLOW,
+          "Cannot write the value %d, such as the day number of a DATE, to a Parquet column of 32 bits"
+              .formatted(pageMax > Integer.MAX_VALUE ? pageMax : pageMin));
     }
     min = pageMin;
     max = pageMax;

@@ -70,6 +70,10 @@ final class NestedColumnReader implements ColumnReader {
     do {
       components.forEach(component -> copyComponent(component, content));
     } while (shape.type().kind() == TypeKind.ARRAY && hasNextElement(firstLeaf));
+    if (components.size() > shape.type().fields().size()) {
+      // Each declared field is a NULL of one byte, and the stored field after them is dropped.
+      content.setSize(shape.type().fields().size());
+    }
     return true;
   }
 

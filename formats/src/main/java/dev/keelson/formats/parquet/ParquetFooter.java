@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.formats.parquet.encoding.PageInput;
+import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -42,19 +44,25 @@ record ParquetFooter(
    * Spares the splits of one file from each reading the footer, which grows about 10x when parsed.
    * Entries expire, or the footers of replaced files would fill the cache.
    */
-  private static final Cache<ObjectMetadata, ParquetFooter> CACHE =
+  private static final Cache<CacheKey, ParquetFooter> CACHE =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .expireAfterAccess(Duration.ofMinutes(5))
           .maximumWeight(MemoryBudget.getProcessBudget().getFooterCacheBytes())
-          .<ObjectMetadata, ParquetFooter>weigher((_, footer) -> footer.byteCount())
+          .<CacheKey, ParquetFooter>weigher((_, footer) -> footer.byteCount())
           .build();
 
+  /**
+   * A local file's successor can have its length and modification time, but not its change time.
+   */
+  private record CacheKey(ObjectMetadata file, Map<String, Object> localAttributes) {}
+
   static ParquetFooter readFooter(ObjectStore store, ObjectMetadata file) {
-    ParquetFooter footer = CACHE.getIfPresent(file);
+    CacheKey key = new CacheKey(file, LocalFiles.readUnixAttributes(file.uri(), "ino,ctime"));
+    ParquetFooter footer = CACHE.getIfPresent(key);
     if (footer == null) {
       footer = parseFooter(file, readFooterBytes(store, file));
-      CACHE.put(file, footer);
+      CACHE.put(key, footer);
     }
     return footer;
   }
@@ -82,6 +90,18 @@ record ParquetFooter(
         .flatMap(node -> node.getLeaves().stream())
         .map(leaf -> getChunk(rowGroupIndex, leaf))
         .toList();
+  }
+
+  /** Returns whether the statistics show that a flat column has no value. */
+  boolean hasOnlyNulls(SchemaNode leaf) {
+    return leaf.isFlat()
+        && IntStream.range(0, rowGroups.size())
+            .mapToObj(index -> getChunk(index, leaf))
+            .allMatch(
+                chunk ->
+                    chunk.isSetStatistics()
+                        && requireNonNull(chunk.getStatistics()).getNull_count()
+                            == chunk.getNum_values());
   }
 
   /** Returns the size of the pages of {@code columns} after decompression. */

@@ -2,6 +2,7 @@ package dev.keelson.formats.parquet;
 
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
@@ -24,10 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Type;
 
 /**
  * Parquet files. A byte range has the row groups whose midpoints are in it. A column that a file
@@ -59,34 +60,67 @@ public final class ParquetFormat implements FileFormat {
   public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
     List<FileSchema> schemas =
         ParallelRequests.mapInParallel(
-            sampledFiles,
-            file -> new FileSchema(file, ParquetFooter.readFooter(store, file).root()));
+            sampledFiles, file -> new FileSchema(file, ParquetFooter.readFooter(store, file)));
     // The placeholder type of a column with only NULLs counts only if no file has another.
-    List<Field> typedColumns = mergeColumns(schemas, node -> !node.isUntyped());
+    List<Field> columns =
+        replaceTypes(
+            mergeColumns(schemas, (_, _) -> true),
+            mergeColumns(schemas, (_, node) -> !node.isUntyped()));
+    return replaceTypes(
+        columns,
+        mergeColumns(
+            schemas, (footer, node) -> !node.isUntyped() && !isPandasPlaceholder(footer, node)));
+  }
+
+  private static boolean isPandasPlaceholder(ParquetFooter footer, SchemaNode node) {
+    return node.isFlat() && node.getPhysicalType() == Type.DOUBLE && footer.hasOnlyNulls(node);
+  }
+
+  private static List<Field> replaceTypes(List<Field> columns, List<Field> typedColumns) {
+    List<String> names = Lists.transform(columns, Field::name);
     List<String> typedNames = Lists.transform(typedColumns, Field::name);
-    return mergeColumns(schemas, _ -> true).stream()
+    return columns.stream()
         .map(
             column -> {
-              OptionalInt index = TableColumns.findName(typedNames, column.name());
-              return index.isPresent() ? typedColumns.get(index.getAsInt()) : column;
+              int index =
+                  SchemaUnion.hasOtherSpelling(names, column.name())
+                      ? typedNames.indexOf(column.name())
+                      : TableColumns.findName(typedNames, column.name()).orElse(-1);
+              return index >= 0 ? typedColumns.get(index) : column;
             })
         .toList();
   }
 
   @Override
-  public boolean lacksColumn(ObjectMetadata file, String name) {
-    return ParquetFooter.readFooter(store, file).root().findChild(name).isEmpty();
+  public boolean lacksColumn(ObjectMetadata file, Field column) {
+    try {
+      return ParquetFooter.readFooter(store, file)
+          .root()
+          .findChild(column.name())
+          .filter(node -> !ColumnShape.resolveShape(node, column.type()).hasRowWithoutFields())
+          .isEmpty();
+    } catch (KeelsonException e) {
+      // A file with another type fails only the queries that read it.
+      if (e.getErrorCode() != ErrorCode.SCHEMA_MISMATCH) {
+        throw e;
+      }
+      return false;
+    }
   }
 
-  private static List<Field> mergeColumns(List<FileSchema> schemas, Predicate<SchemaNode> filter) {
+  private static List<Field> mergeColumns(
+      List<FileSchema> schemas, BiPredicate<ParquetFooter, SchemaNode> filter) {
     return schemas.stream()
         .map(
             schema ->
-                schema.root().children().stream().filter(filter).map(schema::inferColumn).toList())
+                schema.footer().root().children().stream()
+                    .filter(node -> filter.test(schema.footer(), node))
+                    .map(schema::inferColumn)
+                    .toList())
         .reduce(List.of(), SchemaUnion::mergeColumns);
   }
 
-  private record FileSchema(ObjectMetadata file, SchemaNode root) {
+  private record FileSchema(ObjectMetadata file, ParquetFooter footer) {
     Field inferColumn(SchemaNode node) {
       try {
         return new Field(node.getName(), ColumnShape.resolveShape(node, null).type());
@@ -175,11 +209,11 @@ public final class ParquetFormat implements FileFormat {
   }
 
   private void validateColumn(ParquetFooter footer, Field column) {
-    Optional<SchemaNode> node = footer.root().findChild(column.name());
     try {
+      Optional<SchemaNode> node = footer.root().findChild(column.name());
       if (node.isPresent()) {
         for (ColumnShape leaf : ColumnShape.resolveShape(node.get(), column.type()).getLeaves()) {
-          LeafType.resolveType(leaf.node().element(), leaf.type(), footer.writer());
+          LeafType.resolveLeaf(footer, leaf);
         }
       }
     } catch (KeelsonException e) {

@@ -107,7 +107,8 @@ final class ParquetScan implements SplitReader {
               entry.footer(),
               entry.rowGroupIndex(),
               entry.columns(),
-              group.isFetched ? group.chunks : null)) {
+              group.isFetched ? group.chunks : null,
+              this::reservePages)) {
         emitBatches(entry, reader, consumer);
       }
       if (group.entries.isEmpty()) {
@@ -136,7 +137,7 @@ final class ParquetScan implements SplitReader {
               ? Selection.selectAll(rowCount)
               : deleted.selectRemainingRows(firstFileRow + reader.getBatchStartRow(), rowCount);
       RowBatch batch = batchFilter.readBatch(reader, entry.columns().size(), rows, arena);
-      reservePages(reader.getRetainedBytes());
+
       output.droppedRowListener().accept(rows.count() - (batch == null ? 0 : batch.getRowCount()));
       if (batch != null) {
         output.addBatch(batch);

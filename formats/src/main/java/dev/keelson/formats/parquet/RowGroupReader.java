@@ -16,6 +16,7 @@ import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   private final ObjectStore store;
   private final ParquetFooter footer;
   private final int rowGroupIndex;
+  private final LongConsumer retainedBytesListener;
   private final @Nullable FetchedChunks fetchedChunks;
   private final List<ChunkReader> chunks = new ArrayList<>();
   private final List<Field> columns;
@@ -49,7 +51,9 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
       ParquetFooter footer,
       int rowGroupIndex,
       List<Field> columns,
-      @Nullable FetchedChunks fetchedChunks) {
+      @Nullable FetchedChunks fetchedChunks,
+      LongConsumer retainedBytesListener) {
+    this.retainedBytesListener = retainedBytesListener;
     this.fetchedChunks = fetchedChunks;
     this.store = store;
     this.columns = columns;
@@ -63,14 +67,22 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     long byteCount = Math.max(1, footer.getUncompressedBytes(rowGroupIndex, columns));
     boolean isRemote = !ObjectUris.isFileUri(footer.file().uri());
     for (Field column : columns) {
-      readers.add(runForColumn(column, 0, () -> createReader(column, isRemote, byteCount)));
+      readers.add(runForColumn(column.name(), 0, () -> createReader(column, isRemote, byteCount)));
     }
     if (isRemote && fetchedChunks == null) {
       ParallelRequests.runInParallel(chunks, ChunkReader::prefetchBytes);
     }
+    long expandedBytes = 0;
+    // Nested values are copied out of their dictionaries and runs, and so can be far larger.
+    for (ChunkReader chunk : chunks) {
+      if (!chunk.getLeaf().isFlat()) {
+        expandedBytes +=
+            runForColumn(chunk.getLeaf().path().getFirst(), 0, chunk::estimateExpandedBytes);
+      }
+    }
     batchRowCount =
         Math.clamp(
-            TARGET_BATCH_BYTES / Math.max(1, byteCount / getRowCount()),
+            TARGET_BATCH_BYTES / Math.max(1, Math.max(byteCount, expandedBytes) / getRowCount()),
             1,
             RowBatch.TARGET_ROW_COUNT);
   }
@@ -93,7 +105,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     long firstRow = consumedRowCounts[columnIndex];
     Optional<Column> column =
         runForColumn(
-            columns.get(columnIndex),
+            columns.get(columnIndex).name(),
             firstRow,
             () -> {
               reader.skipRows(batchStartRow - firstRow, batchRowCount);
@@ -111,7 +123,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     long firstRow = consumedRowCounts[columnIndex];
     consumedRowCounts[columnIndex] = batchEndRow;
     return runForColumn(
-        columns.get(columnIndex),
+        columns.get(columnIndex).name(),
         firstRow,
         () -> {
           reader.skipRows(batchStartRow - firstRow, batchRowCount);
@@ -123,7 +135,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
     return footer.rowGroups().get(rowGroupIndex).getNum_rows();
   }
 
-  long getRetainedBytes() {
+  private long getRetainedBytes() {
     long byteCount = 0;
     for (ChunkReader chunk : chunks) {
       byteCount += chunk.getRetainedBytes();
@@ -166,17 +178,18 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
             input,
             metadata,
             leaf.node(),
-            LeafType.resolveType(leaf.node().element(), leaf.type(), footer.writer()));
+            LeafType.resolveLeaf(footer, leaf),
+            () -> retainedBytesListener.accept(getRetainedBytes()));
     chunks.add(chunk);
     return chunk;
   }
 
-  private <T> T runForColumn(Field column, long firstRow, Supplier<T> operation) {
+  private <T> T runForColumn(String columnName, long firstRow, Supplier<T> operation) {
     try {
       return operation.get();
     } catch (KeelsonException e) {
       String location =
-          "column %s (row group %d, from row %d)".formatted(column.name(), rowGroupIndex, firstRow);
+          "column %s (row group %d, from row %d)".formatted(columnName, rowGroupIndex, firstRow);
       throw ParquetFooter.addLocation(footer.file(), location, e);
     }
   }

@@ -3,9 +3,12 @@ package dev.keelson.formats.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -77,11 +80,21 @@ record SchemaNode(
   /** Returns the child with {@code name}, preferring an exact match to one that ignores case. */
   Optional<SchemaNode> findChild(String name) {
     SchemaNode exactMatch = childrenByName.get(name);
-    if (exactMatch != null) {
+    if (exactMatch != null && childrenByName.size() == children.size()) {
       return Optional.of(exactMatch);
     }
-    OptionalInt index = TableColumns.findName(Lists.transform(children, SchemaNode::getName), name);
-    return index.isPresent() ? Optional.of(children.get(index.getAsInt())) : Optional.empty();
+    List<String> names = Lists.transform(children, SchemaNode::getName);
+    OptionalInt index = TableColumns.findName(names, name);
+    if (index.isEmpty()) {
+      return Optional.empty();
+    }
+    if (Collections.frequency(names, names.get(index.getAsInt())) > 1) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "a Parquet file has the column %s more than once; expected unique names"
+              .formatted(String.join(".", children.get(index.getAsInt()).path())));
+    }
+    return Optional.of(children.get(index.getAsInt()));
   }
 
   private static SchemaNode parseNode(

@@ -3,9 +3,9 @@ package dev.keelson.formats.text;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.airlift.compress.v3.MalformedInputException;
-import io.airlift.compress.v3.bzip2.BZip2HadoopStreams;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,9 +14,10 @@ import java.io.PushbackInputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The compression of a text file, which its name's suffix gives. */
 enum TextCompression {
@@ -56,10 +57,14 @@ enum TextCompression {
 
   InputStream decompress(InputStream input) throws IOException {
     return switch (this) {
-      case GZIP -> new GZIPInputStream(input, GZIP_BUFFER_BYTES);
+      case GZIP ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
       case ZSTD -> new ZstdInputStream(input);
-      case BZIP2 -> new CheckedInputStream(new BZip2HadoopStreams().createInputStream(input));
-      case DEFLATE -> new InflaterInputStream(input);
+      case BZIP2 -> new BZip2CompressorInputStream(new BufferedInputStream(input), true);
+      case DEFLATE -> new ConcatenatedInflaterInputStream(input);
       case LZ4 ->
           new CheckedInputStream(
               new Lz4HadoopStreams(false, HADOOP_BUFFER_BYTES)
@@ -92,6 +97,34 @@ enum TextCompression {
     }
     framed.unread(0);
     return framed;
+  }
+
+  /** Continues after the end of a zlib stream, where its superclass ignores the remaining input. */
+  private static final class ConcatenatedInflaterInputStream extends InflaterInputStream {
+    ConcatenatedInflaterInputStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      int count;
+      while ((count = super.read(bytes, offset, length)) < 0) {
+        if (inf.needsDictionary()) {
+          throw new IOException("the stream needs a preset dictionary");
+        }
+        int remainingCount = inf.getRemaining();
+        if (remainingCount == 0) {
+          len = in.readNBytes(buf, 0, buf.length);
+          remainingCount = len;
+        }
+        if (remainingCount == 0) {
+          break;
+        }
+        inf.reset();
+        inf.setInput(buf, len - remainingCount, remainingCount);
+      }
+      return count;
+    }
   }
 
   /** Reports corrupt data as the JDK's decompressors do, with an {@link IOException}. */

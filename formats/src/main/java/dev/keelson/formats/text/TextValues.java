@@ -14,6 +14,7 @@ import dev.keelson.formats.IntegerTypes;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.Locale;
@@ -54,6 +55,13 @@ public final class TextValues {
       if (IntegerTypes.getBitWidth(type) > 0 && !stripped.matches(".*\\.\\d{3}")) {
         return new BigDecimal(stripped).longValueExact();
       }
+      if (type.kind() == TypeKind.DATE && stripped.indexOf(':') >= 0) {
+        LocalDateTime timestamp = (LocalDateTime) parseValue(DataType.TIMESTAMP, stripped);
+        if (!timestamp.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+          throw createValueError(type, text);
+        }
+        return timestamp.toLocalDate();
+      }
       if (type.kind() == TypeKind.TIMESTAMP) {
         return LocalDateTime.ofInstant(
             (Instant) ValueText.parseValue(DataType.TIMESTAMP_TZ, stripped), ZoneOffset.UTC);
@@ -62,6 +70,12 @@ public final class TextValues {
     } catch (IllegalArgumentException | ArithmeticException | KeelsonException e) {
       throw createValueError(type, text);
     }
+  }
+
+  /** Like {@link #parseValue} for an unquoted JSON number, whose point always starts a fraction. */
+  public static Object parseJsonNumber(DataType type, String text) {
+    return parseValue(
+        type, IntegerTypes.getBitWidth(type) > 0 && text.endsWith(".000") ? text + "0" : text);
   }
 
   public static boolean isNumber(DataType type) {
@@ -99,7 +113,7 @@ public final class TextValues {
           case TINYINT, SMALLINT, INTEGER, BIGINT ->
               "digits such as -1234, within the type's range";
           case REAL, DOUBLE, DECIMAL -> "a number such as -1234.5, within the type's range";
-          case DATE -> "YYYY-MM-DD";
+          case DATE -> text.contains(":") ? "no time other than midnight in UTC" : "YYYY-MM-DD";
           case TIME -> "HH:MM:SS";
           case TIMESTAMP, TIMESTAMP_TZ -> "YYYY-MM-DD HH:MM:SS";
           case VARBINARY -> "Base64";

@@ -19,10 +19,12 @@ public final class ValueSpellings {
           + ")?";
   private static final Pattern SLASH_DATE =
       compileDate("(?<day>\\d\\d?)[/-](?<month>\\d\\d?)[/-](?<year>\\d{4})");
+  private static final Pattern POINT_DATE =
+      compileDate("(?<day>\\d\\d?)\\.(?<month>\\d\\d?)\\.(?<year>\\d{4})");
   private static final List<Pattern> DATES =
       List.of(
           compileDate("(?<year>\\d{4})[/.-](?<month>\\d\\d?)[/.-](?<day>\\d\\d?)"),
-          compileDate("(?<day>\\d\\d?)\\.(?<month>\\d\\d?)\\.(?<year>\\d{4})"),
+          POINT_DATE,
           compileDate("(?<day>\\d\\d?)[ -](?<month>[a-z]{3,9})[ -](?<year>\\d{4})"),
           compileDate("(?<month>[a-z]{3,9}) (?<day>\\d\\d?),? (?<year>\\d{4})"));
   private static final Pattern GROUPED_NUMBER =
@@ -50,9 +52,9 @@ public final class ValueSpellings {
     return SLASH_DATE.matcher(text).matches();
   }
 
-  /** Returns {@code text} unless it {@link #needsDateOrder}. */
+  /** Returns {@code text} unless it starts with a numeric day and month in either order. */
   public static String applyDateOrder(String text, boolean isDayFirst) {
-    Matcher date = SLASH_DATE.matcher(text);
+    Matcher date = (needsDateOrder(text) ? SLASH_DATE : POINT_DATE).matcher(text);
     return date.matches()
         ? formatDate(
             date,
@@ -63,7 +65,7 @@ public final class ValueSpellings {
 
   /** Returns whether the separator of {@code text} may start a fraction or a group, as in 1.234. */
   public static boolean needsDecimalSeparator(String text) {
-    return AMBIGUOUS_NUMBER.matcher(text).matches();
+    return AMBIGUOUS_NUMBER.matcher(text.replace(MINUS_SIGN, '-')).matches();
   }
 
   /** Removes the commas of a number with a decimal point, if they are between groups of three. */

@@ -27,9 +27,9 @@ public record DataFile(
         new ColumnMapping(split.getStoredNamesMap()));
   }
 
-  public Split createSplit(FileRange range, boolean isSchemaUnverified) {
+  public Split createSplit(FileRange range, FileSplit template) {
     FileSplit.Builder split =
-        FileSplit.newBuilder()
+        template.toBuilder()
             .setUri(object.uri())
             .setLength(object.length())
             .setVersion(object.version())
@@ -37,7 +37,7 @@ public record DataFile(
             .setStart(range.start())
             .setEnd(range.end())
             .putAllStoredNames(columnMapping.storedNamesByPath());
-    split.setIsSchemaUnverified(isSchemaUnverified);
+
     deletionVector.ifPresent(split::setDeletionVector);
     return new Split(
         split.build().toByteString(), range.rowCount(), range.byteCount(), object.uri());

@@ -44,6 +44,7 @@ public final class DirectoryListing implements FileListing {
             : objects.stream()
                 // Hadoop tools leave empty objects for buckets without rows and for directories.
                 .filter(object -> object.length() > 0 && isDataFile(uri, object))
+                .map(object -> checkFileName(store, object))
                 .map(
                     object ->
                         new DataFile(
@@ -56,6 +57,18 @@ public final class DirectoryListing implements FileListing {
     return Splitter.on('/')
         .splitToStream(getRelativePath(directoryUri, object))
         .noneMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+  }
+
+  /** Returns {@code file}, unless its name has bytes that the listing could not decode. */
+  public static ObjectMetadata checkFileName(ObjectStore store, ObjectMetadata file) {
+    if (file.uri().indexOf('\uFFFD') >= 0
+        && ObjectUris.isFileUri(file.uri())
+        && store.getMetadata(file.uri()).isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Cannot read %s: its name is not valid UTF-8; rename the file".formatted(file.uri()));
+    }
+    return file;
   }
 
   public static String getRelativePath(String directoryUri, ObjectMetadata object) {
@@ -101,14 +114,16 @@ public final class DirectoryListing implements FileListing {
     for (Field column : columns) {
       if (!sample.isEmpty()
           && partitionColumns.stream().noneMatch(column.name()::equalsIgnoreCase)
-          && sample.stream().allMatch(file -> format.lacksColumn(file.object(), column.name()))) {
+          && sample.stream().allMatch(file -> format.lacksColumn(file.object(), column))) {
         ObjectMetadata file = sample.getFirst().object();
         throw new KeelsonException(
             ErrorCode.SCHEMA_MISMATCH,
             "None of %d files has the declared column %s; %s has only %s"
                 .formatted(
                     sample.size(),
-                    column.name(),
+                    column.type().fields().isEmpty()
+                        ? column.name()
+                        : column.name() + " with a field of " + column.type(),
                     file.uri(),
                     Lists.transform(format.inferColumns(List.of(file)), Field::name)));
       }

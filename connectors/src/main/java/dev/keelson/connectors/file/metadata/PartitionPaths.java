@@ -5,12 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.ValueText;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.ValueRange;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.protocol.connector.PartitionValue;
+import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -84,7 +89,9 @@ public final class PartitionPaths {
         try {
           return Optional.of(
               ColumnValues.createConstant(
-                  column.type(), value.hasText() ? value.getText() : null, 1));
+                  column.type(),
+                  value.hasText() ? checkExact(column.type(), value.getText()) : null,
+                  1));
         } catch (KeelsonException e) {
           throw new KeelsonException(
               ErrorCode.MALFORMED_INPUT,
@@ -95,5 +102,18 @@ public final class PartitionPaths {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns {@code text}, unless its conversion would drop a time of day or fractional digits. */
+  private static String checkExact(DataType type, String text) {
+    if (type.kind() == TypeKind.DATE && text.indexOf(':') >= 0) {
+      return TextValues.formatObject(TextValues.parseValue(type, text));
+    }
+    if (type.kind() == TypeKind.DECIMAL
+        && ((BigDecimal) ValueText.parseValue(type, text)).stripTrailingZeros().scale()
+            > type.scale()) {
+      throw TextValues.createRecordError("%s cannot hold the value exactly".formatted(type));
+    }
+    return text;
   }
 }

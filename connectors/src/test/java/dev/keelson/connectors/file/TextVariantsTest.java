@@ -1,0 +1,248 @@
+package dev.keelson.connectors.file;
+
+import static dev.keelson.connectors.TestTables.assertFailure;
+import static dev.keelson.connectors.TestTables.createRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import io.airlift.compress.v3.bzip2.BZip2HadoopStreams;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Reads text files as other programs save them, and expects their rows or an error with the cause.
+ */
+class TextVariantsTest {
+  private static final Field ID = new Field("id", DataType.INTEGER);
+  private static final Field DEPOT = new Field("depot", DataType.VARCHAR);
+  private static final String[] HEADER = {"csv.header", "true"};
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.234", "1.234 ", "\u22121.234"})
+  void asksForDecimalSeparatorWithDeclaredSemicolon(String amount) {
+    assertRefusal(
+        "csv.decimal-separator",
+        "1.csv",
+        "1;" + amount,
+        List.of(ID, new Field("amount", DataType.ofDecimal(10, 2))),
+        "csv.field-delimiter",
+        ";");
+  }
+
+  @Test
+  void skipsTitleThatHasColumnName() {
+    assertThat(
+            readText(
+                "1.csv",
+                "Depot,Hamburg,,\nid,depot,amount,note\n1,HH,5,a\n",
+                List.of(DEPOT),
+                HEADER))
+        .isEqualTo("[[HH]]");
+    assertThat(
+            readText(
+                "1.csv",
+                "Depot,Hamburg,,\nid,depot,amount,note\n1,HH,5,a\n",
+                List.of(ID, DEPOT),
+                HEADER))
+        .isEqualTo("[[1, HH]]");
+    assertRefusal(
+        "csv.skip-lines", "1.csv", "Depot,Hamburg\nid,depot\n1,HH\n", List.of(ID, DEPOT), HEADER);
+  }
+
+  @Test
+  void infersDelimiterFromRecordsOrHint() {
+    assertThat(readText("1.csv", "id;weight, kg\n1;2\n", List.of(), HEADER)).isEqualTo("[[1, 2]]");
+    assertThat(readText("1.csv", "sep=;\nid;depot\n1;HH\n", List.of(), HEADER))
+        .isEqualTo("[[1, HH]]");
+    assertThat(readText("1.csv", "id,a|b|c\n1,x\n", List.of(), HEADER)).isEqualTo("[[1, x]]");
+    assertRefusal("csv.field-delimiter", "1.csv", "id;weight, kg\n1;2,5\n", List.of(), HEADER);
+  }
+
+  @Test
+  void asksWhatBlankLineOfSingleColumnMeans() {
+    assertRefusal("csv.skip-empty-records", "1.csv", "1\n\n", List.of(ID));
+    assertThat(readText("1.csv", "1\n\n", List.of(ID), "csv.skip-empty-records", "true"))
+        .isEqualTo("[[1]]");
+    assertThat(readText("1.csv", "1\n\n", List.of(ID), "csv.skip-empty-records", "false"))
+        .isEqualTo("[[1], [null]]");
+  }
+
+  @Test
+  void readsWrittenValuesThatResemblePadding() {
+    TestTables tables = new TestTables(directory);
+    Map.of(
+            ID,
+            List.of(createRow((Object) null), createRow(1)),
+            DEPOT,
+            List.of(createRow("\uFEFFa"), createRow(" ")))
+        .forEach(
+            (column, rows) -> {
+              TableDefinition table =
+                  TestTables.defineFiles(List.of(column), directory.resolve(column.name()), "csv");
+              tables.writeRows(table, SinkDefinition.Mode.CREATE, rows);
+              assertThat(tables.readRows(table)).isEqualTo(rows);
+            });
+  }
+
+  @Test
+  void readsInferredColumnThatOnlySomeFilesHave() {
+    readText("1.csv", "id,depot\n1,HH\n", List.of(), HEADER);
+
+    assertThat(readText("2.csv", "id,depot,note\n2,B,late\n", List.of(), HEADER))
+        .isEqualTo("[[1, HH, null], [2, B, late]]");
+  }
+
+  @Test
+  void refusesDateWithTimeOfDay() {
+    List<Field> columns = List.of(ID, new Field("day", DataType.DATE));
+
+    assertThat(readText("1.csv", "1,2027-01-31 00:00:00", columns)).isEqualTo("[[1, 2027-01-31]]");
+    assertThat(readText("1.csv", "1,01.02.2027", columns, "csv.date-order", "month-first"))
+        .isEqualTo("[[1, 2027-01-02]]");
+    assertRefusal("midnight", "1.csv", "1,2027-01-31T23:30:00-05:00", columns);
+  }
+
+  @Test
+  void refusesPartitionValueThatItsTypeWouldChange() {
+    Map.of("2027-01-31 23:30:00", DataType.DATE, "0.125", DataType.ofDecimal(4, 2))
+        .forEach(
+            (text, type) ->
+                assertFailure(
+                    ErrorCode.MALFORMED_INPUT,
+                    () ->
+                        PartitionPaths.findConstant(
+                            List.of(PartitionPaths.createValue("part", text)),
+                            new Field("part", type)),
+                    text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bz2", "deflate"})
+  void readsAllConcatenatedStreamsOrFails(String suffix) throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    try (OutputStream output =
+        switch (suffix) {
+          case "gz" -> new GZIPOutputStream(stream);
+          case "bz2" -> new BZip2HadoopStreams().createOutputStream(stream);
+          default -> new DeflaterOutputStream(stream);
+        }) {
+      output.write("7\n".getBytes(UTF_8));
+    }
+    Path file =
+        Files.write(
+            directory.resolve("1.csv." + suffix),
+            Bytes.concat(stream.toByteArray(), stream.toByteArray()));
+    TableDefinition table = TestTables.defineFiles(List.of(ID), file, "csv");
+    assertThat(new TestTables(directory).readRows(table)).hasSize(2);
+
+    Files.writeString(file, "8\n", StandardOpenOption.APPEND);
+
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT,
+        () -> new TestTables(directory).readRows(table),
+        file.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'columns':['id'],'data':[[1]]}",
+        "{'0':{'id':1}}",
+        "{'result':{'rows':[{'id':1}]}}",
+        "{'data':[{'id':1}]}\n{'data':[{'id':2}]}"
+      })
+  void refusesEnvelope(String text) {
+    assertRefusal("UNNEST", "1.json", text, List.of(ID));
+    assertThat(readText("1.json", text + "\n{'id':5}", List.of(ID))).endsWith("[5]]");
+  }
+
+  @Test
+  void keepsTextOfNestedValues() {
+    Field values = new Field("a", DeltaSchema.createArrayType(DataType.VARCHAR));
+
+    assertThat(readText("1.json", "{'x':1,'a':[0.00000050,1e3,-0.0,{'b':1e3}]}", List.of(values)))
+        .isEqualTo("[[[0.00000050, 1e3, -0.0, {\"b\":1e3}]]]");
+  }
+
+  @Test
+  void readsNestedNonFiniteNumbers() {
+    Field values = new Field("a", DeltaSchema.createArrayType(DataType.DOUBLE));
+
+    assertThat(readText("1.json", "{'x':{'y':NaN},'a':[1.5,NaN,-Infinity]}", List.of(values)))
+        .isEqualTo("[[[1.5, NaN, -Infinity]]]");
+  }
+
+  @Test
+  void matchesEachNestedMemberToOneField() {
+    Field row =
+        new Field(
+            "r",
+            new DataType(
+                TypeKind.ROW,
+                0,
+                0,
+                List.of(
+                    ID,
+                    new Field("ID", DataType.INTEGER),
+                    DEPOT,
+                    new Field("n", DataType.INTEGER))));
+
+    assertThat(readText("1.json", "{'r':{'ID':3,'Depot':'HH','N':12}}", List.of(row)))
+        .isEqualTo("[[[null, 3, HH, 12]]]");
+    assertRefusal(
+        "earlier one",
+        "1.json",
+        "{'m':{'1':1,'01':2}}",
+        List.of(new Field("m", DeltaSchema.createMapType(DataType.INTEGER, DataType.INTEGER))));
+  }
+
+  @Test
+  void readsWholeJsonNumberAsInteger() {
+    assertThat(readText("1.json", "{'id':5.000}", List.of(ID))).isEqualTo("[[5]]");
+    assertRefusal("5.000", "1.json", "{'id':'5.000'}", List.of(ID));
+  }
+
+  private void assertRefusal(
+      String expectedFragment, String name, String text, List<Field> columns, String... options) {
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT, () -> readText(name, text, columns, options), expectedFragment);
+  }
+
+  /** Writes a file with double quotes for single ones, and returns the rows of the directory. */
+  private String readText(String name, String text, List<Field> columns, String... options) {
+    new ObjectStores(Map.of())
+        .writeObject(
+            ObjectUris.toUri(directory.resolve(name)), text.replace('\'', '"').getBytes(UTF_8));
+    return new TestTables(directory)
+        .readRows(
+            TestTables.defineFiles(
+                columns, directory, name.substring(name.indexOf('.') + 1), options))
+        .toString();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.keelson.formats.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.formats.text.TextValues;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a file whose rows are nested in its records, such as {@code {"data": [...]}}, which would
+ * otherwise be read as rows of NULLs. An instance checks one file.
+ */
+final class EnvelopeDetector {
+  private final List<Field> columns;
+  private final Map<String, DataType> typesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private @Nullable String fieldWithColumnNames;
+  private @Nullable String fieldWithObjects;
+
+  EnvelopeDetector(List<Field> columns) {
+    this.columns = columns;
+    columns.forEach(column -> typesByName.put(column.name(), column.type()));
+  }
+
+  /** Reads {@code text} up to the first record that has one of the columns. */
+  void checkText(InputStream text) {
+    long recordCount = 0;
+    try (JsonParser parser = JsonDocumentReader.FACTORY.createParser(text)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token == JsonToken.START_OBJECT) {
+          recordCount++;
+          if (scanRecord(parser)) {
+            return;
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw TextValues.createRecordError("invalid JSON: " + e.getMessage());
+    }
+    String field =
+        fieldWithColumnNames == null && recordCount == 1 ? fieldWithObjects : fieldWithColumnNames;
+    if (field != null) {
+      throw TextValues.createRecordError(
+          "no record has a value for one of the columns %s; expected one object per row. If the field '%s' has the rows, declare it with a nested type, such as an ARRAY of ROW, and use UNNEST"
+              .formatted(Lists.transform(columns, Field::name), field));
+    }
+  }
+
+  /** Returns whether the record has a value for one of the columns. */
+  private boolean scanRecord(JsonParser parser) throws IOException {
+    boolean hasColumnObjects = false;
+    int depth = parser.getParsingContext().getNestingDepth();
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      JsonToken previous = parser.nextToken();
+      DataType type = typesByName.get(name);
+      if (type != null) {
+        // By default, pandas writes each column as an object with one member per row.
+        hasColumnObjects |=
+            previous == JsonToken.START_OBJECT && type.getLayout() != ColumnLayout.BYTES;
+        if (previous != JsonToken.START_OBJECT || !hasColumnObjects) {
+          return true;
+        }
+        fieldWithColumnNames = name;
+      }
+      while (parser.getParsingContext().getNestingDepth() > depth) {
+        JsonToken token = parser.nextToken();
+        boolean mayBeName =
+            token == JsonToken.FIELD_NAME
+                || (token == JsonToken.VALUE_STRING && parser.getParsingContext().inArray());
+        if (mayBeName && typesByName.containsKey(parser.getText())) {
+          fieldWithColumnNames = name;
+        } else if (previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT) {
+          fieldWithObjects = name;
+        }
+        previous = token;
+      }
+    }
+    return false;
+  }
+}
