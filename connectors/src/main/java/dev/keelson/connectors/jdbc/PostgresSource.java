@@ -61,6 +61,7 @@ final class PostgresSource implements TableSource.Copied {
   private final ConnectorContext context;
   private final PostgresDatabase database;
   private final String tableName;
+  private String snapshotGroup = "";
   private final List<Field> declaredColumns;
   private final String copyName = UUID.randomUUID().toString();
   private final Set<String> identities = new HashSet<>();
@@ -103,6 +104,7 @@ final class PostgresSource implements TableSource.Copied {
               if (table.name().callsFunction(session)) {
                 functionDatabase = Optional.of(TableName.readDatabaseIdentity(session));
               }
+              snapshotGroup = PostgresCopier.readSnapshotGroup(session);
               return table.estimateSize(session, selectedColumns);
             });
     identities.forEach(context.pins()::pinTable);
@@ -141,6 +143,7 @@ final class PostgresSource implements TableSource.Copied {
   public TableCopy describeCopy() {
     return TableCopy.newBuilder()
         .setUri(getCopyUri())
+        .setSnapshotGroup(snapshotGroup)
         .addAllTrackedTableNames(trackedTableNames)
         .build();
   }

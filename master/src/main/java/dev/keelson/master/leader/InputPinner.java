@@ -71,7 +71,7 @@ final class InputPinner {
           KeelsonException failure = (KeelsonException) requireNonNull(e.getCause());
           boolean isRetried =
               switch (failure.getErrorCode()) {
-                case WORKER_CRASHED -> true;
+                case WORKER_CRASHED, INPUT_CHANGED -> true;
                 // Another worker may reach the database, or have the memory.
                 case SERVICE_UNAVAILABLE, OUT_OF_MEMORY -> ++copyErrorCount < MAX_COPY_ERROR_COUNT;
                 default -> false;

@@ -1,14 +1,17 @@
 package dev.keelson.master.leader;
 
+import com.google.common.collect.Multimaps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.TableCopyCommand;
+import dev.keelson.protocol.control.TableCopyGroup;
 import dev.keelson.protocol.control.TableCopyReport;
 import dev.keelson.protocol.control.TableCopyReport.Phase;
 import dev.keelson.protocol.plan.TableCopy;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,20 +49,28 @@ final class TableCopyTracker {
     this.sender = sender;
   }
 
-  /** Assigns {@code copies} round-robin, or returns nothing if no worker is available. */
+  /**
+   * Assigns the snapshot groups of {@code copies} round-robin, or returns nothing if no worker is
+   * available.
+   */
   Optional<List<RunningCopy>> startCopies(List<TableCopy> copies) {
     List<String> workerIds = availableWorkerIds.get();
     if (workerIds.isEmpty()) {
       return Optional.empty();
     }
     List<RunningCopy> started = new ArrayList<>();
-    for (TableCopy copy : copies) {
+    for (Collection<TableCopy> group :
+        Multimaps.index(copies, TableCopy::getSnapshotGroup).asMap().values()) {
       String workerId = workerIds.get(Math.floorMod(assignmentCount++, workerIds.size()));
-      started.add(
-          new RunningCopy(
-              copy.getUri(), workerId, new CompletableFuture<>(), new CompletableFuture<>()));
-      copiesByUri.put(copy.getUri(), started.getLast());
-      sendCommand(workerId, TableCopyCommand.newBuilder().setStart(copy));
+      for (TableCopy copy : group) {
+        started.add(
+            new RunningCopy(
+                copy.getUri(), workerId, new CompletableFuture<>(), new CompletableFuture<>()));
+        copiesByUri.put(copy.getUri(), started.getLast());
+      }
+      sendCommand(
+          workerId,
+          TableCopyCommand.newBuilder().setStart(TableCopyGroup.newBuilder().addAllCopies(group)));
     }
     return Optional.of(started);
   }

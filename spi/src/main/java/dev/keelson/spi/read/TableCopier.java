@@ -7,7 +7,16 @@ public interface TableCopier extends AutoCloseable {
   /** Fixes the state that {@link #copyRows} copies. Its time does not depend on the row count. */
   void openSnapshot();
 
-  /** Returns once the splits of the copy can be read. */
+  /** Returns the name of the open snapshot, which is valid until {@link #copyRows} returns. */
+  String exportSnapshot();
+
+  /** Replaces {@link #openSnapshot} for all copies of a snapshot group but the first. */
+  void importSnapshot(String snapshotName);
+
+  /**
+   * Returns once the splits of the copy can be read. Throws {@code INPUT_CHANGED} if only a new
+   * snapshot can read the table.
+   */
   void copyRows(MemoryReservation memory);
 
   /** Makes a running or later call fail soon. Thread-safe; it may block on the network. */

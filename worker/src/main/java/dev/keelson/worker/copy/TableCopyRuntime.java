@@ -1,5 +1,8 @@
 package dev.keelson.worker.copy;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.TableCopyCommand;
@@ -8,8 +11,11 @@ import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.worker.runtime.WorkerServices;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
 /** Runs the table copies that the leader requests, each on its own thread. Thread-safe. */
@@ -26,7 +32,7 @@ public final class TableCopyRuntime implements AutoCloseable {
 
   public void handleCommand(TableCopyCommand command) {
     if (command.hasStart()) {
-      startCopy(command.getStart());
+      startCopies(command.getStart().getCopiesList());
     } else {
       cancelCopy(command.getCancelledUri());
     }
@@ -42,25 +48,67 @@ public final class TableCopyRuntime implements AutoCloseable {
     cancelAllCopies();
   }
 
-  private void startCopy(TableCopy copy) {
+  private void startCopies(List<TableCopy> group) {
+    Map<TableCopy, TableCopier> copiers = new HashMap<>();
     try {
-      TableSource.Copied source =
-          (TableSource.Copied) services.connectors().createSource(copy.getTable());
-      TableCopier copier = source.createCopier(copy);
-      copiersByUri.put(copy.getUri(), copier);
-      Thread.ofPlatform().name("table-copy").daemon().start(() -> runCopy(copy, copier));
+      for (TableCopy copy : group) {
+        TableSource.Copied source =
+            (TableSource.Copied) services.connectors().createSource(copy.getTable());
+        copiers.put(copy, source.createCopier(copy));
+      }
     } catch (RuntimeException e) {
-      sendReport(copy, TableCopyReport.newBuilder().setFailure(FailureCodec.encodeFailure(e)));
+      group.forEach(
+          copy ->
+              sendReport(
+                  copy, TableCopyReport.newBuilder().setFailure(FailureCodec.encodeFailure(e))));
+      return;
     }
+    copiers.forEach((copy, copier) -> copiersByUri.put(copy.getUri(), copier));
+    TableCopier firstCopier = requireNonNull(copiers.remove(group.getFirst()));
+    // If the first copy fails here, the leader cancels the others.
+    startThread(
+        group.getFirst(),
+        firstCopier,
+        () -> {
+          firstCopier.openSnapshot();
+          if (!copiers.isEmpty()) {
+            shareSnapshot(firstCopier.exportSnapshot(), copiers);
+          }
+        });
   }
 
-  private void runCopy(TableCopy copy, TableCopier copier) {
+  /** Starts {@code copiers}, and returns once each has the snapshot or has failed. */
+  private void shareSnapshot(String snapshotName, Map<TableCopy, TableCopier> copiers) {
+    CountDownLatch imports = new CountDownLatch(copiers.size());
+    copiers.forEach(
+        (copy, copier) ->
+            startThread(
+                copy,
+                copier,
+                () -> {
+                  try {
+                    copier.importSnapshot(snapshotName);
+                  } finally {
+                    imports.countDown();
+                  }
+                }));
+    Uninterruptibles.awaitUninterruptibly(imports);
+  }
+
+  private void startThread(TableCopy copy, TableCopier copier, Runnable snapshotOpener) {
+    Thread.ofPlatform()
+        .name("table-copy")
+        .daemon()
+        .start(() -> runCopy(copy, copier, snapshotOpener));
+  }
+
+  private void runCopy(TableCopy copy, TableCopier copier, Runnable snapshotOpener) {
     try (copier;
         MemoryReservation memory =
             services
                 .memoryManager()
                 .createSharedReservation("copy of table " + copy.getTable().getName())) {
-      copier.openSnapshot();
+      snapshotOpener.run();
       sendReport(copy, TableCopyReport.newBuilder().setPhase(TableCopyReport.Phase.COPYING_ROWS));
       copier.copyRows(memory);
       sendReport(copy, TableCopyReport.newBuilder().setPhase(TableCopyReport.Phase.FINISHED));

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresTypes {
   private static final Pattern NUMERIC = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
+  /** The type of a numeric that no DECIMAL holds entirely. A read checks each of its values. */
+  static final DataType UNCONSTRAINED_NUMERIC = DataType.ofDecimal(38, 18);
+
   private PostgresTypes() {}
 
   /** Returns the type for a result of {@code format_type}; VARCHAR if no other holds its values. */
@@ -41,6 +44,14 @@ public final class PostgresTypes {
       case "timestamp with time zone" -> DataType.TIMESTAMP_TZ;
       default -> DataType.VARCHAR;
     };
+  }
+
+  /** As {@link #inferType}, except that a number is never text, which would sort differently. */
+  static DataType inferSourceType(String typeName) {
+    DataType type = inferType(typeName);
+    return type.equals(DataType.VARCHAR) && typeName.matches("numeric(\\(.*\\))?")
+        ? UNCONSTRAINED_NUMERIC
+        : type;
   }
 
   public static String getTypeName(Field column) {

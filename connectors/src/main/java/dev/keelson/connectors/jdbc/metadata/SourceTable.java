@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -25,6 +26,11 @@ import java.util.stream.Collectors;
 public record SourceTable(String identity, TableName name, List<Field> columns) {
   private static final Pattern PLAN_ESTIMATE = Pattern.compile("rows=(\\d+) width=(\\d+)\\)$");
 
+  private static final String NUMBER_PATTERN =
+      "^ *[+-]?([0-9]+[.]?[0-9]*|[.][0-9]+)([eE][+-]?[0-9]{1,4})? *$";
+  private static final Set<TypeKind> INTEGER_KINDS =
+      Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+
   /** PostgreSQL's estimate of the size of a query's result. */
   public record SizeEstimate(long rowCount, long byteCount) {}
 
@@ -34,12 +40,17 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
         session
             .execute(
                 """
-                SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-                WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+                WITH RECURSIVE attributes (number, name, type_id, modifier) AS (
+                  SELECT attnum, attname, atttypid, atttypmod FROM pg_attribute
+                  WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped
+                  UNION ALL
+                  SELECT number, name, typbasetype, typtypmod FROM attributes JOIN pg_type t ON t.oid = type_id WHERE typtype = 'd')
+                SELECT name, format_type(type_id, modifier)
+                FROM attributes JOIN pg_type t ON t.oid = type_id WHERE typtype <> 'd' ORDER BY number
                 """,
                 tableName)
             .stream()
-            .map(row -> new Field(row.getFirst(), PostgresTypes.inferType(row.getLast())))
+            .map(row -> new Field(row.getFirst(), PostgresTypes.inferSourceType(row.getLast())))
             .toList();
     return new SourceTable(
         database.describeTable(tableName), TableName.resolveName(session, tableName), columns);
@@ -70,7 +81,9 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
     return new SizeEstimate((long) rowCount, (long) (rowCount * rowBytes));
   }
 
-  /** Throws if a declared DECIMAL would round a value, or a declared DATE drop its time of day. */
+  /**
+   * Throws if a declared numeric type would round a value, or a declared DATE drop its time of day.
+   */
   public void checkValues(SqlSession session, List<Field> selectedColumns) throws SQLException {
     Map<Field, String> conditions = new LinkedHashMap<>();
     selectedColumns.forEach(
@@ -107,23 +120,46 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
         && (source.kind() == TypeKind.TIMESTAMP || source.kind() == TypeKind.TIMESTAMP_TZ)) {
       return Optional.of("CAST(%1$s AS date) <> %1$s".formatted(value));
     }
-    if (declared.kind() != TypeKind.DECIMAL) {
-      return Optional.empty();
-    }
-    String condition = "CAST(%s AS text) COLLATE \"C\" ~ '[.][0-9]{%d,}[1-9]'";
-    return switch (source.kind()) {
-      // The text of a floating-point value may have an exponent, and that of a numeric has none.
-      case REAL, DOUBLE ->
-          Optional.of(
-              condition.formatted(
-                  "CAST(CAST(%s AS text) AS numeric)".formatted(value), declared.scale()));
-      // A numeric without a precision is inferred as VARCHAR.
-      case DECIMAL, VARCHAR ->
-          source.kind() == TypeKind.DECIMAL && source.scale() <= declared.scale()
+    String text = "CAST(%s AS text) COLLATE \"C\"".formatted(value);
+    String number =
+        "CASE WHEN %s ~ '%s' THEN CAST(%s AS numeric) END".formatted(text, NUMBER_PATTERN, text);
+    return switch (declared.kind()) {
+      case DECIMAL ->
+          INTEGER_KINDS.contains(source.kind())
+                  || (source.kind() == TypeKind.DECIMAL
+                      && !hasVariableScale(column)
+                      && source.scale() <= declared.scale())
               ? Optional.empty()
-              : Optional.of(condition.formatted(value, declared.scale()));
+              : Optional.of(
+                  "coalesce(round(%1$s, %2$d) <> %1$s, %3$s ~ '[.][0-9]{%2$d,}[1-9]')"
+                      .formatted(number, declared.scale(), text));
+      case REAL ->
+          switch (source.kind()) {
+            case REAL, SMALLINT -> Optional.empty();
+            default ->
+                Optional.of(formatRoundingCondition(number, "real", "1.4e-45", "3.4028235e38"));
+          };
+      case DOUBLE ->
+          switch (source.kind()) {
+            case REAL, DOUBLE, SMALLINT, INTEGER -> Optional.empty();
+            default ->
+                Optional.of(
+                    formatRoundingCondition(
+                        number, "float8", "4.9e-324", "1.7976931348623157e308"));
+          };
       default -> Optional.empty();
     };
+  }
+
+  private boolean hasVariableScale(Field column) {
+    return findColumn(column).type().equals(PostgresTypes.UNCONSTRAINED_NUMERIC);
+  }
+
+  /** A floating-point type holds a number if the nearest value is printed as that number. */
+  private static String formatRoundingCondition(
+      String number, String typeName, String minMagnitude, String maxMagnitude) {
+    return "CASE WHEN abs(%1$s) BETWEEN %3$s AND %4$s THEN CAST(CAST(CAST(%1$s AS %2$s) AS text) AS numeric) <> %1$s ELSE %1$s <> 0 END"
+        .formatted(number, typeName, minMagnitude, maxMagnitude);
   }
 
   private String formatReference(Field column) {
@@ -144,10 +180,19 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
 
   private String formatSelectItem(Field column) {
     Field source = findColumn(column);
+    if (column.type().kind() == TypeKind.VARBINARY && source.type().kind() != TypeKind.VARBINARY) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Column %s of %s is declared VARBINARY, but is not a bytea; declare it as %s"
+              .formatted(column.name(), identity, source.type()));
+    }
     String quotedName = SqlSession.quoteIdentifier(source.name());
     String value =
         switch (source.type().kind()) {
-          case VARBINARY -> "replace(encode(%s, 'base64'), chr(10), '')".formatted(quotedName);
+          case VARBINARY ->
+              column.type().kind() == TypeKind.VARBINARY
+                  ? "replace(encode(%s, 'base64'), chr(10), '')".formatted(quotedName)
+                  : "CAST(%s AS text)".formatted(quotedName);
           case TIMESTAMP_TZ -> "CAST(%s AS timestamp)".formatted(quotedName);
           // The cast spells out a boolean, and removes the padding of a CHAR.
           default -> "CAST(%s AS text)".formatted(quotedName);

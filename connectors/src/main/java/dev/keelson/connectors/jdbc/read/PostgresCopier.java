@@ -37,6 +37,10 @@ public final class PostgresCopier implements TableCopier {
    */
   private static final Set<String> UNLOCKABLE_STATES = Set.of("42809", "42501");
 
+  private static final Set<String> UNKNOWN_SNAPSHOT_STATES = Set.of("22023", "42704");
+  private static final String EXTEND_IDLE_TIMEOUT =
+      "SET LOCAL idle_in_transaction_session_timeout = '10min'";
+
   private final PostgresDatabase database;
   private final String tableName;
   private final List<Field> columns;
@@ -58,12 +62,15 @@ public final class PostgresCopier implements TableCopier {
     this.directory = directory;
   }
 
+  /** Identifies a database on one running server, because a standby has snapshots of its own. */
+  public static String readSnapshotGroup(SqlSession session) throws SQLException {
+    return session.queryText("SELECT concat(current_database(), ' ', pg_postmaster_start_time())");
+  }
+
   @Override
   public void openSnapshot() {
     try {
-      SqlSession session = new SqlSession(database.openConnection());
-      connection = session.connection();
-      checkCancellation();
+      SqlSession session = openSession();
       String qualifiedName = TableName.resolveName(session, tableName).getQualifiedName();
       session.connection().commit();
       session.beginTransaction("ISOLATION LEVEL REPEATABLE READ, READ ONLY");
@@ -72,6 +79,67 @@ public final class PostgresCopier implements TableCopier {
       session.execute("SELECT 1");
     } catch (SQLException e) {
       throw translateFailure(e);
+    }
+  }
+
+  @Override
+  public String exportSnapshot() {
+    SqlSession session = new SqlSession(requireNonNull(connection));
+    try {
+      session.execute(EXTEND_IDLE_TIMEOUT);
+      return session.queryText("SELECT pg_export_snapshot()");
+    } catch (SQLException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  @Override
+  public void importSnapshot(String snapshotName) {
+    try {
+      SqlSession session = openSession();
+      session.beginTransaction("ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+      // No lock is taken here: the exporter holds its own while it waits, which could deadlock.
+      session.execute(
+          "SET TRANSACTION SNAPSHOT '%s'"
+              .formatted(
+                  session.connection().unwrap(PGConnection.class).escapeLiteral(snapshotName)));
+    } catch (SQLException e) {
+      if (UNKNOWN_SNAPSHOT_STATES.contains(String.valueOf(e.getSQLState()))) {
+        throw new KeelsonException(
+            ErrorCode.INPUT_CHANGED,
+            "Cannot read %s at the snapshot of the job's other tables: %s; expected a 'url' that leads to one server"
+                .formatted(database.describeTable(tableName), e.getMessage()),
+            e);
+      }
+      throw translateFailure(e);
+    }
+  }
+
+  private SqlSession openSession() throws SQLException {
+    SqlSession session = new SqlSession(database.openConnection());
+    connection = session.connection();
+    checkCancellation();
+    return session;
+  }
+
+  /**
+   * Throws if a table that this transaction has read has other files than its snapshot knows. That
+   * covers the tables that {@link #lockTable} has not locked, such as those that a function reads.
+   */
+  private void checkForRewrites(SqlSession session) throws SQLException {
+    List<List<String>> rewrittenTables =
+        session.execute(
+            """
+            SELECT CAST(CAST(relation AS regclass) AS text) FROM pg_locks LEFT JOIN pg_class c ON c.oid = relation
+            WHERE pid = pg_backend_pid() AND locktype = 'relation'
+              AND CASE WHEN c.oid IS NULL THEN pg_get_indexdef(relation) IS NULL
+                  ELSE relkind IN ('r', 'm') AND relfilenode NOT IN (0, pg_relation_filenode(relation)) END
+            """);
+    if (!rewrittenTables.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "Cannot read %s: another client has truncated or rewritten %s during the read"
+              .formatted(database.describeTable(tableName), rewrittenTables.getFirst().getFirst()));
     }
   }
 
@@ -86,6 +154,8 @@ public final class PostgresCopier implements TableCopier {
       }
       session.connection().rollback(savepoint);
     }
+    // A subtransaction cannot export a snapshot.
+    session.connection().releaseSavepoint(savepoint);
   }
 
   @Override
@@ -97,7 +167,7 @@ public final class PostgresCopier implements TableCopier {
       String query = table.createTextQuery(columns);
       session.extendSocketTimeout();
       // The server is idle once it has sent the last row, while a write to storage may be slow.
-      session.execute("SET LOCAL idle_in_transaction_session_timeout = '10min'");
+      session.execute(EXTEND_IDLE_TIMEOUT);
       CopyOut rows =
           session
               .connection()
@@ -108,6 +178,7 @@ public final class PostgresCopier implements TableCopier {
       for (String name : trackedTableNames) {
         directory.locateFingerprint(name).recordRows(session, name);
       }
+      checkForRewrites(session);
       session.connection().commit();
     } catch (SQLException e) {
       throw translateFailure(e);

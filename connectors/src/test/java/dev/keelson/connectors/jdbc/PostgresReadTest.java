@@ -1,0 +1,179 @@
+package dev.keelson.connectors.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.TableCopier;
+import dev.keelson.testservices.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A read returns the stored values of one committed state, or fails. */
+class PostgresReadTest {
+  private static PostgresServer server;
+  private TestTables tables;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    server.close();
+  }
+
+  @BeforeEach
+  void createDomains(@TempDir Path directory) throws SQLException {
+    tables = new TestTables(directory);
+    execute(
+        "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE DOMAIN ratio AS float8; CREATE DOMAIN instant AS timestamp");
+  }
+
+  static Stream<Arguments> listConversions() {
+    return Stream.of(
+        Arguments.of("float8", DataType.REAL, "0.1", "1234567.89"),
+        Arguments.of("float8", DataType.REAL, "Infinity", "1e300"),
+        Arguments.of("numeric(12, 2)", DataType.REAL, "0", "1234567.89"),
+        Arguments.of("bigint", DataType.DOUBLE, "9007199254740992", "9007199254740993"),
+        Arguments.of("numeric", DataType.DOUBLE, "19.49", "123456789012345678.91"),
+        Arguments.of("numeric", DataType.ofDecimal(38, 18), "1.5", "1e-19"),
+        Arguments.of("ratio", DataType.ofDecimal(10, 2), "0.01", "0.00001"),
+        Arguments.of("text", DataType.ofDecimal(10, 2), "1.255e1", "1.25e-1"),
+        Arguments.of("instant", DataType.DATE, "2027-01-01", "2027-01-01 10:00:00"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listConversions")
+  void failsIfADeclaredTypeWouldChangeAValue(
+      String storedType, DataType type, String exactValue, String changedValue)
+      throws SQLException {
+    execute(
+        "CREATE TABLE t (v %s); INSERT INTO t VALUES ('%s'), (NULL)"
+            .formatted(storedType, exactValue));
+    assertThat(tables.readRows(defineTable("t", new Field("v", type)))).hasSize(2);
+
+    execute("INSERT INTO t VALUES ('%s')".formatted(changedValue));
+    assertThatThrownBy(() -> tables.readRows(defineTable("t", new Field("v", type))))
+        .hasMessageContaining("cannot hold");
+  }
+
+  @Test
+  void infersNumericTypesForDomainsAndUnconstrainedNumerics() throws SQLException {
+    execute(
+        "CREATE DOMAIN cents AS bigint; CREATE DOMAIN charge AS cents; CREATE TABLE t (a charge, b numeric, c int)");
+
+    assertThat(tables.createSource(defineTable("t")).getColumns())
+        .map(Field::type)
+        .containsExactly(DataType.BIGINT, DataType.ofDecimal(38, 18), DataType.INTEGER);
+  }
+
+  @Test
+  void neverReadsAValueAsBase64() throws SQLException {
+    execute("CREATE TABLE t AS SELECT CAST('hi' AS bytea) AS b, 'abcd' AS s");
+
+    assertThat(tables.readRows(defineTable("t", new Field("b", DataType.VARCHAR))))
+        .containsExactly(List.of("\\x6869"));
+    assertThatThrownBy(() -> tables.readRows(defineTable("t", new Field("s", DataType.VARBINARY))))
+        .hasMessageContaining("is not a bytea");
+  }
+
+  @Test
+  void detectsATruncationOfATableThatTheSnapshotHasNotLocked() throws SQLException {
+    execute(
+        """
+        CREATE TABLE t AS SELECT 1 AS id;
+        CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql STABLE AS 'SELECT * FROM t';
+        CREATE VIEW v AS SELECT * FROM list_rows()
+        """);
+    try (TableCopier copier = planCopy("v").copier()) {
+      copier.openSnapshot();
+      execute("TRUNCATE t; INSERT INTO t VALUES (1)");
+
+      assertThatThrownBy(() -> copier.copyRows(new FixedReservation()))
+          .isInstanceOfSatisfying(
+              KeelsonException.class,
+              error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.INPUT_CHANGED));
+    }
+    assertThat(tables.readRows(defineTable("v"))).hasSize(1);
+  }
+
+  @Test
+  void tablesOfOneDatabaseShareASnapshot() throws SQLException {
+    execute("CREATE TABLE credits AS SELECT 1 AS id; CREATE TABLE debits AS SELECT 1 AS id");
+    PlannedCopy credits = planCopy("credits");
+    PlannedCopy debits = planCopy("debits");
+    assertThat(credits.source().describeCopy().getSnapshotGroup())
+        .isNotEmpty()
+        .isEqualTo(debits.source().describeCopy().getSnapshotGroup());
+
+    try (TableCopier first = credits.copier();
+        TableCopier second = debits.copier()) {
+      first.openSnapshot();
+      execute(
+          "INSERT INTO credits VALUES (2); INSERT INTO debits VALUES (2); CREATE INDEX ON debits (id)");
+      second.importSnapshot(first.exportSnapshot());
+      first.copyRows(new FixedReservation());
+      second.copyRows(new FixedReservation());
+    }
+
+    assertThat(List.of(credits.countRows(), debits.countRows())).containsExactly(1, 1);
+  }
+
+  private record PlannedCopy(TableSource.Copied source, Split split, TableCopier copier) {
+    int countRows() {
+      int[] rowCount = {0};
+      source.readSplit(split.descriptor(), new int[0], batch -> rowCount[0] += batch.getRowCount());
+      return rowCount[0];
+    }
+  }
+
+  private PlannedCopy planCopy(String tableName) {
+    TableSource.Copied source = (TableSource.Copied) tables.createSource(defineTable(tableName));
+    Split split = source.listSplits(new int[0], List.of()).getFirst();
+    return new PlannedCopy(source, split, source.createCopier(source.describeCopy()));
+  }
+
+  private static TableDefinition defineTable(String tableName, Field... columns) {
+    return TestTables.defineTable(
+        List.of(columns),
+        "connector",
+        "jdbc",
+        "url",
+        server.getJdbcUrl(),
+        "table-name",
+        tableName,
+        "username",
+        PostgresServer.USERNAME,
+        "password",
+        PostgresServer.PASSWORD);
+  }
+
+  private static void execute(String sql) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      new SqlSession(connection).execute(sql);
+    }
+  }
+}
