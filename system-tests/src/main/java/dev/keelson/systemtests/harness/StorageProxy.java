@@ -1,9 +1,14 @@
 package dev.keelson.systemtests.harness;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.testservices.MinioServer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,18 +117,41 @@ public final class StorageProxy implements AutoCloseable {
     @Override
     public boolean acceptChunk(boolean isFromClient, byte[] buffer, int length) {
       String text = new String(buffer, 0, Math.min(length, MAX_REQUEST_LINE_LENGTH), ISO_8859_1);
-      return isFromClient ? acceptRequest(text) : acceptResponse(text);
+      return isFromClient ? acceptRequest(text, buffer, length) : acceptResponse(text);
     }
 
-    private boolean acceptRequest(String text) {
+    private boolean acceptRequest(String text, byte[] buffer, int length) {
       for (Breakpoint breakpoint : breakpoints) {
         if (breakpoint.requestLine.matcher(text).lookingAt()
             && !breakpoint.isClaimed.getAndSet(true)) {
+          if (text.startsWith("DELETE ") && breakpoint.phase == Phase.BEFORE_WRITE) {
+            if (breakpoint.awaitDecision(Phase.BEFORE_WRITE)) {
+              sendOnNewConnection(breakpoint, buffer, length);
+            }
+            return false;
+          }
           claimedBreakpoint = breakpoint;
           return breakpoint.awaitDecision(Phase.BEFORE_WRITE);
         }
       }
       return true;
+    }
+
+    /**
+     * Delivers a request without a body. While it was held, the server may have closed the idle
+     * connection, or the node may have, which would end the connection before the response.
+     */
+    private void sendOnNewConnection(Breakpoint breakpoint, byte[] request, int length) {
+      try (Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), server.getEndpoint().getPort())) {
+        socket.getOutputStream().write(request, 0, length);
+        breakpoint.statusLine.complete(
+            requireNonNull(
+                new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))
+                    .readLine()));
+      } catch (IOException e) {
+        breakpoint.statusLine.completeExceptionally(e);
+      }
     }
 
     private boolean acceptResponse(String text) {
