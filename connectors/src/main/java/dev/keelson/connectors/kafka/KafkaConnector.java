@@ -24,7 +24,7 @@ import java.util.OptionalLong;
 public final class KafkaConnector implements Connector {
   private static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
   private static final String OFFSET_RESET = "properties.auto.offset.reset";
-  private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofMillis(500);
 
   @Override
   public String getName() {

@@ -36,7 +36,9 @@ record KafkaStreamSource(
   @Override
   public Map<String, ByteString> resolveStartPositions() {
     return KafkaStreamReader.encodePositions(
-        table.readLayout().topicId(), start.resolveOffsets(table));
+        table.readLayout().topicId(),
+        start.resolveOffsets(table),
+        OffsetSelector.selectHighWatermark().resolveOffsets(table));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.read.KafkaStreamReader;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.StreamReader;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
@@ -25,12 +26,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,6 +57,7 @@ class KafkaClusterTest {
 
   private final String topic = UUID.randomUUID().toString();
   private final List<Object> ids = new ArrayList<>();
+  private long initialEndOffset;
 
   @BeforeAll
   static void startBrokers() throws Exception {
@@ -104,7 +109,7 @@ class KafkaClusterTest {
   }
 
   @Test
-  void skipsGapsOfCompactedTopic() throws Exception {
+  void skipsOnlyCompactedRecordsThatPrecedeTheJob() throws Exception {
     Map<String, String> compaction =
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
     admin
@@ -116,6 +121,7 @@ class KafkaClusterTest {
       sendRecord(keys.get(id), id);
     }
 
+    initialEndOffset = keys.size();
     do {
       ids.clear();
       try (StreamReader reader = openReader(PASSWORD)) {
@@ -124,6 +130,56 @@ class KafkaClusterTest {
     } while (ids.size() > 3);
 
     assertThat(ids).containsExactly(1, 3, 4);
+    ids.clear();
+    initialEndOffset = 2;
+    try (StreamReader reader = openReader(PASSWORD)) {
+      assertFailure(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          () -> pollUntil(reader, 4),
+          "compaction has removed 1 unread",
+          "scan.on-data-loss");
+    }
+  }
+
+  @Test
+  void isNotCaughtUpWhileFollowerFailureBlocksWrites() throws Exception {
+    first.createTopic(
+        new NewTopic(topic, Map.of(0, List.of(1, 2))).configs(Map.of("min.insync.replicas", "2")));
+    sendRecord("key", 0);
+    Map<String, Object> configuration =
+        Map.of("bootstrap.servers", first.getBootstrapServers(), "acks", "1");
+    try (StreamReader reader = openReader(PASSWORD);
+        KafkaProducer<String, String> producer =
+            new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
+      waitForState(reader, PartitionState.CAUGHT_UP);
+      second.kill();
+      producer.send(new ProducerRecord<>(topic, "{\"id\":1}")).get();
+
+      // The follower is in sync until its session ends, and holds the high watermark back.
+      waitForState(reader, PartitionState.BEHIND);
+      waitForState(reader, PartitionState.UNWRITABLE);
+
+      assertThat(ids).containsExactly(0);
+      assertThat(reader.pollStatus().waitCause().orElseThrow()).contains("in-sync replicas");
+      AlterConfigOp change =
+          new AlterConfigOp(new ConfigEntry("min.insync.replicas", "1"), AlterConfigOp.OpType.SET);
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+          .all()
+          .get();
+      sendRecord("key", 2);
+      waitForState(reader, PartitionState.CAUGHT_UP);
+    } finally {
+      second.restart();
+    }
+  }
+
+  private void waitForState(StreamReader reader, PartitionState expectedState) {
+    while (!reader.pollStatus().partitions().containsValue(expectedState)) {
+      reader.requestPartitionDiscovery();
+      pollOnce(reader);
+    }
   }
 
   @Test
@@ -180,7 +236,10 @@ class KafkaClusterTest {
     TableSource.Unbounded source =
         (TableSource.Unbounded) new TestTables(directory).createSource(table);
     Map<String, ByteString> positions =
-        KafkaStreamReader.encodePositions(Uuid.ZERO_UUID, Map.of(new TopicPartition(topic, 0), 0L));
+        KafkaStreamReader.encodePositions(
+            Uuid.ZERO_UUID,
+            Map.of(new TopicPartition(topic, 0), 0L),
+            Map.of(new TopicPartition(topic, 0), initialEndOffset));
     return source.openReader(new int[] {0}, 0, 1, positions, (_, _, _, reason) -> ids.add(reason));
   }
 

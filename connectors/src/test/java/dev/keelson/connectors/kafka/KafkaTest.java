@@ -270,6 +270,26 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
+  void boundsAgeOfRecordInUndiscoveredPartition() throws Exception {
+    table = table.toBuilder().putOptions("scan.topic-partition-discovery.interval", "1 h").build();
+    sendKeyedRecords(0, 1);
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 1);
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+      sendTransaction(true, 2, "{}");
+      long appendTimeMillis = System.currentTimeMillis();
+      ReaderStatus status = reader.pollStatus();
+      while (status.completeTimeMillis() <= appendTimeMillis && status.tablePartitionCount() == 2) {
+        Thread.sleep(10);
+        status = reader.pollStatus();
+      }
+
+      assertThat(status.findMaxUnreadAgeMillis(appendTimeMillis + 1000).orElse(Long.MAX_VALUE))
+          .isGreaterThanOrEqualTo(1000);
+    }
+  }
+
+  @Test
   void failsOnDeletedOffsets() throws Exception {
     Map<String, ByteString> positions = createSource().resolveStartPositions();
     sendTransaction(true, 1, "{}", "{}");
@@ -349,6 +369,48 @@ class KafkaTest extends SinkContract {
         position.toBuilder().setTopicId(Uuid.ZERO_UUID.toString()).build().toByteString();
     try (StreamReader reader = openReader(0, 1, Map.of(topic + "-0", bytes))) {
       assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 4), "truncated");
+    }
+  }
+
+  @Test
+  void detectsTruncationBeforeStartOffsetOfIdlePartition() throws Exception {
+    sendKeyedRecords(0, 3);
+    table = table.toBuilder().putOptions("scan.startup.mode", "latest-offset").build();
+    KafkaRange position;
+    try (StreamReader reader = openReader(0, 1, createSource().resolveStartPositions())) {
+      while (reader.pollStatus().backlogRecordCount().isEmpty()) {
+        Thread.sleep(10);
+      }
+      position = KafkaRange.parseFrom(reader.getPositions().get(topic + "-0"));
+    }
+    recreateTopic();
+    sendKeyedRecords(10, 15);
+
+    ByteString bytes =
+        position.toBuilder().setTopicId(Uuid.ZERO_UUID.toString()).build().toByteString();
+    try (StreamReader reader = openReader(0, 1, Map.of(topic + "-0", bytes))) {
+      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 1), "truncated");
+    }
+  }
+
+  /** The position is that of a log in which the current leader epoch began at an earlier offset. */
+  @Test
+  void detectsRestoredLogThatRepeatsLeaderEpoch() throws Exception {
+    sendKeyedRecords(0, 3);
+    server.kill();
+    server.restart();
+    sendKeyedRecords(3, 4);
+    KafkaRange.Builder position;
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 4);
+      position = KafkaRange.parseFrom(reader.getPositions().get(topic + "-0")).toBuilder();
+    }
+    assertThat(position.getLeaderEpoch()).isPositive();
+    position.setStartOffset(3).getLastBatchBuilder().setBaseOffset(2).setLastOffset(2);
+
+    try (StreamReader reader =
+        openReader(0, 1, Map.of(topic + "-0", position.build().toByteString()))) {
+      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 5), "truncated");
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.keelson.spi.function;
 
-import java.util.UUID;
-import java.util.zip.CRC32;
 import static dev.keelson.spi.function.FunctionDeclaration.declareCall;
 import static dev.keelson.spi.function.FunctionDeclaration.declareInternal;
 import static dev.keelson.spi.function.FunctionDeclaration.declareStandard;

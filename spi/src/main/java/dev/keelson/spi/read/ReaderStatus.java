@@ -14,6 +14,8 @@ import java.util.OptionalLong;
  *     discoveryTimeMillis}
  * @param discoveryTimeMillis the reader knows every partition that existed at this time
  * @param completeTimeMillis the reader has emitted every record that was appended before this time
+ * @param observationTimeMillis each {@code CAUGHT_UP} partition was seen in that state at this time
+ *     or later
  * @param backlogRecordCount the unread records, including uncommitted ones; empty if unknown
  * @param isReachable false while some partition cannot be read from this worker
  * @param waitCause why some partition cannot be read now
@@ -23,15 +25,49 @@ public record ReaderStatus(
     int tablePartitionCount,
     long discoveryTimeMillis,
     long completeTimeMillis,
+    long observationTimeMillis,
     OptionalLong backlogRecordCount,
     boolean isReachable,
     Optional<String> waitCause) {
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
+  /** Creates the status of a reader that observes all of its partitions together. */
+  public ReaderStatus(
+      Map<String, PartitionState> partitions,
+      int tablePartitionCount,
+      long discoveryTimeMillis,
+      long completeTimeMillis,
+      OptionalLong backlogRecordCount,
+      boolean isReachable,
+      Optional<String> waitCause) {
+    this(
+        partitions,
+        tablePartitionCount,
+        discoveryTimeMillis,
+        completeTimeMillis,
+        completeTimeMillis,
+        backlogRecordCount,
+        isReachable,
+        waitCause);
+  }
+
+  /**
+   * Returns an upper bound of the age of all unread records. A backlog of 0 does not lower it,
+   * because records may have arrived since the last response, or in an undiscovered partition.
+   */
+  public OptionalLong findMaxUnreadAgeMillis(long nowMillis) {
+    long timeMillis = Math.min(completeTimeMillis, discoveryTimeMillis);
+    return timeMillis == UNKNOWN_TIME
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, nowMillis - timeMillis));
+  }
+
   /** What the emitted records of a partition imply about its remaining ones. */
   public enum PartitionState {
-    /** The partition is reachable, and has neither unread nor uncommitted records. */
+    /** The partition is reachable and writable, and has neither unread nor uncommitted records. */
     CAUGHT_UP,
+    /** The partition refuses writes, so its producers may be holding records back. */
+    UNWRITABLE,
     /** The partition may have more records, all of which were appended after the emitted ones. */
     BEHIND,
     /** The partition may have more records that were appended before some emitted ones. */

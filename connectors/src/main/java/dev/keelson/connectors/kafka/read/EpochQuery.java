@@ -1,11 +1,11 @@
 package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -16,24 +16,28 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a partition's leader at which offset a leader epoch ends. Brokers before Kafka 2.7 do not
- * report a truncated log in their fetch responses.
+ * Asks a leader at which offsets leader epochs end. Brokers before Kafka 2.7 do not report a
+ * truncated log in their fetch responses. The current epoch ends at the end of the leader's log,
+ * which no fetch response shows.
  */
 final class EpochQuery {
   private @Nullable ClientResponse response;
 
-  /** Sends the request, which requires a connection to {@code leader} that is ready. */
+  /**
+   * Sends the request, which requires a connection to {@code leader} that is ready.
+   *
+   * @param epochs by partition index
+   */
   static EpochQuery sendQuery(
-      BrokerClient client, Node leader, TopicPartition partition, int epoch) {
+      BrokerClient client, Node leader, String topic, Map<Integer, Integer> epochs) {
+    OffsetForLeaderTopic entry = new OffsetForLeaderTopic().setTopic(topic);
+    epochs.forEach(
+        (index, epoch) ->
+            entry
+                .partitions()
+                .add(new OffsetForLeaderPartition().setPartition(index).setLeaderEpoch(epoch)));
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-    topics.add(
-        new OffsetForLeaderTopic()
-            .setTopic(partition.topic())
-            .setPartitions(
-                List.of(
-                    new OffsetForLeaderPartition()
-                        .setPartition(partition.partition())
-                        .setLeaderEpoch(epoch))));
+    topics.add(entry);
     EpochQuery query = new EpochQuery();
     client.sendRequest(
         leader,
@@ -48,18 +52,23 @@ final class EpochQuery {
   }
 
   /**
-   * Returns the end offset, which is -1 for an unknown epoch, or nothing if the query has failed.
+   * Returns the only partition's end offset, which is -1 for an unknown epoch, or nothing if the
+   * query has failed.
    */
   OptionalLong findEndOffset() {
     if (response != null && response.versionMismatch() != null) {
       return OptionalLong.of(-1);
     }
+    return getEndOffsets().values().stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  /** Returns the end offsets by partition index, except for the partitions that have failed. */
+  Map<Integer, Long> getEndOffsets() {
     return response != null && response.responseBody() instanceof OffsetsForLeaderEpochResponse body
         ? body.data().topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .filter(partition -> partition.errorCode() == Errors.NONE.code())
-            .mapToLong(EpochEndOffset::endOffset)
-            .findFirst()
-        : OptionalLong.empty();
+            .collect(Collectors.toMap(EpochEndOffset::partition, EpochEndOffset::endOffset))
+        : Map.of();
   }
 }

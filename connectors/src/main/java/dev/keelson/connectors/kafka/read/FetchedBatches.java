@@ -100,6 +100,20 @@ final class FetchedBatches {
     return hasOffsetGap;
   }
 
+  /**
+   * Returns how many records compaction has removed before and in the next batch, from {@code
+   * minOffset} on, which must not be inside a batch.
+   */
+  long countRemovedRecords(long minOffset) {
+    RecordBatch batch = batches.element();
+    Integer recordCount = batch.countOrNull();
+    if (batch.nextOffset() <= minOffset) {
+      return 0;
+    }
+    return Math.max(0, batch.baseOffset() - Math.max(nextOffset, minOffset))
+        + (recordCount == null ? 0 : batch.nextOffset() - batch.baseOffset() - recordCount);
+  }
+
   int getByteCount() {
     return buffer.remaining();
   }

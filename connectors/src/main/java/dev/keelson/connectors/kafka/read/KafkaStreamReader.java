@@ -37,14 +37,18 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   public static Map<String, ByteString> encodePositions(
-      Uuid topicId, Map<TopicPartition, Long> offsets) {
+      Uuid topicId, Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> endOffsets) {
     Map<String, ByteString> positions = new HashMap<>();
     offsets.forEach(
-        (partition, offset) ->
-            positions.put(
-                partition.toString(),
-                PartitionCursor.createPosition(topicId, partition.partition(), offset)
-                    .toByteString()));
+        (partition, offset) -> {
+          KafkaRange.Builder position =
+              PartitionCursor.createPosition(topicId, partition.partition(), offset).toBuilder();
+          long endOffset = endOffsets.getOrDefault(partition, 0L);
+          if (endOffset > offset) {
+            position.setInitialEndOffset(endOffset);
+          }
+          positions.put(partition.toString(), position.build().toByteString());
+        });
     return positions;
   }
 

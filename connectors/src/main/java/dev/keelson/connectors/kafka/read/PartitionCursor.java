@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** How far one partition has been emitted, and what its leader has said about its end. */
 final class PartitionCursor {
-  /** The partition's high watermark was at most {@code offset} at {@code timeMillis}. */
+  /** The partition's end was at most {@code offset} at {@code timeMillis}. */
   private record EndOffset(long offset, long timeMillis) {}
 
   private final TopicPartition partition;
@@ -30,7 +30,12 @@ final class PartitionCursor {
   private Optional<Integer> leaderEpoch;
 
   private Optional<KafkaBatchIdentity> lastBatch;
+
+  /** See {@code KafkaRange.initial_end_offset}. */
+  private long initialEndOffset;
+
   private long stableOffset = -1;
+  private long highWatermark = -1;
   private EndOffset latestEnd = new EndOffset(-1, ReaderStatus.UNKNOWN_TIME);
 
   /** An earlier end. A busy partition reaches it, although it may never reach the latest one. */
@@ -46,6 +51,7 @@ final class PartitionCursor {
     name = partition.toString();
     topicId = Uuid.fromString(position.getTopicId());
     nextOffset = position.getStartOffset();
+    initialEndOffset = position.getInitialEndOffset();
     lastBatch = position.hasLastBatch() ? Optional.of(position.getLastBatch()) : Optional.empty();
     leaderEpoch =
         position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty();
@@ -64,6 +70,9 @@ final class PartitionCursor {
         createPosition(topicId, partition.partition(), nextOffset).toBuilder();
     leaderEpoch.ifPresent(position::setLeaderEpoch);
     lastBatch.ifPresent(position::setLastBatch);
+    if (initialEndOffset > nextOffset) {
+      position.setInitialEndOffset(initialEndOffset);
+    }
     return position.build();
   }
 
@@ -81,6 +90,10 @@ final class PartitionCursor {
 
   String getName() {
     return name;
+  }
+
+  long getInitialEndOffset() {
+    return initialEndOffset;
   }
 
   long getNextOffset() {
@@ -119,7 +132,7 @@ final class PartitionCursor {
   }
 
   boolean isBlockedByTransaction() {
-    return nextOffset >= stableOffset && nextOffset < latestEnd.offset();
+    return nextOffset >= stableOffset && nextOffset < highWatermark;
   }
 
   /**
@@ -131,29 +144,37 @@ final class PartitionCursor {
         : completeTimeMillis;
   }
 
-  /** Records a response that the broker created no earlier than {@code timeMillis}. */
-  void recordResponse(FetchResponseData.PartitionData response, long timeMillis) {
+  /**
+   * Records a response that the broker created no earlier than {@code timeMillis}. {@code
+   * logEndOffset} includes the records that are not replicated yet, or is -1.
+   */
+  void recordResponse(
+      FetchResponseData.PartitionData response, long logEndOffset, long timeMillis) {
     responseTimeNanos = System.nanoTime();
+    highWatermark = response.highWatermark();
     stableOffset = response.lastStableOffset();
-    latestEnd = new EndOffset(response.highWatermark(), timeMillis);
+    latestEnd = new EndOffset(Math.max(response.highWatermark(), logEndOffset), timeMillis);
     advanceCompleteTime();
   }
 
   /** Moves past the batches that have been read from {@code batches}. */
   void recordRead(FetchedBatches batches) {
     nextOffset = batches.getNextOffset();
-    leaderEpoch =
-        batches
-            .getLastReadBatch()
-            .map(RecordBatch::partitionLeaderEpoch)
-            .filter(epoch -> epoch >= 0);
-    lastBatch = batches.getLastReadBatch().flatMap(BatchIdentities::identifyBatch);
+    batches.getLastReadBatch().ifPresent(this::setLastBatch);
     recordTimestampMillis = batches.getMinTimestampMillis();
     hasOffsetGap |= batches.hasOffsetGap();
     advanceCompleteTime();
   }
 
+  void setLastBatch(RecordBatch batch) {
+    leaderEpoch = Optional.of(batch.partitionLeaderEpoch()).filter(epoch -> epoch >= 0);
+    lastBatch = BatchIdentities.identifyBatch(batch);
+  }
+
   void skipToOffset(long offset) {
+    if (offset < nextOffset) {
+      initialEndOffset = 0;
+    }
     nextOffset = offset;
     leaderEpoch = Optional.empty();
     lastBatch = Optional.empty();

@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * see journal/kafka-source.md. Not thread-safe.
  */
 final class PartitionFetcher implements AutoCloseable {
-  private static final int IDLE_WAIT_MILLIS = 500;
+  private static final int IDLE_WAIT_MILLIS = 200;
+  private static final long LOG_END_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
   private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
@@ -49,6 +50,7 @@ final class PartitionFetcher implements AutoCloseable {
   private final LossHandler lossHandler;
   private final ConsumerConfig configuration;
   private final BrokerClient client;
+  private final ReplicationMonitor replication;
   private final Map<Integer, PartitionState> partitions = new LinkedHashMap<>();
   private final Map<Node, BrokerState> brokers = new HashMap<>();
 
@@ -71,8 +73,14 @@ final class PartitionFetcher implements AutoCloseable {
     Optional<KafkaBatchIdentity> lastFetchedBatch;
     boolean isInFlight;
 
-    /** Whether {@code lastFetchedBatch} is fetched again first, because the connection is new. */
+    /**
+     * Whether the batch before {@code fetchOffset} is fetched first, because the connection is new.
+     * It is compared with {@code lastFetchedBatch}, or else becomes that batch.
+     */
     boolean isVerifying;
+
+    /** Whether that batch was replaced. The next response may tell where the log was truncated. */
+    boolean isLastBatchReplaced;
 
     /** Verifies {@code lastFetchedEpoch} on a broker whose fetch responses do not. */
     @Nullable EpochQuery epochQuery;
@@ -83,17 +91,18 @@ final class PartitionFetcher implements AutoCloseable {
       this.fetchOffset = cursor.getNextOffset();
       this.lastFetchedEpoch = cursor.getLeaderEpoch();
       this.lastFetchedBatch = cursor.getLastBatch();
-      this.isVerifying = lastFetchedBatch.isPresent();
+      requireVerification();
     }
 
     void requireVerification() {
-      isVerifying = lastFetchedBatch.isPresent();
+      isVerifying = fetchOffset > 0;
     }
 
     void skipToOffset(long offset) {
       cursor.skipToOffset(offset);
       fetchOffset = offset;
-      isVerifying = false;
+      requireVerification();
+      isLastBatchReplaced = false;
       lastFetchedBatch = Optional.empty();
       lastFetchedEpoch = Optional.empty();
     }
@@ -108,6 +117,14 @@ final class PartitionFetcher implements AutoCloseable {
     boolean isIdle;
     long requestTimeMillis;
     boolean canDetectTruncation;
+
+    /** Finds the records that a failed follower keeps above the high watermark. */
+    EpochQuery logEndQuery = new EpochQuery();
+
+    long nextLogEndQueryNanos = System.nanoTime();
+
+    /** Whether {@code logEndQuery} was sent after the last fetch request. */
+    boolean hasQueriedLogEnds;
 
     /**
      * Whether the request only updates the end offsets, because the queue has no room for records.
@@ -124,6 +141,11 @@ final class PartitionFetcher implements AutoCloseable {
     this.table = table;
     configuration = table.createFetchConfiguration(metadataMaxAge);
     client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
+    replication = new ReplicationMonitor(table.getTopic(), client);
+  }
+
+  boolean isWritable(TopicPartition partition) {
+    return replication.isWritable(partition);
   }
 
   void addPartition(PartitionCursor cursor) {
@@ -211,11 +233,36 @@ final class PartitionFetcher implements AutoCloseable {
                   >= IDLE_WAIT_MILLIS)
           && prepareConnection(entry.getKey(), entry.getValue())) {
         broker.isProbing = isFull;
-        sendRequest(entry.getKey(), broker, entry.getValue());
+        if (!sendReplicationQuery(broker, entry.getValue())) {
+          sendRequest(entry.getKey(), broker, entry.getValue());
+        }
         hasSent = true;
       }
     }
     return hasSent;
+  }
+
+  /** Returns whether a query was due. The broker answers it before the fetch that follows. */
+  private boolean sendReplicationQuery(BrokerState broker, List<PartitionState> states) {
+    if (broker.hasQueriedLogEnds || System.nanoTime() - broker.nextLogEndQueryNanos < 0) {
+      return false;
+    }
+    Map<Integer, Integer> epochs = new HashMap<>();
+    for (PartitionState state : states) {
+      if (replication.isReplicated(state.partition)) {
+        client
+            .getMetadata()
+            .currentLeader(state.partition)
+            .epoch
+            .ifPresent(epoch -> epochs.put(state.partition.partition(), epoch));
+      }
+    }
+    if (!epochs.isEmpty() && !replication.requestConfiguration(broker.node)) {
+      broker.logEndQuery = EpochQuery.sendQuery(client, broker.node, table.getTopic(), epochs);
+      broker.nextLogEndQueryNanos = System.nanoTime() + LOG_END_INTERVAL_NANOS;
+      broker.hasQueriedLogEnds = true;
+    }
+    return !epochs.isEmpty();
   }
 
   private boolean prepareConnection(Node leader, List<PartitionState> states) {
@@ -263,6 +310,7 @@ final class PartitionFetcher implements AutoCloseable {
             .setMaxBytes(
                 broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
     broker.requestedPartitions = states;
+    broker.hasQueriedLogEnds = false;
     broker.requestTimeMillis = System.currentTimeMillis();
     client.sendRequest(
         leader,
@@ -312,10 +360,14 @@ final class PartitionFetcher implements AutoCloseable {
     boolean needsRetry = true;
     if (response.responseBody() instanceof FetchResponse body && isSuccess(body.error())) {
       needsRetry = false;
+      Map<Integer, Long> logEndOffsets = broker.logEndQuery.getEndOffsets();
       for (FetchResponseData.FetchableTopicResponse topic : body.data().responses()) {
         for (FetchResponseData.PartitionData data : topic.partitions()) {
           PartitionState state = partitions.get(data.partitionIndex());
-          needsRetry |= state != null && !handlePartition(broker, state, data);
+          needsRetry |=
+              state != null
+                  && !handlePartition(
+                      broker, state, data, logEndOffsets.getOrDefault(data.partitionIndex(), -1L));
         }
       }
     }
@@ -328,7 +380,10 @@ final class PartitionFetcher implements AutoCloseable {
 
   /** Returns false after an error that a retry with newer metadata can resolve. */
   private boolean handlePartition(
-      BrokerState broker, PartitionState state, FetchResponseData.PartitionData data) {
+      BrokerState broker,
+      PartitionState state,
+      FetchResponseData.PartitionData data,
+      long logEndOffset) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
       if (state.isVerifying) {
@@ -346,20 +401,29 @@ final class PartitionFetcher implements AutoCloseable {
     if (!isSuccess(error)) {
       return false;
     }
-    state.cursor.recordResponse(data, broker.requestTimeMillis);
+    state.cursor.recordResponse(data, logEndOffset, broker.requestTimeMillis);
     if (broker.isProbing) {
       return true;
     }
     FetchedBatches batches = new FetchedBatches(state.partition, state.fetchOffset, data);
     if (state.isVerifying) {
       batches.getFirstUnreadBatch().ifPresent(batch -> verifyLastBatch(state, batch));
+      if (state.lastFetchedBatch.isEmpty() && data.highWatermark() < state.fetchOffset) {
+        // A batch that arrives later is not the one that preceded the position.
+        state.isVerifying = false;
+      }
       return true;
     }
     RecordBatch last = batches.getLastBatch();
+    if (last != null
+        && !broker.canDetectTruncation
+        && !verifyEpoch(broker, state, last.partitionLeaderEpoch())) {
+      return false;
+    }
+    if (state.isLastBatchReplaced) {
+      reportReplacedBatch(state);
+    }
     if (last != null) {
-      if (!broker.canDetectTruncation && !verifyEpoch(broker, state, last.partitionLeaderEpoch())) {
-        return false;
-      }
       state.epochQuery = null;
       state.fetchOffset = last.nextOffset();
       state.lastFetchedBatch = BatchIdentities.identifyBatch(last);
@@ -370,21 +434,31 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   private void verifyLastBatch(PartitionState state, RecordBatch batch) {
-    // With another leader epoch, the next request also finds the offset of the truncation.
-    if (state.lastFetchedEpoch.equals(Optional.of(batch.partitionLeaderEpoch()))
-        && BatchIdentities.identifyBatch(batch)
-            .filter(
-                identity ->
-                    BatchIdentities.isReplaced(state.lastFetchedBatch.orElseThrow(), identity))
-            .isPresent()) {
-      lossHandler.handleLoss(
-          state.cursor,
-          ErrorCode.OFFSET_OUT_OF_RANGE,
-          "%s: partition %d was truncated, and other records have taken some offsets before %d"
-              .formatted(table, state.partition.partition(), state.fetchOffset));
-      state.lastFetchedBatch = Optional.empty();
-    }
     state.isVerifying = false;
+    KafkaBatchIdentity identity = BatchIdentities.identifyBatch(batch).orElse(null);
+    if (identity == null) {
+      return;
+    }
+    if (state.lastFetchedBatch.isPresent()) {
+      state.isLastBatchReplaced =
+          BatchIdentities.isReplaced(state.lastFetchedBatch.get(), identity);
+    } else if (batch.baseOffset() < state.fetchOffset
+        && state.cursor.getNextOffset() == state.fetchOffset) {
+      state.cursor.setLastBatch(batch);
+      state.lastFetchedBatch = state.cursor.getLastBatch();
+      state.lastFetchedEpoch = state.cursor.getLeaderEpoch();
+    }
+  }
+
+  private void reportReplacedBatch(PartitionState state) {
+    lossHandler.handleLoss(
+        state.cursor,
+        ErrorCode.OFFSET_OUT_OF_RANGE,
+        "%s: partition %d was truncated, and other records have taken some offsets before %d"
+            .formatted(table, state.partition.partition(), state.fetchOffset));
+    state.isLastBatchReplaced = false;
+    state.lastFetchedBatch = Optional.empty();
+    state.requireVerification();
   }
 
   /** Returns whether records of {@code nextEpoch} are known to follow the fetched ones. */
@@ -397,7 +471,12 @@ final class PartitionFetcher implements AutoCloseable {
     OptionalLong endOffset = query == null ? OptionalLong.empty() : query.findEndOffset();
     if (endOffset.isEmpty()) {
       if ((query == null || !query.isPending()) && client.prepareConnection(broker.node)) {
-        state.epochQuery = EpochQuery.sendQuery(client, broker.node, state.partition, lastEpoch);
+        state.epochQuery =
+            EpochQuery.sendQuery(
+                client,
+                broker.node,
+                table.getTopic(),
+                Map.of(state.partition.partition(), lastEpoch));
       }
       return false;
     }

@@ -50,7 +50,7 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     try (TopicReader reader =
         new TopicReader(
             table, columns, this::rejectRecord, PROGRESS_TIMEOUT, DataLossPolicy.FAIL)) {
-      reader.ignoreTombstones();
+      reader.acceptCompaction();
 
       PartitionCursor cursor = reader.addPartition(range);
       readToOffset(reader, cursor, range.getEndOffset(), output);

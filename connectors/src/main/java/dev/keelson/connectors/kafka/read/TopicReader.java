@@ -47,7 +47,8 @@ public final class TopicReader implements AutoCloseable {
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
-  private boolean ignoresTombstones;
+  private final DataLossPolicy dataLossPolicy;
+  private boolean acceptsCompaction;
   private int polledRecordCount;
 
   public TopicReader(
@@ -59,23 +60,22 @@ public final class TopicReader implements AutoCloseable {
     this.table = table;
     this.decoder = new JsonEventDecoder(columns, handler);
     this.handler = handler;
-    this.fetcher =
-        new PartitionFetcher(
-            table,
-            discoveryInterval,
-            (cursor, code, reason) -> {
-              dataLossPolicy.checkCanSkip(code, reason);
-              handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason);
-              if (code == ErrorCode.INPUT_CHANGED
-                  && cursor.getPartition().partition() >= getTopicPartitionCount()) {
-                obsoleteCursors.add(cursor);
-              }
-            });
+    this.dataLossPolicy = dataLossPolicy;
+    this.fetcher = new PartitionFetcher(table, discoveryInterval, this::handleLoss);
   }
 
-  /** Makes a record without a value yield no row, instead of being malformed. */
-  void ignoreTombstones() {
-    ignoresTombstones = true;
+  private void handleLoss(PartitionCursor cursor, ErrorCode code, String reason) {
+    dataLossPolicy.checkCanSkip(code, reason);
+    handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason);
+    if (code == ErrorCode.INPUT_CHANGED
+        && cursor.getPartition().partition() >= getTopicPartitionCount()) {
+      obsoleteCursors.add(cursor);
+    }
+  }
+
+  /** Makes tombstones and compacted records yield no row, instead of being malformed or lost. */
+  void acceptCompaction() {
+    acceptsCompaction = true;
   }
 
   /** Returns the cursors by partition index. */
@@ -129,10 +129,11 @@ public final class TopicReader implements AutoCloseable {
   public ReaderStatus getStatus() {
     Map<String, PartitionState> states = new HashMap<>();
     long completeTimeMillis = cursors.isEmpty() ? fetcher.getDiscoveryTimeMillis() : Long.MAX_VALUE;
+    long observationTimeMillis = fetcher.getDiscoveryTimeMillis();
     long backlog = 0;
     boolean isBacklogKnown = getTopicPartitionCount() > 0;
     String outageCause = null;
-    String transactionCause = null;
+    String blockingCause = null;
     for (PartitionCursor cursor : cursors.values()) {
       OptionalLong partitionBacklog = cursor.getBacklog();
       if (cursor.getTimeSinceResponse().compareTo(RESPONSE_TIMEOUT) > 0) {
@@ -146,7 +147,7 @@ public final class TopicReader implements AutoCloseable {
       } else if (cursor.isBlockedByTransaction()
           && cursor.getCompleteTimeMillis()
               < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {
-        transactionCause =
+        blockingCause =
             "partition %d of %s has an open transaction at offset %d"
                 .formatted(cursor.getPartition().partition(), table, cursor.getStableOffset());
       }
@@ -157,11 +158,20 @@ public final class TopicReader implements AutoCloseable {
         // A busy partition must not become idle because of it.
         partitionBacklog = OptionalLong.empty();
       }
-      states.put(
-          cursor.getName(),
+      PartitionState state =
           partitionBacklog.equals(OptionalLong.of(0))
               ? PartitionState.CAUGHT_UP
-              : PartitionState.BEHIND);
+              : PartitionState.BEHIND;
+      // The topic's configuration arrives before the first fetch response.
+      if (cursor.getBacklog().isPresent() && !fetcher.isWritable(cursor.getPartition())) {
+        state = PartitionState.UNWRITABLE;
+        blockingCause =
+            "partition %d of %s has too few in-sync replicas to accept events"
+                .formatted(cursor.getPartition().partition(), table);
+      } else if (state == PartitionState.CAUGHT_UP) {
+        observationTimeMillis = Math.min(observationTimeMillis, cursor.getCompleteTimeMillis());
+      }
+      states.put(cursor.getName(), state);
       completeTimeMillis = Math.min(completeTimeMillis, cursor.getCompleteTimeMillis());
       backlog += partitionBacklog.orElse(0);
       isBacklogKnown &= partitionBacklog.isPresent();
@@ -171,9 +181,10 @@ public final class TopicReader implements AutoCloseable {
         getTopicPartitionCount(),
         fetcher.getDiscoveryTimeMillis(),
         completeTimeMillis,
+        observationTimeMillis,
         isBacklogKnown ? OptionalLong.of(backlog) : OptionalLong.empty(),
         outageCause == null,
-        Optional.ofNullable(outageCause == null ? transactionCause : outageCause));
+        Optional.ofNullable(outageCause == null ? blockingCause : outageCause));
   }
 
   /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */
@@ -183,7 +194,7 @@ public final class TopicReader implements AutoCloseable {
     while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {
       FetchedBatches batches = fetched.element();
       PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
-      readBatches(cursor.getName(), batches, endOffset, output);
+      readBatches(cursor, batches, endOffset, output);
       cursor.recordRead(batches);
       if (batches.getLastBatch() == null) {
         fetched.remove();
@@ -200,14 +211,29 @@ public final class TopicReader implements AutoCloseable {
   }
 
   private void readBatches(
-      String partition, FetchedBatches batches, long endOffset, BatchConsumer output) {
-    FetchedBatches.ValueConsumer consumer = new ValueDecoder(partition, endOffset, output);
+      PartitionCursor cursor, FetchedBatches batches, long endOffset, BatchConsumer output) {
+    FetchedBatches.ValueConsumer consumer = new ValueDecoder(cursor.getName(), endOffset, output);
+    long startOffset = batches.getNextOffset();
+    long removedCount = 0;
     try {
       while (batches.getLastBatch() != null && polledRecordCount < MAX_POLL_RECORD_COUNT) {
+        removedCount += batches.countRemovedRecords(cursor.getInitialEndOffset());
         batches.readBatch(decompressor, consumer);
       }
     } catch (KafkaException e) {
       throw table.translateFailure(e);
+    }
+    if (removedCount > 0 && !acceptsCompaction) {
+      handleLoss(
+          cursor,
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          "%s: compaction has removed %d unread records of partition %d between the offsets %d and %d"
+              .formatted(
+                  table,
+                  removedCount,
+                  cursor.getPartition().partition(),
+                  startOffset,
+                  batches.getNextOffset() - 1));
     }
   }
 
@@ -238,7 +264,7 @@ public final class TopicReader implements AutoCloseable {
       polledRecordCount++;
       if (length >= 0) {
         chunk.addRecord(start, start + length, offset);
-      } else if (!ignoresTombstones) {
+      } else if (!acceptsCompaction) {
         // The handler gets the malformed records in the order of their offsets.
         chunk.decodeRecords();
         handler.handleRecord(partition, offset, new byte[0], "the record has no value");
