@@ -1,8 +1,11 @@
 package dev.keelson.execution.stream;
 
+import com.google.common.math.LongMath;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.control.PartitionWatermarks;
+import dev.keelson.protocol.control.PendingEventTimes;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
@@ -32,40 +35,63 @@ public final class WatermarkTracker {
   /** The time that producers have after an outage to reconnect and send their buffered events. */
   private static final long RECOVERY_DELAY_MILLIS = 10_000;
 
+  /** An idle partition's reader looks at least this often whether it is still writable. */
+  private static final long IDLE_DISCOVERY_INTERVAL_MILLIS = 1000;
+
   private static final class Partition {
     /** The latest event time that is not ahead of the clock. */
     long maxTimeMicros = NO_TIME;
 
-    // The range of the event times that were ahead of the clock since the last event that was not.
-    long minDeferredMicros = Long.MAX_VALUE;
-    long maxDeferredMicros = NO_TIME;
+    /** The event times that were ahead of the clock since the last event that was not. */
+    final DeferredEventTimes deferredTimes = new DeferredEventTimes();
+
+    long lastTimeMicros = NO_TIME;
 
     /** The watermark at {@code sampleTimeMillis}, which a partition discovery has to confirm. */
     long sampledWatermarkMicros = NO_TIME;
 
     long watermarkMicros = NO_TIME;
+
+    /** The last time at which the partition had records, or may have had them. */
     long activeTimeMillis;
+
+    /** The last time at which the partition was seen to be writable and empty. */
+    long emptyTimeMillis = NO_TIME;
 
     Partition(long activeTimeMillis) {
       this.activeTimeMillis = activeTimeMillis;
     }
 
-    void addEventTimes(LongColumn times, int start, int end, long clockMicros) {
+    void addEventTimes(LongColumn times, int start, int end, long clockMicros, long delayMicros) {
+      long firstDeferredMicros = NO_TIME;
+      long maxDeferredMicros = NO_TIME;
+      boolean hasPlausibleTime = false;
       for (int rowIndex = start; rowIndex < end; rowIndex++) {
         if (times.isNull(rowIndex)) {
           continue;
         }
         long timeMicros = times.getLong(rowIndex);
+        lastTimeMicros = timeMicros;
         if (timeMicros <= clockMicros) {
           maxTimeMicros = Math.max(maxTimeMicros, timeMicros);
-          // A plausible event shows that the future times before it came from a wrong clock.
-          minDeferredMicros = Long.MAX_VALUE;
+          hasPlausibleTime = true;
           maxDeferredMicros = NO_TIME;
-        } else {
-          minDeferredMicros = Math.min(minDeferredMicros, timeMicros);
-          if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
-            maxDeferredMicros = Math.max(maxDeferredMicros, timeMicros);
-          }
+        } else if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
+          firstDeferredMicros = maxDeferredMicros == NO_TIME ? timeMicros : firstDeferredMicros;
+          maxDeferredMicros = Math.max(maxDeferredMicros, timeMicros);
+        }
+      }
+      // A plausible event shows that the future times before it came from a wrong clock. A deferred
+      // event shows that for the times that would make it late.
+      if (hasPlausibleTime) {
+        deferredTimes.removeTimesAfter(NO_TIME);
+      }
+      if (maxDeferredMicros != NO_TIME) {
+        deferredTimes.addTime(firstDeferredMicros, clockMicros);
+        deferredTimes.addTime(maxDeferredMicros, clockMicros);
+        if (lastTimeMicros <= maxDeferredMicros) {
+          deferredTimes.removeTimesAfter(LongMath.saturatedAdd(lastTimeMicros, delayMicros));
+          deferredTimes.addTime(lastTimeMicros, clockMicros);
         }
       }
     }
@@ -74,6 +100,8 @@ public final class WatermarkTracker {
   private final SourceNode source;
   private final InstantSource clock;
   private final Map<String, Partition> partitions = new TreeMap<>();
+  private Map<String, PendingEventTimes> restoredTimes = Map.of();
+  private boolean isIdlenessOutdated;
   private int tablePartitionCount;
   private long sampleTimeMillis = NO_TIME;
   private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
@@ -82,6 +110,11 @@ public final class WatermarkTracker {
   WatermarkTracker(SourceNode source, InstantSource clock) {
     this.source = source;
     this.clock = clock;
+  }
+
+  /** Takes over the pending times of the restored checkpoint, before any event or status. */
+  public void restorePendingTimes(PartitionWatermarks watermarks) {
+    restoredTimes = watermarks.getPendingTimesMap();
   }
 
   /** Returns the latest event time that is plausible now. */
@@ -100,7 +133,8 @@ public final class WatermarkTracker {
       }
       Partition partition = getPartition(name);
       partition.activeTimeMillis = nowMillis;
-      partition.addEventTimes(times, start, end, toEventTimeMicros(nowMillis));
+      partition.addEventTimes(
+          times, start, end, toEventTimeMicros(nowMillis), source.getWatermarkDelayMicros());
     }
   }
 
@@ -108,7 +142,7 @@ public final class WatermarkTracker {
   public void recordStatus(ReaderStatus status) {
     long nowMillis = clock.millis();
     tablePartitionCount = status.tablePartitionCount();
-    if (!status.isReachable()) {
+    if (!status.isReachable() || status.partitions().containsValue(PartitionState.UNWRITABLE)) {
       recoveryTimeMillis = nowMillis + RECOVERY_DELAY_MILLIS;
     }
     completeTimeMillis =
@@ -118,14 +152,19 @@ public final class WatermarkTracker {
         .forEach(
             (name, state) -> {
               Partition partition = getPartition(name);
-              if (state != PartitionState.CAUGHT_UP) {
+              if (state == PartitionState.CAUGHT_UP) {
+                partition.emptyTimeMillis = Math.min(nowMillis, status.observationTimeMillis());
+              } else {
                 partition.activeTimeMillis = nowMillis;
               }
             });
-    if (!isAwaitingDiscovery()) {
+    isIdlenessOutdated =
+        status.discoveryTimeMillis() < nowMillis - IDLE_DISCOVERY_INTERVAL_MILLIS
+            && partitions.values().stream().anyMatch(partition -> isIdle(partition, nowMillis));
+    if (sampleTimeMillis == NO_TIME) {
       sampleWatermarks(status, nowMillis);
     }
-    if (isAwaitingDiscovery() && status.discoveryTimeMillis() >= sampleTimeMillis) {
+    if (sampleTimeMillis != NO_TIME && status.discoveryTimeMillis() >= sampleTimeMillis) {
       partitions
           .values()
           .forEach(partition -> partition.watermarkMicros = partition.sampledWatermarkMicros);
@@ -138,18 +177,25 @@ public final class WatermarkTracker {
    * undiscovered partition may have events that are older than those already read.
    */
   public boolean isAwaitingDiscovery() {
-    return sampleTimeMillis != NO_TIME;
+    return sampleTimeMillis != NO_TIME || isIdlenessOutdated;
+  }
+
+  private boolean isIdle(Partition partition, long emptyTimeMillis) {
+    long timeoutMillis =
+        source.getIdleTimeoutMillis() > 0
+            ? source.getIdleTimeoutMillis()
+            : DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS;
+    return emptyTimeMillis >= LongMath.saturatedAdd(partition.activeTimeMillis, timeoutMillis);
   }
 
   private void sampleWatermarks(ReaderStatus status, long nowMillis) {
     long clockMicros = toEventTimeMicros(nowMillis);
     partitions.forEach(
         (name, partition) -> {
-          if (partition.minDeferredMicros <= clockMicros) {
-            partition.maxTimeMicros =
-                Math.max(
-                    partition.maxTimeMicros, Math.min(partition.maxDeferredMicros, clockMicros));
-          }
+          partition.maxTimeMicros =
+              Math.max(
+                  partition.maxTimeMicros,
+                  partition.deferredTimes.removeReachedTimes(clockMicros).orElse(NO_TIME));
           if (partition.maxTimeMicros == NO_TIME
               || status.partitions().get(name) == PartitionState.BEHIND_UNORDERED) {
             return;
@@ -164,14 +210,11 @@ public final class WatermarkTracker {
 
   EventTimeProgress getProgress() {
     long nowMillis = clock.millis();
-    boolean hasTableTimeout = source.getIdleTimeoutMillis() > 0;
-    long idleTimeoutMillis =
-        hasTableTimeout ? source.getIdleTimeoutMillis() : DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS;
     EventTimeProgress.Builder progress =
         EventTimeProgress.newBuilder()
             .setSourceId(source.getSourceId())
             .setTablePartitionCount(tablePartitionCount)
-            .setCanTableBeIdle(hasTableTimeout)
+            .setCanTableBeIdle(source.getIdleTimeoutMillis() > 0)
             .setClockMicros(toEventTimeMicros(nowMillis));
     if (completeTimeMillis != ReaderStatus.UNKNOWN_TIME) {
       progress.setMaxWatermarkMicros(
@@ -183,10 +226,19 @@ public final class WatermarkTracker {
               progress
                   .addPartitionsBuilder()
                   .setName(name)
-                  .setIsIdle(nowMillis - partition.activeTimeMillis >= idleTimeoutMillis);
+                  .setIsIdle(isIdle(partition, partition.emptyTimeMillis));
           if (partition.watermarkMicros != NO_TIME) {
             entry.setWatermarkMicros(partition.watermarkMicros);
           }
+          if (partition.maxTimeMicros != NO_TIME
+              && partition.maxTimeMicros - source.getWatermarkDelayMicros()
+                  > partition.watermarkMicros) {
+            entry.getPendingTimesBuilder().setUnconfirmedMicros(partition.maxTimeMicros);
+          }
+          partition
+              .deferredTimes
+              .findLatestTime()
+              .ifPresent(micros -> entry.getPendingTimesBuilder().setDeferredMicros(micros));
         });
     return progress.build();
   }
@@ -195,9 +247,8 @@ public final class WatermarkTracker {
   Optional<String> findWaitCause() {
     long clockMicros = getClockMicros();
     for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
-      long timeMicros =
-          Math.max(entry.getValue().minDeferredMicros, entry.getValue().maxDeferredMicros);
-      if (timeMicros != Long.MAX_VALUE && timeMicros - clockMicros >= MIN_REPORTED_LEAD_MICROS) {
+      long timeMicros = entry.getValue().lastTimeMicros;
+      if (timeMicros >= clockMicros + MIN_REPORTED_LEAD_MICROS) {
         return Optional.of(
             "the latest events of partition %s are %d s ahead of the worker's UTC clock and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
                 .formatted(
@@ -208,7 +259,22 @@ public final class WatermarkTracker {
   }
 
   private Partition getPartition(String name) {
-    return partitions.computeIfAbsent(name, _ -> new Partition(clock.millis()));
+    return partitions.computeIfAbsent(name, this::createPartition);
+  }
+
+  private Partition createPartition(String name) {
+    Partition partition = new Partition(clock.millis());
+    PendingEventTimes times =
+        restoredTimes.getOrDefault(name, PendingEventTimes.getDefaultInstance());
+    long clockMicros = getClockMicros();
+    // A resume can lower the clock skew.
+    if (times.hasUnconfirmedMicros() && times.getUnconfirmedMicros() <= clockMicros) {
+      partition.maxTimeMicros = times.getUnconfirmedMicros();
+    }
+    if (times.hasDeferredMicros()) {
+      partition.deferredTimes.addTime(times.getDeferredMicros(), clockMicros);
+    }
+    return partition;
   }
 
   private long toEventTimeMicros(long timeMillis) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.protocol.control.PartitionProgress;
+import dev.keelson.protocol.control.PartitionWatermarks;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
@@ -56,13 +57,73 @@ final class WatermarkTrackerTest {
   }
 
   @Test
-  void followsClockWhileAllEventsAreAheadOfIt() {
+  void followsEventsAheadOfClockOnceItReachesThem() {
     addEvents(4600, 4700);
     assertThat(tracker.findWaitCause().orElseThrow()).contains("3700 s ahead", "max-clock-skew");
     nowSeconds = 4650;
     recordStatus(PartitionState.CAUGHT_UP);
 
-    assertThat(getWatermarkSeconds()).isEqualTo(4648);
+    assertThat(getWatermarkSeconds()).isEqualTo(4598);
+    nowSeconds = 4700;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(4698);
+  }
+
+  @Test
+  void ignoresFutureEventAmongThoseOfSlightlyFastClock() {
+    addEvents(1001, 4600);
+    nowSeconds = 1015;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(999);
+    addEvents(1016);
+    nowSeconds = 5000;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(1014);
+  }
+
+  @Test
+  void countsNoIdleTimeAfterTheLastObservation() {
+    recordStatus(PartitionState.CAUGHT_UP);
+    nowSeconds += 600;
+    assertThat(tracker.getProgress().getPartitions(0).getIsIdle()).isFalse();
+    tracker.recordStatus(
+        new ReaderStatus(
+            Map.of(PARTITION, PartitionState.CAUGHT_UP),
+            1,
+            nowSeconds * 1000,
+            1_000_000,
+            OptionalLong.of(0),
+            true,
+            Optional.empty()));
+    assertThat(tracker.getProgress().getPartitions(0).getIsIdle()).isFalse();
+  }
+
+  @Test
+  void treatsUnwritablePartitionAsOutage() {
+    recordStatus(PartitionState.CAUGHT_UP);
+    nowSeconds += 600;
+    assertThat(recordStatus(PartitionState.UNWRITABLE).getIsIdle()).isFalse();
+    nowSeconds += 9;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(tracker.getProgress().hasMaxWatermarkMicros()).isFalse();
+  }
+
+  @Test
+  void restoresEventTimesThatTheWatermarkDidNotReflect() {
+    addEvents(900, 1100);
+    PartitionProgress progress = recordStatus(PartitionState.BEHIND_UNORDERED);
+    tracker = createTracker(0);
+    tracker.restorePendingTimes(
+        PartitionWatermarks.newBuilder()
+            .putPendingTimes(PARTITION, progress.getPendingTimes())
+            .build());
+
+    assertThat(recordStatus(PartitionState.BEHIND_UNORDERED)).isEqualTo(progress);
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+    nowSeconds = 1100;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(1098);
   }
 
   @Test

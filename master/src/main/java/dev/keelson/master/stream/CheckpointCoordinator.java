@@ -52,7 +52,7 @@ final class CheckpointCoordinator {
     schedule = new BarrierSchedule(intervalMillis, nowMillis);
     tracer = new CheckpointTracer(job.jobId(), intervalMillis, nowMillis);
     recordLimits = new RecordLimitPolicy(intervalMillis);
-    progress = new ProgressTracker(nowMillis);
+    progress = new ProgressTracker(job.checkpoint(), nowMillis);
     checkpoint = Watermarks.applyReset(job);
     publishedCheckpointId = job.publishedCheckpointId();
   }
@@ -156,8 +156,9 @@ final class CheckpointCoordinator {
       Execution execution, List<TaskSnapshot> snapshots, long nowMillis) {
     long recordLimit = recordLimits.recordCheckpoint(checkpoint, snapshots);
     DecideCheckpoint decision =
-        assembler.assembleCheckpoint(
-            checkpoint, publishedCheckpointId, execution, snapshots, recordLimit);
+        progress.addVisibleTime(
+            assembler.assembleCheckpoint(
+                checkpoint, publishedCheckpointId, execution, snapshots, recordLimit));
     state = new Deciding(decision.checkpoint());
     tracer.recordCompletion(execution, snapshots, nowMillis);
     progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);

@@ -1,5 +1,7 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,8 +19,14 @@ final class ProgressTracker {
   private long completionTimeMillis;
   private double recordsPerSecond;
 
-  ProgressTracker(long nowMillis) {
-    visibleTimeMillis = nowMillis;
+  /** Whether the next snapshots may be those of a barrier that an earlier leader sent. */
+  private boolean mayAdoptSnapshots;
+
+  /** Continues from {@code checkpoint}, which another leader or job may have written. */
+  ProgressTracker(StreamCheckpoint checkpoint, long nowMillis) {
+    mayAdoptSnapshots = checkpoint.hasVisibleTimeMillis();
+    visibleTimeMillis =
+        mayAdoptSnapshots ? Math.min(nowMillis, checkpoint.getVisibleTimeMillis()) : nowMillis;
     completionTimeMillis = nowMillis;
   }
 
@@ -33,10 +41,20 @@ final class ProgressTracker {
     List<TaskSnapshot> readers =
         snapshots.stream().filter(snapshot -> snapshot.getSourcesCount() > 0).toList();
     // A reader that has never reached its source cannot tell what the checkpoint lacks.
-    if (readers.stream().allMatch(TaskSnapshot::hasUnreadAgeMillis)) {
+    if (!mayAdoptSnapshots && readers.stream().allMatch(TaskSnapshot::hasUnreadAgeMillis)) {
       long ageMillis = readers.stream().mapToLong(TaskSnapshot::getUnreadAgeMillis).max().orElse(0);
       completeTimesByCheckpointId.put(checkpointId, barrierTimeMillis - ageMillis);
     }
+    mayAdoptSnapshots = false;
+  }
+
+  /** Returns {@code decision} with the time from which a new leader or a resumed job continues. */
+  DecideCheckpoint addVisibleTime(DecideCheckpoint decision) {
+    return new DecideCheckpoint(
+        decision.jobId(),
+        decision.checkpoint().toBuilder().setVisibleTimeMillis(visibleTimeMillis).build(),
+        decision.garbageFiles(),
+        decision.garbageDirectories());
   }
 
   void recordPublication(long checkpointId) {

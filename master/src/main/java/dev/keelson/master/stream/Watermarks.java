@@ -100,6 +100,17 @@ final class Watermarks {
     for (EventTimeProgress reader : readers) {
       for (PartitionProgress partition : reader.getPartitionsList()) {
         long micros = watermarks.getWatermarksOrDefault(partition.getName(), UNKNOWN);
+        if (micros > reader.getClockMicros()) {
+          // A run with too large a clock skew stored it. The partition would never hold others
+          // back.
+          micros = UNKNOWN;
+          watermarks.removeWatermarks(partition.getName());
+        }
+        if (partition.hasPendingTimes()) {
+          watermarks.putPendingTimes(partition.getName(), partition.getPendingTimes());
+        } else {
+          watermarks.removePendingTimes(partition.getName());
+        }
         if (partition.hasWatermarkMicros() && partition.getWatermarkMicros() > micros) {
           micros = partition.getWatermarkMicros();
           watermarks.putWatermarks(partition.getName(), micros);

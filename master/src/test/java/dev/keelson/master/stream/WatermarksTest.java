@@ -97,6 +97,26 @@ final class WatermarksTest {
         .isEqualTo(20);
   }
 
+  @Test
+  void discardsStoredPartitionWatermarkInTheFuture() {
+    advanceWatermark(
+        createReader("a0", 9000L, false).setClockMicros(9000), createReader("a1", 10L, false));
+    assertThat(advanceWatermark(createReader("a0", 20L, false), createReader("a1", 90L, false)))
+        .isEqualTo(20);
+  }
+
+  @Test
+  void storesPendingTimesUntilTheirPartitionReportsNone() {
+    EventTimeProgress.Builder reader = createReader("a0", null, false);
+    reader.getPartitionsBuilder(0).getPendingTimesBuilder().setUnconfirmedMicros(50);
+    advanceWatermark(reader);
+    advanceWatermark(createReader("a1", null, false));
+    assertThat(checkpoint.getPartitionWatermarksOrThrow("a").getPendingTimesMap())
+        .containsOnlyKeys("a0");
+    advanceWatermark(createReader("a0", 50L, false));
+    assertThat(checkpoint.getPartitionWatermarksOrThrow("a").getPendingTimesMap()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "9000,predecessor,0 s,700",

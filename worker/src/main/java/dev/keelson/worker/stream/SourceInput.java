@@ -7,6 +7,7 @@ import dev.keelson.execution.stream.StreamFragment;
 import dev.keelson.execution.stream.WatermarkTracker;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.control.PartitionWatermarks;
 import dev.keelson.protocol.control.SourceStatus;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamTaskId;
@@ -47,6 +48,8 @@ final class SourceInput implements TaskInput {
   private boolean hasPolledRecords;
   private long statusTimeNanos = System.nanoTime();
 
+  private OptionalLong maxUnreadAgeMillis = OptionalLong.empty();
+
   /** When the reader first reported the current outage. */
   private OptionalLong outageStartNanos = OptionalLong.empty();
 
@@ -67,6 +70,13 @@ final class SourceInput implements TaskInput {
     if (deployment.getCheckpoint().hasEffectiveWatermarkMicros()) {
       filter.setEffectiveWatermark(deployment.getCheckpoint().getEffectiveWatermarkMicros());
     }
+    filter
+        .getWatermarkTracker()
+        .restorePendingTimes(
+            deployment
+                .getCheckpoint()
+                .getPartitionWatermarksOrDefault(
+                    source.getSourceId(), PartitionWatermarks.getDefaultInstance()));
     this.reader =
         ((TableSource.Unbounded) connectors.createSource(source.getTable()))
             .openReader(
@@ -125,6 +135,7 @@ final class SourceInput implements TaskInput {
   private void updateStatus() {
     statusTimeNanos = System.nanoTime();
     ReaderStatus readerStatus = reader.pollStatus();
+    maxUnreadAgeMillis = readerStatus.findMaxUnreadAgeMillis(System.currentTimeMillis());
     if (filter.getSource().hasTimeColumn()) {
       WatermarkTracker watermarks = filter.getWatermarkTracker();
       watermarks.recordStatus(readerStatus);
@@ -154,9 +165,7 @@ final class SourceInput implements TaskInput {
 
   @Override
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
-    if (sourceStatus.hasUnreadAgeMillis()) {
-      snapshot.setUnreadAgeMillis(sourceStatus.getUnreadAgeMillis());
-    }
+    maxUnreadAgeMillis.ifPresent(snapshot::setUnreadAgeMillis);
     snapshot
         .setRecordCount(recordCount)
         .addSourcesBuilder()

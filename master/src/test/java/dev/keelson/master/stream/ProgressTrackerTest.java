@@ -1,0 +1,37 @@
+package dev.keelson.master.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.TaskSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ProgressTrackerTest {
+  @Test
+  void keepsLagUntilPublicationOfCheckpointThatTheNewLeaderStarted() {
+    StreamCheckpoint empty = StreamCheckpoint.getDefaultInstance();
+    StreamCheckpoint stored =
+        new ProgressTracker(empty, 1000)
+            .addVisibleTime(new DecideCheckpoint("job", empty, List.of(), List.of()))
+            .checkpoint();
+
+    ProgressTracker tracker = new ProgressTracker(stored, 21_000);
+
+    assertThat(tracker.getLagMillis(21_000)).isEqualTo(20_000);
+    publishCheckpoint(tracker, 2, 22_000);
+    assertThat(tracker.getLagMillis(22_000)).isEqualTo(21_000);
+    publishCheckpoint(tracker, 3, 23_000);
+    assertThat(tracker.getLagMillis(23_000)).isZero();
+  }
+
+  private static void publishCheckpoint(
+      ProgressTracker tracker, long checkpointId, long nowMillis) {
+    TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setUnreadAgeMillis(0);
+    snapshot.addSourcesBuilder().setSourceId("events");
+    tracker.recordBarrier(nowMillis);
+    tracker.recordCompletion(checkpointId, List.of(snapshot.build()), nowMillis);
+    tracker.recordPublication(checkpointId);
+  }
+}
