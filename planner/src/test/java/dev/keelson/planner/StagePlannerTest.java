@@ -12,14 +12,18 @@ import dev.keelson.protocol.plan.PlanNode.KindCase;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.planner.PlannerState;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the shape of plans. SqlLogicTest and RandomQueryTest check their rows. */
 class StagePlannerTest {
@@ -562,5 +566,72 @@ class StagePlannerTest {
 
     assertThatThrownBy(() -> StagePlanner.planNextStep(state, List.of(), CLUSTER))
         .hasMessage("The planner state has version 99; expected 1");
+  }
+
+  @Test
+  void breaksTiesIndependentlyOfTheFilterAboveAWindow() {
+    String count =
+        """
+      (SELECT COUNT(fee) FROM (
+         SELECT *, ROW_NUMBER() OVER (PARTITION BY parcel) AS scan_rank
+         FROM (SELECT id / 2 AS parcel, id AS fee, id %% 2 AS status FROM digits))
+       WHERE scan_rank = 1 AND status = %d)""";
+
+    assertThat(runScript("SELECT " + count.formatted(0) + ", " + count.formatted(1)).getRows())
+        .containsExactly(List.of(5L, 0L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM (SELECT n FROM reversed LIMIT 250) WHERE n >= (SELECT MIN(n) FROM reversed)",
+        "SELECT n FROM (SELECT n FROM sampled LIMIT 250) WHERE n >= (SELECT MIN(n) FROM sampled)",
+        "SELECT n FROM (SELECT n FROM sampled LIMIT 250) JOIN (SELECT n FROM sampled LIMIT 300) USING (n)",
+        "SELECT n FROM (SELECT n FROM sampled LIMIT 250) WHERE n >= (SELECT MIN(n) FROM (TABLE sampled UNION ALL TABLE numbers))",
+        "SELECT n FROM (SELECT n FROM reversed LIMIT 250) WHERE n IN (SELECT id FROM numbers WHERE id * id < 1000000)",
+        "SELECT n FROM reversed EXCEPT (SELECT n FROM reversed OFFSET 250)"
+      })
+  void limitsRowsInTheOrderOfTheFiles(String query) throws IOException {
+    Path table = Files.createDirectory(directory.resolve("items"));
+    for (int file = 0; file < 6; file++) {
+      Files.write(
+          table.resolve(file + ".json"),
+          IntStream.range(100 * file, 100 * file + 100)
+              .mapToObj("{\"id\":%d}"::formatted)
+              .toList());
+    }
+    String script =
+        """
+      CREATE TABLE items (id BIGINT) WITH ('connector' = 'filesystem', 'path' = 'items', 'format' = 'json');
+      CREATE VIEW reversed AS SELECT 599 - id AS n FROM items;
+      CREATE VIEW sampled AS SELECT n FROM reversed WHERE RAND() < 2;
+      SELECT MIN(n), COUNT(*) FROM (%s)"""
+            .formatted(query);
+
+    for (String option : List.of("", "SET 'batch.scan.max-task-rows' = '1';")) {
+      assertThat(runScript(option + script).getRows()).containsExactly(List.of(350L, 250L));
+    }
+  }
+
+  @Test
+  void marksNondeterministicStageThatFeedsRecursion() {
+    JobResult job =
+        runScript(
+            """
+     WITH RECURSIVE r(n) AS (SELECT MAX(RAND_INTEGER(3)) FROM numbers UNION ALL SELECT n - 1 FROM r WHERE n > 0)
+     SELECT MIN(n) FROM r""");
+
+    assertThat(job.stages())
+        .filteredOn(Stage::getIsNondeterministic)
+        .isNotEmpty()
+        .allMatch(Stage::getFeedsRecursion);
+    assertThat(job.stages().getLast().getFeedsRecursion()).isFalse();
+    ByteString restarted = StagePlanner.setFirstStageId(job.plan().getBatchPlannerState(), 9);
+    assertThat(
+            StagePlanner.planNextStep(restarted, job.statistics(), CLUSTER)
+                .orElseThrow()
+                .getStages(0)
+                .getStageId())
+        .isEqualTo(9);
   }
 }

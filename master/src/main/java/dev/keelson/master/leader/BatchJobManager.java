@@ -9,6 +9,7 @@ import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.stage.StagePlanner;
 import dev.keelson.protocol.LineageCheckpointUris;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
@@ -42,12 +43,14 @@ final class BatchJobManager {
   record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
 
   private static final class AdmittedJob {
+    final ByteString initialPlannerState;
     ByteString plannerState;
     int loggedFailureCount;
     // The last figures, for the time between the scheduler's last command and the job's end.
     JobSummary finalSummary = JobSummary.EMPTY;
 
-    AdmittedJob(ByteString plannerState) {
+    AdmittedJob(ByteString initialPlannerState, ByteString plannerState) {
+      this.initialPlannerState = initialPlannerState;
       this.plannerState = plannerState;
     }
   }
@@ -111,7 +114,7 @@ final class BatchJobManager {
         job.steps().isEmpty()
             ? job.plan().getBatchPlannerState()
             : job.steps().getLast().getPlannerState();
-    admittedJobs.put(jobId, new AdmittedJob(plannerState));
+    admittedJobs.put(jobId, new AdmittedJob(job.plan().getBatchPlannerState(), plannerState));
     scheduler.startJob(jobId, job.plan().getSettings(), job.steps(), job.decisions());
   }
 
@@ -174,7 +177,11 @@ final class BatchJobManager {
   private void requestPlanStep(SchedulerCommand.RequestPlanStep request) {
     AdmittedJob job = admittedJobs.get(request.jobId());
     if (job != null) {
-      ByteString plannerState = job.plannerState;
+      ByteString plannerState =
+          request.restartStageId().isPresent()
+              ? StagePlanner.setFirstStageId(
+                  job.initialPlannerState, request.restartStageId().getAsInt())
+              : job.plannerState;
       executor.executeSequentially(request.jobId(), () -> planStep(request, job, plannerState));
     }
   }
@@ -188,7 +195,14 @@ final class BatchJobManager {
             request.workerCount(), request.slotCount(), request.taskMemoryBytesPerSlot());
     long startMillis = loop.getNowMillis();
     Optional<PlanStep> step =
-        executor.getPlanner().planNextStep(plannerState, request.statistics(), shape);
+        executor
+            .getPlanner()
+            .planNextStep(plannerState, request.statistics(), shape)
+            .map(
+                planned ->
+                    planned.toBuilder()
+                        .setRestartsJob(request.restartStageId().isPresent())
+                        .build());
     if (step.isEmpty()) {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -322,7 +323,7 @@ public final class BatchScheduler {
     if (job.isLineageStale) {
       lineage.analyzeJob(job, workers.getUsableWorkers(), networkCosts);
     }
-    if (job.needsPlanning && job.canPlan() && workers.getSlotCount() > 0) {
+    if ((job.needsPlanning || job.isRestarting) && job.canPlan() && workers.getSlotCount() > 0) {
       requestPlanStep(job);
     }
   }
@@ -356,7 +357,12 @@ public final class BatchScheduler {
     }
     outbox.addCommand(
         new SchedulerCommand.RequestPlanStep(
-            job.id, statistics, workerCount, slotCount, memoryBytesPerSlot));
+            job.id,
+            statistics,
+            workerCount,
+            slotCount,
+            memoryBytesPerSlot,
+            job.isRestarting ? OptionalInt.of(job.stages.size()) : OptionalInt.empty()));
   }
 
   private void completeJob(ScheduledJob job) {
@@ -364,7 +370,7 @@ public final class BatchScheduler {
     List<ResultOutput> resultOutputs = new ArrayList<>();
     for (ScheduledStage stage : job.stages) {
       for (ScheduledTask task : stage.tasks) {
-        if (task.sinkResult != null) {
+        if (task.sinkResult != null && !stage.isDiscarded()) {
           sinkOutputs.addAll(task.sinkResult.getSinkOutputsList());
           resultOutputs.addAll(task.sinkResult.getResultOutputsList());
         }

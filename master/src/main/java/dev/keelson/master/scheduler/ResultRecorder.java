@@ -212,7 +212,12 @@ final class ResultRecorder {
    */
   private void proposeGenerations(ScheduledStage root) {
     ScheduledJob job = root.job;
-    if (job.isChangingGenerations) {
+    if (job.isChangingGenerations || job.isRestarting || root.isDiscarded()) {
+      return;
+    }
+    if (root.definition.getFeedsRecursion()) {
+      // The new rows may need another number of iterations than the planned stages have.
+      job.isRestarting = true;
       return;
     }
     job.isChangingGenerations = true;

@@ -37,6 +37,10 @@ final class ScheduledJob {
   boolean isPlanning;
   boolean isChangingGenerations;
   int lastGeneration;
+  // Whether the job waits for a plan step that replaces all its stages.
+  boolean isRestarting;
+  // The stages with lower ids precede the latest such step.
+  int firstValidStageId;
   boolean isRemoved;
   // Whether an event may have changed which tasks are outstanding, other than by finishing one.
   boolean isLineageStale = true;
@@ -57,6 +61,11 @@ final class ScheduledJob {
   }
 
   void addPlanStep(PlanStep step) {
+    if (step.getRestartsJob()) {
+      isRestarting = false;
+      firstValidStageId = stages.size();
+      stages.forEach(stage -> stage.missingSinkResultCount = 0);
+    }
     for (Stage stage : step.getStagesList()) {
       stages.add(new ScheduledStage(this, stage, 0));
     }
@@ -123,12 +132,13 @@ final class ScheduledJob {
   }
 
   boolean canPlan() {
-    return !isPlanning && !isFullyPlanned;
+    return !isPlanning && (!isFullyPlanned || isRestarting);
   }
 
   boolean isComplete() {
     return isFullyPlanned
         && !isChangingGenerations
+        && !isRestarting
         && stages.stream().allMatch(stage -> stage.missingSinkResultCount == 0);
   }
 

@@ -124,8 +124,13 @@ final class ScheduledStage {
         StageKey.newBuilder().setJobId(job.id).setStageId(id).setGeneration(generation).build();
     this.producerIds = List.copyOf(producers);
     this.inputs = new StageInputs(this);
-    this.missingSinkResultCount = hasSinks ? tasks.length : 0;
+    this.missingSinkResultCount = hasSinks && !isDiscarded() ? tasks.length : 0;
     unavailableOutputs.set(0, tasks.length);
+  }
+
+  /** Returns whether a later plan step has restarted the job. */
+  boolean isDiscarded() {
+    return id < job.firstValidStageId;
   }
 
   boolean hasExchanges() {

@@ -103,7 +103,7 @@ final class ScheduledTask {
   }
 
   boolean needsSinks() {
-    return stage.hasSinks && sinkResult == null;
+    return stage.hasSinks && sinkResult == null && !stage.isDiscarded();
   }
 
   /** Returns whether the job cannot finish unless an attempt of this task finishes. */

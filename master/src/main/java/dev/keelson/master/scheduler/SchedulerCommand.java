@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.Failure;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** An effect that the {@link BatchScheduler} asks its host to perform, in order. */
 public sealed interface SchedulerCommand {
@@ -18,13 +19,16 @@ public sealed interface SchedulerCommand {
    * the log, or with {@link BatchScheduler#skipPlanStep}. A job has one request at a time.
    *
    * @param statistics of all exchanges of the finished stages that the last step retained
+   * @param restartStageId if the job must be planned again from its start, the id of the first new
+   *     stage
    */
   record RequestPlanStep(
       String jobId,
       List<ExchangeStatistics> statistics,
       int workerCount,
       int slotCount,
-      long taskMemoryBytesPerSlot)
+      long taskMemoryBytesPerSlot,
+      OptionalInt restartStageId)
       implements SchedulerCommand {}
 
   /** Appends to the log. The host calls {@link BatchScheduler#applyDecision} on commit. */

@@ -33,6 +33,10 @@ final class JobShape {
   // Stages that write a sink although other stages read them. Stages without readers always do.
   final Set<Integer> sinkStageIds = new HashSet<>();
 
+  // If above 0, the earlier stages stand for a recursion, and the others are planned only when the
+  // job restarts.
+  int restartStageId;
+
   /** Returns the id of the new stage, whose tasks each take {@code taskMillis}. */
   int addStage(int taskCount, long taskMillis, long outputBytes, Input... inputs) {
     stages.add(new StageShape(taskCount, taskMillis, outputBytes, false, List.of(inputs)));
@@ -179,6 +183,7 @@ final class JobShape {
         .setFragment(fragment)
         .setEstimatedCost(shape.taskCount() * shape.taskMillis() / 1e3)
         .setIsNondeterministic(shape.isNondeterministic())
+        .setFeedsRecursion(stageId < restartStageId)
         .addAllTasks(
             IntStream.range(0, shape.taskCount())
                 .mapToObj(index -> createTask(shape, index))

@@ -3,10 +3,12 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.plan.PlanStep;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What lineage checkpoints let the cluster delete, and what happens to nondeterministic outputs.
@@ -79,6 +81,34 @@ class LineageCheckpointSimulationTest {
 
     assertThat(cluster.metrics.lostWorkerIds).isEmpty();
     assertThat(job.rerunMillis).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plansJobAgainWhenRandomInputOfRecursionIsLost(boolean hasFailover) {
+    JobShape shape = new JobShape();
+    for (int run = 0; run < 2; run++) {
+      shape.restartStageId = shape.addStage(2, 100, 0);
+      int random = shape.addStage(40, 3_000, 1_000_000);
+      shape.markNondeterministic(random);
+      shape.addStage(200, 1_000, 0, JobShape.shuffle(random));
+    }
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
+    cluster.advanceTime(8_000);
+    assertThat(job.loggedSteps.getLast().getIsLast()).isTrue();
+
+    cluster.destroyWorker(cluster.hosts.getFirst(), true);
+    while (!job.hasEnded() && job.loggedSteps.stream().noneMatch(PlanStep::getRestartsJob)) {
+      cluster.advanceTime(100);
+    }
+    assertThat(job.loggedDecisions).noneMatch(SchedulerDecision::hasNewGenerations);
+    if (hasFailover) {
+      cluster.killLeader();
+    }
+
+    // This also checks that the finished sink stage of the first plan commits nothing.
+    cluster.waitForSuccess(job);
+    assertThat(job.loggedSteps).filteredOn(PlanStep::getRestartsJob).hasSize(1);
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.JobPlan;
@@ -66,7 +65,7 @@ final class SimulatedCluster {
         job.id,
         JobPlan.newBuilder()
             .setSettings(job.settings)
-            .setBatchPlannerState(ByteString.copyFromUtf8(job.id))
+            .setBatchPlannerState(job.encodePlannerState())
             .build(),
         job.createSubmission());
     return job;

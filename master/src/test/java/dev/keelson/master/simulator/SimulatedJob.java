@@ -3,6 +3,7 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.api.client.TaskTotals;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.leader.JobSummary;
@@ -25,6 +26,8 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.protocol.planner.NodeState;
+import dev.keelson.protocol.planner.PlannerState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,22 +113,51 @@ final class SimulatedJob {
     return firstRunMillis / (1e3 * stages.stream().mapToDouble(Stage::getEstimatedCost).sum());
   }
 
+  /** The state names the job, so that the simulated planner finds it. */
+  ByteString encodePlannerState() {
+    return PlannerState.newBuilder()
+        .addNodes(NodeState.newBuilder().setName(id))
+        .build()
+        .toByteString();
+  }
+
+  static Optional<PlanStep> planNextStep(
+      SimulatedCluster cluster, ByteString stateBytes, List<ExchangeStatistics> statistics) {
+    try {
+      PlannerState state = PlannerState.parseFrom(stateBytes);
+      return cluster
+          .getJob(state.getNodes(0).getName())
+          .planNextStep(statistics, state.getNextStageId() > 0);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private boolean hasRestarted() {
+    return loggedSteps.stream().anyMatch(PlanStep::getRestartsJob);
+  }
+
   /** Adds the following stages whose inputs have been measured. */
-  Optional<PlanStep> planNextStep(List<ExchangeStatistics> statistics) {
+  private Optional<PlanStep> planNextStep(
+      List<ExchangeStatistics> statistics, boolean restartsJob) {
+    int stageCount =
+        restartsJob || hasRestarted() || shape.restartStageId == 0
+            ? stages.size()
+            : shape.restartStageId;
     Set<Integer> measuredIds = new HashSet<>();
     statistics.forEach(exchange -> measuredIds.add(exchange.getExchange().getStageId()));
     int start = loggedSteps.stream().mapToInt(PlanStep::getStagesCount).sum();
     int end = start;
-    while (end < stages.size()
+    while (end < stageCount
         && shape.stages.get(end).inputs().stream()
             .allMatch(input -> measuredIds.contains(input.stageId()))) {
       end++;
     }
     PlanStep.Builder step =
         PlanStep.newBuilder()
-            .setPlannerState(ByteString.copyFromUtf8(id))
+            .setPlannerState(encodePlannerState())
             .addAllStages(stages.subList(start, end))
-            .setIsLast(end == stages.size())
+            .setIsLast(end == stageCount)
             .setRemainingCost(stages.stream().skip(end).mapToDouble(Stage::getEstimatedCost).sum());
     for (int stageId = 0; stageId < end; stageId++) {
       if (shape.findLastReader(stageId) >= end) {
@@ -264,7 +296,7 @@ final class SimulatedJob {
           value = randomValue;
           assertThat(inputSumsByValue.get(value)).as("input of %s", task).isEqualTo(inputSum);
         }
-        if (hasSink) {
+        if (hasSink && (stage.getStageId() >= shape.restartStageId)) {
           assertThat(committedValues.remove(task)).as("output of %s", task).isEqualTo(value);
         }
         sums[index + 1] = sums[index] + value;

@@ -125,7 +125,7 @@ final class SimulatedLeader extends SimulatedProcess {
             streamThread.loop,
             task -> postAction(blockingCallMillis, task),
             (plannerState, statistics, _) ->
-                cluster.getJob(plannerState.toStringUtf8()).planNextStep(statistics),
+                SimulatedJob.planNextStep(cluster, plannerState, statistics),
             this::probeWorker);
     core =
         new LeaderCore(context, SETTINGS, environment, new ReadIsolation(Duration.ZERO), _ -> {});

@@ -6,6 +6,7 @@ import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
@@ -16,6 +17,14 @@ record SplitStatistics(
   @Override
   public List<PinnedSplit> getSplits(LogicalNode node) {
     return splits.getOrDefault(node, List.of());
+  }
+
+  @Override
+  public LogicalNode copyScan(LogicalNode scan) {
+    LogicalNode copy = scan.copyNode();
+    splits.put(copy, getSplits(scan));
+    scanSources.put(copy, Objects.requireNonNull(scanSources.get(scan)));
+    return copy;
   }
 
   @Override

@@ -79,6 +79,16 @@ public final class Expressions {
     return isNull(value) ? createNull(type) : createCall(BuiltInScalar.CAST, type, value);
   }
 
+  /**
+   * Returns {@code value} where {@code condition} is true. Elsewhere it is NULL and not evaluated.
+   */
+  public static Expression maskValue(Expression value, Expression condition) {
+    return condition.equals(TRUE)
+        ? value
+        : createCall(
+            BuiltInScalar.CASE, value.getType(), condition, value, createNull(value.getType()));
+  }
+
   public static TypeKind getTypeKind(TypeDescriptor type) {
     return TypeKind.valueOf(type.getKind());
   }
@@ -107,6 +117,18 @@ public final class Expressions {
     Call call = expression.getCall();
     return FunctionLibrary.isDeterministic(call)
         && call.getArgumentsList().stream().allMatch(Expressions::isDeterministic);
+  }
+
+  /**
+   * Returns the index of {@code value} in {@code values}. A new or nondeterministic value is
+   * appended.
+   */
+  public static int findOrAddValue(List<Expression> values, Expression value) {
+    if (isDeterministic(value)) {
+      return Nodes.findOrAdd(values, value);
+    }
+    values.add(value);
+    return values.size() - 1;
   }
 
   /** Returns the operands of nested ANDs in order, without those that are the literal TRUE. */

@@ -1,5 +1,6 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -7,13 +8,11 @@ import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.logical.RowEstimator;
-import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
-import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,6 +20,10 @@ import java.util.List;
 /**
  * A filter cannot move below a window, but its effect on the shuffle can: a column that the window
  * only passes on is set to NULL in the rows that the filters of its readers will drop.
+ *
+ * <p>The columns also break ties, in their order. A column is therefore masked only in rows in
+ * which all later tie-breakers are masked too. Two rows whose order the mask would change are then
+ * equal.
  */
 final class ColumnMasking {
   /** Above this fraction of rows that need a column, masking costs more than it saves. */
@@ -41,37 +44,45 @@ final class ColumnMasking {
 
   private static void maskInput(LogicalNode node, List<ProjectNode> readers) {
     LogicalNode input = node.getInput(0);
-    BitSet requiredColumns = findOperands(node.getOperator());
+    BitSet keyColumns = findKeyColumns(node.getOperator());
+    BitSet requiredColumns = new BitSet();
+    AggregateSteps.listOperandColumns(
+            node.getOperator().getWindow().getCallsList().stream()
+                .map(WindowCall::getFunction)
+                .toList())
+        .forEach(requiredColumns::set);
     readers.forEach(
         reader -> requiredColumns.or(Expressions.findColumns(Nodes.listConjuncts(reader))));
     List<Expression> columnsWithMasks = input.getColumns();
     List<Expression> outputs = input.getColumns();
-    for (int column = 0; column < input.getColumnCount(); column++) {
-      Expression mask = findMask(column, readers, input.getColumnCount());
-      if (!requiredColumns.get(column)
-          && mask.hasCall()
-          && RowEstimator.estimateSelectivity(mask) <= MAX_SELECTIVITY) {
-        Expression value = outputs.get(column);
-        Expression maskColumn =
-            Expressions.createColumn(Nodes.findOrAdd(columnsWithMasks, mask), Expressions.BOOLEAN);
-        outputs.set(
-            column,
-            Expressions.createCall(
-                BuiltInScalar.CASE,
-                value.getType(),
-                maskColumn,
-                value,
-                Expressions.createNull(value.getType())));
+    BitSet maskedColumns = new BitSet();
+    for (int column = input.getColumnCount() - 1; column >= 0; column--) {
+      if (keyColumns.get(column)) {
+        continue;
       }
+      maskedColumns.set(column);
+      Expression mask = findMask(maskedColumns, readers, input.getColumnCount());
+      if (requiredColumns.get(column)
+          || !mask.hasCall()
+          || RowEstimator.estimateSelectivity(mask) > MAX_SELECTIVITY) {
+        break;
+      }
+      Expression maskColumn =
+          Expressions.createColumn(Nodes.findOrAdd(columnsWithMasks, mask), Expressions.BOOLEAN);
+      outputs.set(column, Expressions.maskValue(outputs.get(column), maskColumn));
     }
     node.setInput(0, input.addProject(columnsWithMasks).addProject(outputs));
   }
 
-  /** Returns a condition that cannot fail, and holds in each row whose {@code column} is read. */
-  private static Expression findMask(int column, List<ProjectNode> readers, int inputColumnCount) {
+  /**
+   * Returns a condition that cannot fail, and holds in each row in which one of {@code columns} is
+   * read.
+   */
+  private static Expression findMask(
+      BitSet columns, List<ProjectNode> readers, int inputColumnCount) {
     List<Expression> disjuncts = new ArrayList<>();
     for (ProjectNode reader : readers) {
-      if (Expressions.findColumns(reader.getProjectionsList()).get(column)) {
+      if (Expressions.findColumns(reader.getProjectionsList()).intersects(columns)) {
         disjuncts.add(
             Expressions.combineConjuncts(
                 Nodes.listConjuncts(reader).stream()
@@ -85,7 +96,7 @@ final class ColumnMasking {
         : Expressions.combineDisjuncts(disjuncts);
   }
 
-  private static BitSet findOperands(PlanNode operator) {
+  private static BitSet findKeyColumns(PlanNode operator) {
     BitSet columns = new BitSet();
     operator.getWindow().getPartitionColumnsList().forEach(columns::set);
     operator.getTopRank().getPartitionColumnsList().forEach(columns::set);
@@ -93,10 +104,6 @@ final class ColumnMasking {
         Nodes.concatenate(
             operator.getWindow().getOrderList(), operator.getTopRank().getOrderList());
     order.forEach(key -> columns.set(key.getColumnIndex()));
-    operator.getWindow().getCallsList().stream()
-        .map(WindowCall::getFunction)
-        .map(AggregateCall::getArgumentColumnsList)
-        .forEach(arguments -> arguments.forEach(columns::set));
     return columns;
   }
 }

@@ -75,7 +75,9 @@ final class LeftJoinBypass {
     int[] probeIndexes = new int[outputs.size()];
     movedOutputs.stream()
         .forEach(
-            column -> probeIndexes[column] = Nodes.findOrAdd(probeColumns, outputs.get(column)));
+            column ->
+                probeIndexes[column] =
+                    Expressions.findOrAddValue(probeColumns, outputs.get(column)));
     LogicalNode newProbe = probe.addProject(probeColumns).setName(view.getName());
     readers.forEach(
         reader -> Nodes.redirectProject(reader, newProbe, column -> probeIndexes[column]));

@@ -56,7 +56,7 @@ public final class Optimizer {
       NodeSharing.mergeEqualNodes(plan, statistics.get());
       GroupingSetsAggregation.addPartialSteps(plan);
       PartialAggregatePushdown.pushAggregates(plan, new JoinCardinality(statistics.get()));
-      EarlyLimit.addHeads(plan);
+      EarlyLimit.addHeads(plan, statistics.get());
       KeyCardinality keys =
           new KeyCardinality(statistics.get(), new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(keys::annotateAggregate);

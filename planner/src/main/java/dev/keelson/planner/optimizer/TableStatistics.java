@@ -11,6 +11,9 @@ public interface TableStatistics {
   /** Returns the splits of a scan, and none for any other node. */
   List<PinnedSplit> getSplits(LogicalNode node);
 
+  /** Returns a new node that reads the same splits as {@code scan}. */
+  LogicalNode copyScan(LogicalNode scan);
+
   default double getRowCount(LogicalNode scan) {
     return getSplits(scan).stream().mapToDouble(PinnedSplit::getRowCount).sum();
   }

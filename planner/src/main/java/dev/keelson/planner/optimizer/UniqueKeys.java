@@ -88,6 +88,7 @@ public final class UniqueKeys {
       Set<Expression> knownValues =
           knownColumns.stream()
               .map(column -> TimeShift.parseShift(values.get(column)).operand())
+              .filter(Expressions::isDeterministic)
               .collect(Collectors.toSet());
       keyColumns.stream()
           .filter(

@@ -59,7 +59,8 @@ final class DistinctAggregates {
     Expression filter =
         set.hasFilterColumn() ? input.getColumn(set.getFilterColumn()) : Expressions.TRUE;
     for (int argument : set.getArgumentColumnsList()) {
-      int column = Nodes.findOrAdd(columns, maskValue(input.getColumn(argument), filter));
+      int column =
+          Nodes.findOrAdd(columns, Expressions.maskValue(input.getColumn(argument), filter));
       outputs.add(Nodes.findOrAdd(groupColumns, column));
     }
     outputs.addAll(Nodes.listRange(groupColumns.size(), groupColumns.size() + calls.size()));
@@ -84,17 +85,6 @@ final class DistinctAggregates {
       inputs.add(grouping.addProject(outputs));
     }
     return Nodes.createUnion(inputs);
-  }
-
-  private static Expression maskValue(Expression value, Expression filter) {
-    return filter.equals(Expressions.TRUE)
-        ? value
-        : Expressions.createCall(
-            BuiltInScalar.CASE,
-            value.getType(),
-            filter,
-            value,
-            Expressions.createNull(value.getType()));
   }
 
   private static void aggregateTwice(LogicalNode node) {

@@ -27,6 +27,7 @@ final class SplitInterleaving {
     nodes.stream()
         .filter(node -> isSelectiveBroadcastJoin(node, estimator))
         .map(SplitInterleaving::findProbeLeaf)
+        .filter(leaf -> leaf.getOperator().hasScan())
         .distinct()
         .forEach(leaf -> plan.setSplits(leaf, TaskLayout.interleaveElements(plan.getSplits(leaf))));
   }
@@ -38,7 +39,10 @@ final class SplitInterleaving {
         && estimator.estimateRetainedFraction(node.getInput(1)) <= MAX_RETAINED_FRACTION;
   }
 
+  /** The search ends at a HEAD, whose positions depend on the order of the splits. */
   private static LogicalNode findProbeLeaf(LogicalNode node) {
-    return node.getInputs().isEmpty() ? node : findProbeLeaf(node.getInput(0));
+    return node.getInputs().isEmpty() || node.getOperator().hasHead()
+        ? node
+        : findProbeLeaf(node.getInput(0));
   }
 }

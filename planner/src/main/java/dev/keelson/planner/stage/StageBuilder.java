@@ -175,6 +175,7 @@ final class StageBuilder {
             .setStageId(plan.allocateStageId())
             .setName(createName(nodes))
             .addAllTasks(tasks.getTasks())
+            .setFeedsRecursion(feedsRecursion())
             .setEstimatedCost(CostModel.estimateSeconds(nodes, tasks.getTasks().size(), estimator))
             .setIsNondeterministic(
                 nodes.stream().anyMatch(node -> !Nodes.isDeterministic(node.getOperator()))
@@ -198,6 +199,14 @@ final class StageBuilder {
       output.readers().forEach(edge -> edge.setInput(read));
     }
     return stage.setFragment(fragment).build();
+  }
+
+  private boolean feedsRecursion() {
+    List<LogicalNode> recursions =
+        plan.getPlan().listNodes().stream()
+            .filter(node -> node.getOperator().hasRecursion())
+            .toList();
+    return new LogicalPlan(recursions).listNodes().stream().anyMatch(computedNodes::contains);
   }
 
   private ExchangeLayout.Builder createLayout(Output output, TaskLayout tasks) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.planner.PlannerState;
 import java.util.Collection;
 import java.util.Optional;
 
@@ -22,5 +23,14 @@ public final class StagePlanner {
   public static Optional<PlanStep> planNextStep(
       ByteString plannerState, Collection<ExchangeStatistics> statistics, ClusterShape cluster) {
     return StepPlanner.planStep(RemainingPlan.decodeState(plannerState, statistics), cluster);
+  }
+
+  /**
+   * Returns the state of a {@code JobPlan}, changed so that its first stage gets {@code stageId}.
+   */
+  public static ByteString setFirstStageId(ByteString initialState, int stageId) {
+    // Of two values of a protobuf field, the parser keeps the last.
+    return initialState.concat(
+        PlannerState.newBuilder().setNextStageId(stageId).build().toByteString());
   }
 }

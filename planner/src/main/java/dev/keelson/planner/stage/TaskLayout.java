@@ -55,7 +55,9 @@ final class TaskLayout {
     if (tasks.isEmpty()) {
       tasks.add(Task.getDefaultInstance());
     }
-    if (group.getParts().size() > 1 || !group.getSplitPartitions().isEmpty()) {
+    // A HEAD derives the positions of its rows from the task index.
+    boolean hasHead = nodeIndexes.keySet().stream().anyMatch(node -> node.getOperator().hasHead());
+    if (!hasHead && (group.getParts().size() > 1 || !group.getSplitPartitions().isEmpty())) {
       interleaveTasks();
     }
   }
