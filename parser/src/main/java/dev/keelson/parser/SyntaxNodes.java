@@ -1,5 +1,6 @@
 package dev.keelson.parser;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,6 +97,23 @@ public final class SyntaxNodes {
         null);
   }
 
+  /** Calcite takes a literal such as {@code 100.} as an integer, but it is a DECIMAL. */
+  public static SqlNode applyTrailingPoint(SqlNode number, String literalText) {
+    if (!literalText.endsWith(".")) {
+      return number;
+    }
+    SqlParserPos position = number.getParserPosition();
+    int precision = ((SqlLiteral) number).getValueAs(BigDecimal.class).precision();
+    return createCast(
+        number, new SqlBasicTypeNameSpec(SqlTypeName.DECIMAL, precision, 0, position));
+  }
+
+  public static SqlNode createCast(SqlNode value, SqlBasicTypeNameSpec type) {
+    SqlParserPos position = value.getParserPosition();
+    return SqlStdOperatorTable.CAST.createCall(
+        position, value, new SqlDataTypeSpec(type, position));
+  }
+
   /** A negative number is one literal, so the least INT has the type INT. */
   public static SqlNode createNegation(SqlParserPos position, SqlNode value) {
     return value instanceof SqlNumericLiteral number
@@ -113,10 +131,8 @@ public final class SyntaxNodes {
       return SqlLiteral.createUnknown(type.name(), text, position);
     }
     SqlTypeName target = hasZone ? SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE : type;
-    return SqlStdOperatorTable.CAST.createCall(
-        position,
-        SqlLiteral.createCharString(text, position),
-        new SqlDataTypeSpec(new SqlBasicTypeNameSpec(target, position), position));
+    return createCast(
+        SqlLiteral.createCharString(text, position), new SqlBasicTypeNameSpec(target, position));
   }
 
   /** Calcite would read the sign and three digits of a six-digit escape as a four-digit one. */

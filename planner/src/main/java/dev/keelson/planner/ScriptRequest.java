@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param baseDirectory the absolute path against which relative paths are resolved
  * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
  * @param resumesUnchangedScript whether the job resumes one that had the same script
+ * @param sqlVersion one of {@link SqlVersions}: that of the resumed job, or the current one
  */
 public record ScriptRequest(
     String jobId,
@@ -19,7 +21,8 @@ public record ScriptRequest(
     String baseDirectory,
     long submissionTimeMicros,
     List<String> resumedOperatorIds,
-    boolean resumesUnchangedScript) {
+    boolean resumesUnchangedScript,
+    int sqlVersion) {
   /** Creates a request that resumes no job. */
   public ScriptRequest(
       String jobId,
@@ -27,7 +30,15 @@ public record ScriptRequest(
       Map<String, String> definitions,
       String baseDirectory,
       long submissionTimeMicros) {
-    this(jobId, script, definitions, baseDirectory, submissionTimeMicros, List.of(), false);
+    this(
+        jobId,
+        script,
+        definitions,
+        baseDirectory,
+        submissionTimeMicros,
+        List.of(),
+        false,
+        SqlVersions.CURRENT);
   }
 
   public ScriptRequest {

@@ -112,7 +112,7 @@ class RefusalTest {
         DECLARATIONS.replace("t TIMESTAMP)", "t TIMESTAMP, PRIMARY KEY (id) NOT ENFORCED)")
             + "INSERT INTO output SELECT id FROM events JOIN rates USING (id) WHERE t <= CURRENT_TIMESTAMP";
     ScriptRequest request =
-        new ScriptRequest("job", script, Map.of(), directory.toString(), 0, List.of(), true);
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0, List.of(), true, 0);
 
     assertThat(
             ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory))
@@ -142,5 +142,27 @@ class RefusalTest {
   void neverReadsStringAsOperator() {
     assertThatThrownBy(() -> LocalJobRunner.runScript("SELECT 7 * '$div' * 2", directory))
         .isInstanceOf(KeelsonException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, TIMESTAMP_TZ", "0, TIMESTAMP"})
+  void keepsTimestampTypesOfResumedJob(int sqlVersion, String expectedKind) {
+    String script =
+        DECLARATIONS.replace("t TIMESTAMP", "t TIMESTAMP_LTZ")
+            + """
+   CREATE TABLE times WITH ('connector' = 'delta', 'path' = 'times');
+   INSERT INTO times SELECT TO_TIMESTAMP(id) AS instant, window_start
+   FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' HOUR))""";
+    ScriptRequest request =
+        new ScriptRequest(
+            "job", script, Map.of(), directory.toString(), 0, List.of(), false, sqlVersion);
+
+    assertThat(
+            ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory))
+                .getSinks(0)
+                .getTable()
+                .getColumnsList())
+        .extracting(column -> column.getType().getKind())
+        .containsExactly(expectedKind, expectedKind);
   }
 }

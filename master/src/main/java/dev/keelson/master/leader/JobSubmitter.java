@@ -24,6 +24,7 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
+import dev.keelson.spi.function.SqlVersions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -146,6 +147,13 @@ public final class JobSubmitter {
     return job.getJobId();
   }
 
+  private int getSqlVersion(SubmitJobRequest request) {
+    String resumedJobId = request.resumeJobId();
+    return resumedJobId == null
+        ? SqlVersions.CURRENT
+        : StatusReporter.getJob(context, resumedJobId).getSubmission().getSqlVersion();
+  }
+
   private void createJob(
       String jobId,
       Instant now,
@@ -174,7 +182,8 @@ public final class JobSubmitter {
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             StatefulOperator.listIds(checkpoint),
-            streamAdmission.resumesUnchangedScript(request));
+            streamAdmission.resumesUnchangedScript(request),
+            getSqlVersion(request));
     JobPlan plan =
         inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
     plan = streamAdmission.adaptSinks(request, plan, checkpoint);
@@ -194,6 +203,7 @@ public final class JobSubmitter {
             .setRequestId(request.requestId())
             .setRequestDigest(digests.computeRequestDigest(request))
             .setIsStream(plan.hasStream())
+            .setSqlVersion(script.sqlVersion())
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());

@@ -187,11 +187,10 @@ final class AggregateBinder {
     }
     SqlWindow definition = scope.windows().resolveWindow(windowOrName);
     List<SortItem> orderItems = SortItem.parseItems(definition.getOrderList());
-    List<RexNode> orderKeys =
-        orderItems.stream().map(item -> expressions.bindExpression(item.key())).toList();
+    List<RexNode> orderKeys = orderItems.stream().map(item -> bindWindowKey(item.key())).toList();
     Signature signature = resolveSignature();
     List<RexNode> operands = new ArrayList<>();
-    definition.getPartitionList().forEach(key -> operands.add(expressions.bindExpression(key)));
+    definition.getPartitionList().forEach(key -> operands.add(bindWindowKey(key)));
     operands.addAll(orderKeys);
     operands.addAll(signature.arguments());
     if (signature.function().requiresGroupOrder() == Optionality.MANDATORY) {
@@ -213,6 +212,13 @@ final class AggregateBinder {
             SortItem.listOrders(orderItems),
             new FrameBinder(definition, orderKeys, expressions).bindFrame(signature.function())),
         operands);
+  }
+
+  /** A key in the WINDOW clause sees no aliases, whichever clause uses its window. */
+  private RexNode bindWindowKey(SqlNode key) {
+    return scope.windows().listKeys().contains(key)
+        ? new ExpressionBinder(scope.addAliases(List.of(), _ -> true)).bindExpression(key)
+        : expressions.bindExpression(key);
   }
 
   private RexNode bindPercentileKey() {

@@ -47,8 +47,9 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
     String name = item.name.getSimple();
     QueryContext innerContext = context.createScope(Namespace.EMPTY).createInnerContext();
     BoundQuery query =
-        item.recursive.booleanValue() && item.query.getKind() == SqlKind.UNION
-            ? bindRecursion(item, innerContext)
+        item.recursive.booleanValue()
+            ? bindRecursiveQuery(
+                item, item.query, innerContext.addCommonTable(createMisplacedReference(item)))
             : renameColumns(QueryBinder.bindQuery(item.query, innerContext), item);
     List<RexNode> arguments = innerContext.parameters().getArguments();
     if (arguments.isEmpty()) {
@@ -81,11 +82,41 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
   }
 
   /**
+   * Hides any table with the name of the recursive {@code item} where the item cannot read itself.
+   */
+  private static CommonTable createMisplacedReference(SqlWithItem item) {
+    return new CommonTable(
+        item.name.getSimple(),
+        _ -> {
+          throw new BindException(
+              item,
+              "%s may read itself only in the last operand of a UNION that has no ORDER BY or LIMIT"
+                  .formatted(item.name));
+        });
+  }
+
+  private static BoundQuery bindRecursiveQuery(
+      SqlWithItem item, SqlNode query, QueryContext context) {
+    if (query instanceof SqlWith with
+        && with.withList.stream()
+            .noneMatch(
+                inner ->
+                    ((SqlWithItem) inner)
+                        .name
+                        .getSimple()
+                        .equalsIgnoreCase(item.name.getSimple()))) {
+      return bindRecursiveQuery(item, with.body, bindItems(with, context));
+    }
+    return query.getKind() == SqlKind.UNION
+        ? bindRecursion(item, (SqlCall) query, context)
+        : renameColumns(QueryBinder.bindQuery(query, context), item);
+  }
+
+  /**
    * The first operand of the union determines the types, as in PostgreSQL. If the second does not
    * read the item, the item is an ordinary union.
    */
-  private static BoundQuery bindRecursion(SqlWithItem item, QueryContext context) {
-    SqlCall union = (SqlCall) item.query;
+  private static BoundQuery bindRecursion(SqlWithItem item, SqlCall union, QueryContext context) {
     BoundQuery first = renameColumns(QueryBinder.bindQuery(union.operand(0), context), item);
     // The engine's types have no string length, so the second operand may give longer strings.
     List<DataType> anchorTypes = first.getTypes().stream().map(TypeMapping::toDataType).toList();

@@ -12,6 +12,9 @@ public interface Environment {
 
   SqlOperatorTable getOperators();
 
+  /** Returns one of {@link dev.keelson.spi.function.SqlVersions}. */
+  int getSqlVersion();
+
   /** Returns a number above 0 that no other WITH RECURSIVE of the script has. */
   long allocateRecursionId();
 }

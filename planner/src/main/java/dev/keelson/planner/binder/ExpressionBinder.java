@@ -7,6 +7,8 @@ import dev.keelson.planner.expression.CastTargets;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +17,6 @@ import java.util.regex.Pattern;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -26,6 +27,7 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 
@@ -158,13 +160,19 @@ final class ExpressionBinder {
       return new BoundValue(
           ScalarConverter.selectField(bindExpression(call.operand(0)), call.operand(1)), position);
     }
-    return call.getOperator().createCall(position, bindOperands(call.getOperandList()));
+    SqlCall bound = call.getOperator().createCall(position, bindOperands(call.getOperandList()));
+    if (BuiltInScalar.getBySqlName(name).hasProperty(FunctionProperty.NONDETERMINISTIC)) {
+      return new BoundValue(
+          RexNodes.addTag(new Operation.RandomCall(position), converter.convertExpression(bound)),
+          position);
+    }
+    return InstantFunctions.castIfInstant(bound, scope.context());
   }
 
   /** {@code (a, b) IS [NOT] NULL} is true if the same test is true of each field. */
   private RexNode bindRowNullTest(SqlCall test) {
-    return RexUtil.composeConjunction(
-        ScalarConverter.BUILDER,
+    return RexNodes.combineTerms(
+        SqlStdOperatorTable.AND,
         test.<SqlCall>operand(0).getOperandList().stream()
             .map(
                 field ->

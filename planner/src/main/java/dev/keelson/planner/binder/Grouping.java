@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
@@ -32,16 +33,36 @@ final class Grouping {
   private final List<Column> outputs;
   private final ExpressionBinder expressions;
   private final List<RexNode> keys = new ArrayList<>();
+  private final List<RexNode> untaggedKeys = new ArrayList<>();
   private final List<RexCall> calls = new IndexedList<>(List.of());
+  private final boolean hasGroupingSets;
   private final List<ImmutableBitSet> groupingSets;
 
   /** Binds the elements of GROUP BY. Without any, all rows form one group. */
   Grouping(BoundRelation input, List<SqlNode> elements, Scope scope, List<Column> outputs) {
     this.input = input;
     this.outputs = outputs;
+    this.hasGroupingSets = hasGroupingSets(elements);
     this.expressions = new ExpressionBinder(scope.addAliases(outputs, _ -> true));
     this.groupingSets =
         ImmutableBitSet.ORDERING.sortedCopy(multiplyElements(elements, this::bindElement));
+  }
+
+  /** Returns whether the elements of GROUP BY may omit a key from some groups. */
+  static boolean hasGroupingSets(List<SqlNode> elements) {
+    Set<SqlKind> kinds =
+        Set.of(SqlKind.GROUP_BY_DISTINCT, SqlKind.GROUPING_SETS, SqlKind.CUBE, SqlKind.ROLLUP);
+    return elements.stream().anyMatch(element -> element.isA(kinds));
+  }
+
+  /** Returns whether {@code value} reads no field, aggregate or window function. */
+  static boolean isIndependentOfInput(RexNode value) {
+    return RexNodes.findFields(List.of(value)).isEmpty() && isScalar(value);
+  }
+
+  private static boolean isScalar(RexNode value) {
+    return !RexNodes.hasCall(value, Operation.Aggregation.class)
+        && !RexNodes.hasCall(value, Operation.WindowFunction.class);
   }
 
   /** Returns every union that takes one set from each element. */
@@ -93,15 +114,44 @@ final class Grouping {
     if (SqlUtil.isCallTo(node, SyntaxOperators.GROUP_BY_ALL)) {
       return ImmutableBitSet.of(
           Column.listValues(outputs).stream()
-              .filter(value -> !RexNodes.hasCall(value, Operation.Aggregation.class))
-              .filter(value -> !RexNodes.hasCall(value, Operation.WindowFunction.class))
-              .map(value -> Nodes.findOrAdd(keys, value))
+              .filter(Grouping::isScalar)
+              .map(this::addKey)
               .toList());
     }
     RexNode key =
         SelectList.findByOrdinal(outputs, node).orElseGet(() -> expressions.bindExpression(node));
-    return ImmutableBitSet.of(
-        Nodes.findOrAdd(keys, ExpressionBinder.requireScalar(key, "GROUP BY")));
+    return ImmutableBitSet.of(addKey(ExpressionBinder.requireScalar(key, "GROUP BY")));
+  }
+
+  private int addKey(RexNode key) {
+    int index = findKeyIndex(key);
+    if (index >= 0) {
+      return index;
+    }
+    keys.add(key);
+    untaggedKeys.add(RexNodes.removeTags(key));
+    return keys.size() - 1;
+  }
+
+  /**
+   * Returns the index of the key with the text of {@code node}, or -1. Two tagged outputs are never
+   * the same key.
+   */
+  private int findKeyIndex(RexNode node) {
+    int index = keys.indexOf(node);
+    if (index >= 0 || (keys.equals(untaggedKeys) && !isTaggedOutput(node))) {
+      return index;
+    }
+    RexNode untagged = RexNodes.removeTags(node);
+    return IntStream.range(0, keys.size())
+        .filter(key -> untaggedKeys.get(key).equals(untagged))
+        .filter(key -> !isTaggedOutput(node) || !isTaggedOutput(keys.get(key)))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static boolean isTaggedOutput(RexNode node) {
+    return RexNodes.findOperation(node) instanceof Operation.Output;
   }
 
   boolean isKey(Column column) {
@@ -110,12 +160,21 @@ final class Grouping {
 
   /** Returns the aggregation, with every call that {@link #rewriteExpression} has met. */
   BoundRelation createAggregate() {
-    return new BoundRelation.Aggregate(input, List.copyOf(keys), groupingSets, List.copyOf(calls));
+    List<RexNode> values = new ArrayList<>(keys);
+    values.addAll(calls);
+    BoundRelation rows = SharedOutputs.computeScalarOutputs(input, values);
+    return new BoundRelation.Aggregate(
+        rows,
+        List.copyOf(values.subList(0, keys.size())),
+        groupingSets,
+        values.stream().skip(keys.size()).map(RexCall.class::cast).toList());
   }
 
   /** Converts an expression over the input row to one over the keys and the aggregates' results. */
   RexNode rewriteExpression(RexNode expression) {
+    // With grouping sets, a literal that is an output has a tag.
     return findKey(expression)
+        .filter(_ -> !hasGroupingSets)
         .orElseGet(() -> RexNodes.replaceNodes(expression, this::findGroupValue));
   }
 
@@ -124,8 +183,12 @@ final class Grouping {
     if (node instanceof RexLiteral) {
       return Optional.of(node);
     }
-    if (keys.contains(node)) {
-      return findKey(node);
+    Optional<RexNode> key = findKey(node);
+    if (key.isPresent()) {
+      return key;
+    }
+    if (isTaggedOutput(node) && isIndependentOfInput(node)) {
+      return Optional.of(node);
     }
     if (RexNodes.findOperation(node) instanceof Operation.Aggregation aggregation) {
       RexCall call = (RexCall) node;
@@ -141,12 +204,15 @@ final class Grouping {
               .allMatch(value -> NotNullAnalysis.isNotNull(value, input))) {
         call = call.clone(call.getType(), operands.subList(argumentCount, operands.size()));
       }
-      if (aggregation.function().getKind() == SqlKind.GROUPING
-          && (aggregation.hasFilter() || !keys.containsAll(call.getOperands()))) {
-        throw new BindException(
-            ErrorCode.INVALID_SQL,
-            call.getParserPosition(),
-            "GROUPING takes only keys of GROUP BY");
+      if (aggregation.function().getKind() == SqlKind.GROUPING) {
+        List<Integer> keyIndexes = operands.stream().map(this::findKeyIndex).toList();
+        if (aggregation.hasFilter() || keyIndexes.contains(-1)) {
+          throw new BindException(
+              ErrorCode.INVALID_SQL,
+              call.getParserPosition(),
+              "GROUPING takes only keys of GROUP BY");
+        }
+        call = call.clone(call.getType(), keyIndexes.stream().map(keys::get).toList());
       }
       return Optional.of(
           new RexInputRef(keys.size() + Nodes.findOrAdd(calls, call), call.getType()));
@@ -162,8 +228,22 @@ final class Grouping {
   }
 
   private Optional<RexNode> findKey(RexNode node) {
-    int index = keys.indexOf(node);
-    return index < 0 ? Optional.empty() : Optional.of(new RexInputRef(index, node.getType()));
+    int index = findKeyIndex(node);
+    return index < 0 || isOtherExpression(node, keys.get(index))
+        ? Optional.empty()
+        : Optional.of(new RexInputRef(index, ScalarConverter.toNullable(node.getType())));
+  }
+
+  /**
+   * Calcite finds {@code a < b} equal to {@code b > a}, and an IN list equal to its comparisons.
+   * That matters only if {@code node} can be computed from other keys, which are NULL in other
+   * grouping sets than {@code key}.
+   */
+  private boolean isOtherExpression(RexNode node, RexNode key) {
+    return hasGroupingSets
+        && keys.containsAll(RexNodes.findNodes(List.of(node), RexInputRef.class::isInstance))
+        && !ColumnReference.listWrittenOperands(node)
+            .equals(ColumnReference.listWrittenOperands(key));
   }
 
   /**
@@ -173,7 +253,11 @@ final class Grouping {
     for (RexNode key : keys) {
       List<RexNode> terms = key.isA(call.getKind()) ? ((RexCall) key).getOperands() : List.of();
       int start = Collections.indexOfSubList(call.getOperands(), terms);
-      if (terms.size() > 1 && start >= 0) {
+      if (terms.size() > 1
+          && start >= 0
+          && !isOtherExpression(
+              call.clone(call.getType(), call.getOperands().subList(start, start + terms.size())),
+              key)) {
         List<RexNode> operands = new ArrayList<>(call.getOperands());
         operands.subList(start, start + terms.size()).clear();
         operands.add(start, key);

@@ -1,6 +1,5 @@
 package dev.keelson.planner.binder;
 
-import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
@@ -16,9 +16,9 @@ import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
@@ -61,22 +61,34 @@ final class JoinBinder {
     if (join.getConditionType() != JoinConditionType.ON) {
       throw BindException.createUnsupported(join, "A semi or anti join without ON");
     }
-    SqlParserPos position = join.getParserPosition();
-    SqlNode matches =
-        SyntaxNodes.createSelect(
-            position,
-            List.of(SqlLiteral.createBoolean(true, position)),
-            join.getRight(),
-            join.getCondition());
-    SqlNode exists = SqlStdOperatorTable.EXISTS.createCall(position, matches);
-    SqlNode condition =
-        join.getJoinType() == JoinType.LEFT_ANTI_JOIN
-            ? SqlStdOperatorTable.NOT.createCall(position, exists)
-            : exists;
     return new FromItem(
-        new BoundRelation.Filter(left.relation(), bindCondition(condition, left.namespace())),
+        new BoundRelation.Filter(
+            left.relation(), bindCondition(this::bindMatchTest, left.namespace())),
         left.namespace(),
         left.firstJoinedField());
+  }
+
+  private RexNode bindMatchTest(Namespace leftNames) {
+    SqlParserPos position = join.getParserPosition();
+    QueryContext context = from.context().createScope(leftNames).createInnerContext();
+    FromItem right = FromBinder.bindClause(join.getRight(), context);
+    RexNode condition =
+        bindOnClause(context.createScope(right.namespace().addConflictingColumns(leftNames)));
+    RexNode exists =
+        RexNodes.createCall(
+            position,
+            ScalarConverter.BOOLEAN,
+            new Operation.Subquery(
+                SqlKind.EXISTS,
+                RexNodes.isTrueLiteral(condition)
+                    ? right.relation()
+                    : new BoundRelation.Filter(right.relation(), condition),
+                0),
+            context.parameters().getArguments());
+    ExpressionBinder.requireScalar(exists, "ON");
+    return join.getJoinType() == JoinType.LEFT_ANTI_JOIN
+        ? converter.convertCall(SqlStdOperatorTable.NOT, position, List.of(exists))
+        : exists;
   }
 
   private FromItem joinInputs(JoinNode.Type type) {
@@ -93,11 +105,15 @@ final class JoinBinder {
     Namespace namespace = left.namespace().appendNamespace(right.namespace());
     List<RexNode> conjuncts = new ArrayList<>();
     if (join.getConditionType() == JoinConditionType.ON) {
-      conjuncts.add(bindCondition(Objects.requireNonNull(join.getCondition()), namespace));
+      conjuncts.add(
+          bindCondition(names -> bindOnClause(from.context().createScope(names)), namespace));
     } else {
       namespace = mergeColumns(namespace, listCommonNames(right.namespace()), conjuncts);
     }
-    RexNode condition = RexUtil.composeConjunction(ScalarConverter.BUILDER, conjuncts);
+    RexNode condition =
+        conjuncts.isEmpty()
+            ? ScalarConverter.BUILDER.makeLiteral(true)
+            : RexNodes.combineTerms(SqlStdOperatorTable.AND, conjuncts);
     return new FromItem(
         parameters.getArguments().isEmpty()
             ? new BoundRelation.Join(
@@ -113,21 +129,22 @@ final class JoinBinder {
    * In standard SQL, ON does not see the tables before a comma. They become visible only if the
    * condition is invalid without them.
    */
-  private RexNode bindCondition(SqlNode condition, Namespace namespace) {
+  private RexNode bindCondition(Function<Namespace, RexNode> bindInNamespace, Namespace namespace) {
     if (left.firstJoinedField() > 0) {
       Runnable rollback = from.context().parameters().createRollback();
       try {
-        return bindInNamespace(condition, namespace.hideFieldsBefore(left.firstJoinedField()));
+        return bindInNamespace.apply(namespace.hideFieldsBefore(left.firstJoinedField()));
       } catch (BindException e) {
         rollback.run();
       }
     }
-    return bindInNamespace(condition, namespace);
+    return bindInNamespace.apply(namespace);
   }
 
-  private RexNode bindInNamespace(SqlNode condition, Namespace namespace) {
+  private RexNode bindOnClause(Scope scope) {
     return ExpressionBinder.requireScalar(
-        new ExpressionBinder(from.context().createScope(namespace)).bindCondition(condition, "ON"),
+        new ExpressionBinder(scope)
+            .bindCondition(Objects.requireNonNull(join.getCondition()), "ON"),
         "ON");
   }
 
@@ -135,12 +152,20 @@ final class JoinBinder {
     if (join.getCondition() instanceof SqlNodeList names) {
       return names.stream().map(SqlIdentifier.class::cast).toList();
     }
-    return left.namespace().columns().stream()
-        .filter(
-            column ->
-                join.isNatural()
-                    && right.columns().stream().anyMatch(other -> other.hasName(column.name())))
-        .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
+    List<String> commonNames =
+        left.namespace().columns().stream()
+            .map(Column::name)
+            .filter(name -> join.isNatural() && right.hasColumn(name))
+            .toList();
+    if (!commonNames.isEmpty() && commonNames.stream().allMatch(SqlUtil::isGeneratedAlias)) {
+      throw new BindException(
+          join,
+          "The inputs of NATURAL JOIN have only the generated names %s in common; give each column an alias"
+              .formatted(commonNames));
+    }
+    return commonNames.stream()
+        .filter(name -> !SqlUtil.isGeneratedAlias(name))
+        .map(name -> new SqlIdentifier(name, join.getParserPosition()))
         .toList();
   }
 
@@ -181,10 +206,10 @@ final class JoinBinder {
 
   private BoundRelation createLateralJoin(
       JoinNode.Type type, BoundRelation right, RexNode condition, Parameters parameters) {
-    if (type == JoinNode.Type.INNER || condition.isAlwaysTrue()) {
+    if (type == JoinNode.Type.INNER || RexNodes.isTrueLiteral(condition)) {
       BoundRelation rows =
           new BoundRelation.LateralJoin(type, left.relation(), right, parameters.getArguments());
-      return condition.isAlwaysTrue() ? rows : new BoundRelation.Filter(rows, condition);
+      return RexNodes.isTrueLiteral(condition) ? rows : new BoundRelation.Filter(rows, condition);
     }
     // The condition of a left join filters the right input, which gets the left row as parameters.
     BoundRelation matches =

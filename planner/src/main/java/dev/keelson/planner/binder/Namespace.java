@@ -56,6 +56,20 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
         fieldCount + right.fieldCount);
   }
 
+  /** Returns this namespace, in which each name that {@code other} also has is ambiguous. */
+  Namespace addConflictingColumns(Namespace other) {
+    return new Namespace(
+        appendNamespace(other).columns().stream()
+            .filter(column -> hasColumn(column.name()))
+            .toList(),
+        tables,
+        fieldCount);
+  }
+
+  boolean hasColumn(String name) {
+    return columns.stream().anyMatch(column -> column.hasName(name));
+  }
+
   /** Returns the names of the fields from {@code firstField} on. */
   Namespace hideFieldsBefore(int firstField) {
     Predicate<Column> isVisible =

@@ -50,6 +50,9 @@ final class NotNullAnalysis {
 
   private static boolean isCallNotNull(RexCall call, BoundRelation input) {
     List<RexNode> operands = call.getOperands();
+    if (RexNodes.findOperation(call) instanceof Operation.Tag) {
+      return isNotNull(operands.getFirst(), input);
+    }
     return switch (call.getKind()) {
       case IS_NULL, IS_NOT_NULL -> true;
       case COALESCE, NVL -> operands.stream().anyMatch(operand -> isNotNull(operand, input));

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlCall;
@@ -62,7 +63,7 @@ final class PivotBinder {
         Nodes.concatenate(keys, cells));
   }
 
-  /** Returns {@code call FILTER (WHERE axes = values)}. */
+  /** Returns {@code call FILTER (WHERE axes = values)}. A NULL value matches NULL. */
   private RexNode bindCell(SqlNode call, SqlNodeList axes, SqlNodeList values) {
     requireSize(values, axes.size());
     SqlParserPos position = values.getParserPosition();
@@ -73,7 +74,10 @@ final class PivotBinder {
       condition =
           SqlUtil.andExpressions(
               condition,
-              SqlStdOperatorTable.EQUALS.createCall(position, axes.get(index), values.get(index)));
+              RexLiteral.isNullLiteral(expressions.bindExpression(values.get(index)))
+                  ? SqlStdOperatorTable.IS_NULL.createCall(position, axes.get(index))
+                  : SqlStdOperatorTable.EQUALS.createCall(
+                      position, axes.get(index), values.get(index)));
     }
     RexNode cell =
         expressions.bindExpression(
@@ -140,7 +144,7 @@ final class PivotBinder {
             .toList();
     return new BoundQuery(
         new BoundRelation.Filter(
-            query.relation(), RexUtil.composeDisjunction(ScalarConverter.BUILDER, presenceTests)),
+            query.relation(), RexNodes.combineTerms(SqlStdOperatorTable.OR, presenceTests)),
         query.columns());
   }
 

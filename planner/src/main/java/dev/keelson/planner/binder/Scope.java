@@ -72,6 +72,10 @@ record Scope(
     Optional<Column> column =
         isQualified ? findQualifiedColumn(name) : findColumn(name.getComponent(0), lookup);
     if (column.isEmpty()) {
+      if (isQualified && namespace.findTable(name.names.getFirst()).isPresent()) {
+        // A table hides an outer table with its name, also for the columns that it lacks.
+        return Optional.empty();
+      }
       return Optional.ofNullable(context.outerScope())
           .flatMap(outerScope -> outerScope.findValue(name, lookup))
           .map(context.parameters()::addParameter);

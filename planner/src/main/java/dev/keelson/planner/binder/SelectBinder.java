@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   private final SqlSelect select;
   private final Scope scope;
+  private final SelectList selectList;
   private final List<Column> outputs;
 
   /** The outputs, then the sort keys that are no outputs, over the fields of {@link #relation}. */
@@ -40,8 +41,32 @@ final class SelectBinder {
     this.relation = from.relation();
     this.scope =
         context.createScope(from.namespace()).addWindows(new NamedWindows(select.getWindowList()));
-    this.outputs = SelectList.bindItems(select.getSelectList(), scope);
+    this.selectList = SelectList.bindItems(select.getSelectList(), scope);
+    this.outputs =
+        tagOutputs(selectList.getOutputs(), Grouping.hasGroupingSets(listGroupElements()));
     this.values = new ArrayList<>(Column.listValues(outputs));
+  }
+
+  private List<SqlNode> listGroupElements() {
+    return Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
+  }
+
+  /**
+   * Tags the outputs that an equal expression cannot replace: a nondeterministic one, and a
+   * constant that is NULL in some grouping sets only if it is a key.
+   */
+  private static List<Column> tagOutputs(List<Column> columns, boolean hasGroupingSets) {
+    List<Column> tagged = new ArrayList<>();
+    for (Column column : columns) {
+      RexNode value = column.value();
+      tagged.add(
+          !RexNodes.isDeterministic(value)
+                  || (hasGroupingSets && Grouping.isIndependentOfInput(value))
+              ? new Column(
+                  column.name(), RexNodes.addTag(new Operation.Output(tagged.size()), value))
+              : column);
+    }
+    return tagged;
   }
 
   BoundQuery bindSelect(@Nullable SqlOrderBy orderBy) {
@@ -62,6 +87,8 @@ final class SelectBinder {
     if (isAggregation()) {
       addAggregate();
     }
+    relation = SharedOutputs.computeScalarOutputs(relation, values);
+    relation = SharedOutputs.computeWindowOutputs(relation, values);
     if (qualify != null) {
       addProject(List.copyOf(values));
       addFilter(values.removeLast());
@@ -84,15 +111,26 @@ final class SelectBinder {
     }
     return BoundQuery.createQuery(
         new BoundRelation.Project(relation, List.copyOf(values.subList(0, outputs.size()))),
-        outputs);
+        selectList.listResultColumns());
   }
 
   private int addSortKey(SqlNode key, ExpressionBinder expressions) {
+    RexNode value =
+        SelectList.findByOrdinal(outputs, key).orElseGet(() -> expressions.bindExpression(key));
+    // As in PostgreSQL, a key with the text of an output is that output, even if it is random.
+    RexNode untagged = RexNodes.removeTags(value);
     int index =
         Nodes.findOrAdd(
             values,
-            SelectList.findByOrdinal(outputs, key)
-                .orElseGet(() -> expressions.bindExpression(key)));
+            values.contains(value)
+                ? value
+                : values.stream()
+                    .filter(
+                        other ->
+                            !RexNodes.hasCall(value, Operation.Output.class)
+                                && RexNodes.removeTags(other).equals(untagged))
+                    .findFirst()
+                    .orElse(value));
     if (select.isDistinct() && index >= outputs.size()) {
       throw new BindException(
           key, "With SELECT DISTINCT, each key of ORDER BY must be in the select list");
@@ -113,12 +151,7 @@ final class SelectBinder {
   }
 
   private void addAggregate() {
-    Grouping grouping =
-        new Grouping(
-            relation,
-            Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY),
-            scope,
-            outputs);
+    Grouping grouping = new Grouping(relation, listGroupElements(), scope, outputs);
     values.replaceAll(grouping::rewriteExpression);
     Optional<RexNode> having =
         Optional.ofNullable(select.getHaving())
@@ -129,11 +162,15 @@ final class SelectBinder {
             .map(condition -> ExpressionBinder.requireNoWindowFunction(condition, "HAVING"))
             .map(grouping::rewriteExpression);
     relation = grouping.createAggregate();
-    having.ifPresent(this::addFilter);
+    if (having.isPresent()) {
+      values.add(having.get());
+      relation = SharedOutputs.computeScalarOutputs(relation, values);
+      addFilter(values.removeLast());
+    }
   }
 
   private void addFilter(RexNode condition) {
-    if (!condition.isAlwaysTrue()) {
+    if (!RexNodes.isTrueLiteral(condition)) {
       relation = new BoundRelation.Filter(relation, condition);
     }
   }

@@ -3,42 +3,105 @@ package dev.keelson.planner.binder;
 import dev.keelson.columnar.Cancellation;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlStarExclude;
 import org.apache.calcite.sql.SqlStarReplace;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Binds and names the outputs of one SELECT, and expands its stars. */
 final class SelectList {
   private final Scope scope;
   private final ExpressionBinder expressions;
   private final List<Column> outputs = new ArrayList<>();
-  private final Set<String> usedNames = new HashSet<>();
+
+  /** The indexes of the outputs that a star has added. */
+  private final BitSet starOutputs = new BitSet();
+
+  /**
+   * By output index, the name of the column from which an expression without an alias takes its
+   * value.
+   */
+  private final Map<Integer, String> derivedNames = new TreeMap<>();
 
   private SelectList(Scope scope) {
     this.scope = scope;
     this.expressions = new ExpressionBinder(scope);
   }
 
-  static List<Column> bindItems(List<SqlNode> items, Scope scope) {
+  static SelectList bindItems(List<SqlNode> items, Scope scope) {
     SelectList list = new SelectList(scope);
     items.forEach(list::addItem);
     if (list.outputs.isEmpty()) {
       throw new BindException(items.getFirst(), "The select list has no columns");
     }
-    return list.outputs;
+    list.renameRepeatedStarOutputs();
+    return list;
+  }
+
+  /** Returns the outputs under the names that the other clauses of the SELECT see. */
+  List<Column> getOutputs() {
+    return outputs;
+  }
+
+  /**
+   * Returns the outputs under the names that an enclosing query sees. A derived name is no alias,
+   * so it hides no column within the SELECT, and it yields to another output with that name.
+   */
+  List<Column> listResultColumns() {
+    List<Column> columns = new ArrayList<>(outputs);
+    Set<String> names = collectNames();
+    derivedNames.forEach(
+        (index, name) -> {
+          if (names.add(name)) {
+            columns.set(index, new Column(name, columns.get(index).value()));
+          }
+        });
+    return columns;
+  }
+
+  private Set<String> collectNames() {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    outputs.forEach(output -> names.add(output.name()));
+    return names;
+  }
+
+  /**
+   * As in PostgreSQL, a cast, a subscript, a subquery and the ELSE of a CASE keep a column's name.
+   */
+  private static Optional<String> deriveName(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlIdentifier name when !name.isStar() -> Optional.of(name.names.getLast());
+      case SqlCase choice -> deriveName(choice.getElseOperand());
+      case SqlSelect select -> deriveName(select.getSelectList().getFirst());
+      case SqlWith with -> deriveName(with.body);
+      case SqlCall call ->
+          switch (call.getKind()) {
+            case CAST, SAFE_CAST, ITEM, ORDER_BY, UNION, INTERSECT, EXCEPT ->
+                deriveName(call.operand(0));
+            case AS, DOT -> deriveName(call.operand(1));
+            default -> Optional.empty();
+          };
+      case null, default -> Optional.empty();
+    };
   }
 
   /** Returns the output that {@code key} refers to if it is a number, as in {@code ORDER BY 1}. */
@@ -72,10 +135,12 @@ final class SelectList {
       default -> {
         RexNode value = expressions.bindExpression(SqlUtil.stripAs(item));
         String name = SqlValidatorUtil.alias(item, outputs.size());
+        if (SqlValidatorUtil.alias(item) == null) {
+          deriveName(item).ifPresent(derived -> derivedNames.put(outputs.size(), derived));
+        }
         outputs.add(
             new Column(
                 item instanceof SqlIdentifier ? findDeclaredName(name, value) : name, value));
-        usedNames.add(outputs.getLast().name());
       }
     }
   }
@@ -92,13 +157,26 @@ final class SelectList {
         .orElse(name);
   }
 
-  /** A repeated name gets a numeric suffix, so that a view can select all columns of a join. */
   private void addStarColumns(List<Column> columns) {
-    for (Column column : columns) {
+    starOutputs.set(outputs.size(), outputs.size() + columns.size());
+    outputs.addAll(columns);
+  }
+
+  /**
+   * A repeated name gets a numeric suffix, so that a view can select all columns of a join. The new
+   * name differs from those of all outputs, also of the later ones.
+   */
+  private void renameRepeatedStarOutputs() {
+    Set<String> allNames = collectNames();
+    Set<String> earlierNames = new HashSet<>();
+    for (int index = 0; index < outputs.size(); index++) {
       Cancellation.checkInterrupt();
-      String name =
-          SqlValidatorUtil.uniquify(column.name(), usedNames, SqlValidatorUtil.EXPR_SUGGESTER);
-      outputs.add(new Column(name, column.value()));
+      Column output = outputs.get(index);
+      if (!earlierNames.add(output.name()) && starOutputs.get(index)) {
+        String name =
+            SqlValidatorUtil.uniquify(output.name(), allNames, SqlValidatorUtil.EXPR_SUGGESTER);
+        outputs.set(index, new Column(name, output.value()));
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.BoundRelation.TimeWindowKind;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -91,13 +92,20 @@ final class TimeWindowBinder {
                         : listParameters().contains(name))
             .map(name -> expressions.bindExpression(getArgument(name)))
             .toList();
-    RelDataType boundType = TypeMapping.toCalciteType(DataType.TIMESTAMP);
+    int timeField = findField(input, timeColumns.getFirst());
+    boolean isInstant =
+        context.environment().getSqlVersion() > SqlVersions.INITIAL
+            && TypeMapping.toDataType(input.getTypes().get(timeField))
+                .equals(DataType.TIMESTAMP_TZ);
+    RelDataType boundType =
+        TypeMapping.toCalciteType(isInstant ? DataType.TIMESTAMP_TZ : DataType.TIMESTAMP);
     return BoundQuery.createQuery(
         new BoundRelation.TimeWindows(
             kind,
             input.relation(),
             input.columns().size(),
-            findField(input, timeColumns.getFirst()),
+            timeField,
+            boundType,
             keys.stream().map(key -> findField(input, key)).toList(),
             intervals),
         Nodes.concatenate(

@@ -132,7 +132,7 @@ final class CallTranslator {
           extractField(function.name(), arguments.getFirst());
       case DAYOFMONTH -> extractField("DAY", arguments.getFirst());
       case DAYOFYEAR -> extractField("DOY", arguments.getFirst());
-      case DATE -> createCast(operands.getFirst(), type);
+      case DATE -> translateDate(type, operands);
       case TIMEZONE -> translateZoneShift(type, operands.getFirst(), operands.getLast());
       case AT_TIME_ZONE -> translateZoneShift(type, operands.getLast(), operands.getFirst());
       case OVERLAPS -> translateOverlaps(arguments);
@@ -146,6 +146,17 @@ final class CallTranslator {
               Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
       default -> NestedCalls.translateCall(function, type, arguments);
     };
+  }
+
+  /** Calcite's DATE also has overloads with a zone, and with a year, a month and a day. */
+  private static Expression translateDate(TypeDescriptor type, List<Expression> operands) {
+    if (operands.size() != 1) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "DATE has %d arguments; expected 1. Use DATE(t AT TIME ZONE zone) or MAKE_DATE(year, month, day)"
+              .formatted(operands.size()));
+    }
+    return createCast(operands.getFirst(), type);
   }
 
   /** The optional argument is the number of fractional digits to keep. */

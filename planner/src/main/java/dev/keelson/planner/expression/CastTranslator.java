@@ -27,6 +27,7 @@ final class CastTranslator {
     }
     // A DECIMAL quotient is computed in the target type, so it is rounded only once.
     if (cast.getKind() == SqlKind.CAST
+        && cast.getOperands().getFirst().isA(SqlKind.DIVIDE)
         && Expressions.isCall(value, BuiltInScalar.DIVIDE)
         && Expressions.getTypeKind(value.getType()) == TypeKind.DECIMAL
         && Expressions.getTypeKind(type) == TypeKind.DECIMAL) {

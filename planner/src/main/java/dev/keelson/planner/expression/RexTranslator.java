@@ -6,6 +6,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.planner.script.QueryText;
 import dev.keelson.protocol.plan.Expression;
@@ -132,6 +133,8 @@ public final class RexTranslator {
     return switch (node) {
       case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
       case RexInputRef _ -> scope.resolveReference(node);
+      case RexCall call when RexNodes.findOperation(call) instanceof Operation.Tag ->
+          translateNode(call.getOperands().getFirst(), scope, calls);
       case RexCall call when RexNodes.findOperation(call) != null -> scope.resolveReference(node);
       case RexFieldAccess access ->
           Expressions.createCall(

@@ -57,7 +57,7 @@ public final class JobCompiler {
   private final ScriptRequest request;
 
   private final ConnectorRegistry connectors;
-  private final Catalog catalog = new Catalog(this::readsUnboundedTable);
+  private final Catalog catalog;
   private final List<Table> tables = new ArrayList<>();
   private final Map<LogicalNode, TableSource> scanSources = new HashMap<>();
   private final JobSettings.Builder settings = JobSettings.newBuilder();
@@ -75,6 +75,7 @@ public final class JobCompiler {
 
   public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
+    this.catalog = new Catalog(this::readsUnboundedTable, request.sqlVersion());
     this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
 
     this.connectors = new ConnectorRegistry(context.withPlannedJob(request.jobId()));

@@ -76,6 +76,7 @@ public sealed interface BoundRelation {
       BoundRelation input,
       int inputFieldCount,
       int timeField,
+      RelDataType boundType,
       List<Integer> keyFields,
       List<RexNode> intervals)
       implements BoundRelation {}

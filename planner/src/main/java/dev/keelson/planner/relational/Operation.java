@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
  * The operator of an expression that no scalar kernel computes, because its value depends on other
@@ -40,6 +41,17 @@ public sealed interface Operation {
       List<SortOrder> orders,
       Frame frame)
       implements Operation {}
+
+  /**
+   * Has the value of its operand, and distinguishes it from other expressions with the same text.
+   */
+  sealed interface Tag extends Operation {}
+
+  /** Marks one call of a function such as RAND. */
+  record RandomCall(SqlParserPos position) implements Tag {}
+
+  /** Marks an output of the select list, and each reference to it by its alias or ordinal. */
+  record Output(int index) implements Tag {}
 
   record Frame(WindowCall.FrameUnit unit, Bound start, Bound end, WindowCall.Exclusion exclusion) {}
 

@@ -15,8 +15,11 @@ import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
@@ -122,6 +125,54 @@ public final class RexNodes {
       operands.add(replaceNodes(operand, findReplacement));
     }
     return call.clone(call.getType(), operands);
+  }
+
+  /**
+   * Returns whether {@code node} is the literal TRUE. Calcite's {@code isAlwaysTrue} also trusts a
+   * NOT NULL type, which is wrong for an expression over the keys of grouping sets.
+   */
+  public static boolean isTrueLiteral(RexNode node) {
+    return node instanceof RexLiteral && node.isAlwaysTrue();
+  }
+
+  /** Returns the operands of nested ANDs in order, without those that are the literal TRUE. */
+  public static List<RexNode> splitConjuncts(RexNode condition) {
+    if (condition.isA(SqlKind.AND)) {
+      return ((RexCall) condition)
+          .getOperands().stream().flatMap(operand -> splitConjuncts(operand).stream()).toList();
+    }
+    return isTrueLiteral(condition) ? List.of() : List.of(condition);
+  }
+
+  /**
+   * Returns the AND or OR of at least one term, without the simplifications that trust a NOT NULL
+   * type.
+   */
+  public static RexNode combineTerms(SqlOperator operator, List<RexNode> terms) {
+    List<RexNode> operands = RexUtil.flatten(terms, operator).stream().distinct().toList();
+    return operands.size() == 1 ? operands.getFirst() : CALL_BUILDER.makeCall(operator, operands);
+  }
+
+  public static RexNode addTag(Operation.Tag tag, RexNode value) {
+    return createCall(SqlParserPos.ZERO, value.getType(), tag, List.of(value));
+  }
+
+  /** Returns {@code expression} without tags, so that it equals any other with the same text. */
+  public static RexNode removeTags(RexNode expression) {
+    return replaceNodes(
+        expression,
+        node ->
+            findOperation(node) instanceof Operation.Tag
+                ? Optional.of(removeTags(((RexCall) node).getOperands().getFirst()))
+                : Optional.empty());
+  }
+
+  /** Ignores the relations of subqueries. */
+  public static boolean isDeterministic(RexNode expression) {
+    return findNodes(
+            List.of(expression),
+            node -> node instanceof RexCall call && !call.getOperator().isDeterministic())
+        .isEmpty();
   }
 
   /** Adds {@code offset} to the index of each input field. */

@@ -104,10 +104,10 @@ final class AggregateTranslator {
       argumentColumns.add(columns.getLast());
     }
     List<Expression> values = argumentColumns.stream().map(fields::get).toList();
-    List<Expression> arguments =
-        AggregateCalls.encodeArguments(aggregation.function(), values).stream()
-            .map(this::addField)
-            .toList();
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression argument : AggregateCalls.encodeArguments(aggregation.function(), values)) {
+      arguments.add(addField(argument, argumentColumns.get(arguments.size())));
+    }
     AggregateCall.Builder result =
         AggregateCalls.createCall(aggregation.function(), call.getType(), arguments, false)
             .toBuilder();
@@ -119,14 +119,22 @@ final class AggregateTranslator {
       result.setFilterColumn(columns.get(argumentCount));
     }
     for (SortOrder order : aggregation.orders()) {
-      Expression key = fields.get(columns.get(sortKeyStart + result.getOrderCount()));
-      result.addOrder(order.toSortKey(addField(Coercions.toOrderKey(key)).getColumnIndex()));
+      int column = columns.get(sortKeyStart + result.getOrderCount());
+      result.addOrder(
+          order.toSortKey(
+              addField(Coercions.toOrderKey(fields.get(column)), column).getColumnIndex()));
     }
     return result.build();
   }
 
-  private Expression addField(Expression value) {
-    return Expressions.createColumn(Nodes.findOrAdd(fields, value), value.getType());
+  /**
+   * Returns a column with {@code value}, which is the operand at {@code operandColumn} or its
+   * encoding. Two random operands can be equal expressions, so an operand keeps its own column.
+   */
+  private Expression addField(Expression value, int operandColumn) {
+    return Expressions.createColumn(
+        value.equals(fields.get(operandColumn)) ? operandColumn : Nodes.findOrAdd(fields, value),
+        value.getType());
   }
 
   private LogicalNode aggregateAllRows() {

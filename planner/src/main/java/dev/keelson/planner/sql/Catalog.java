@@ -22,11 +22,13 @@ public final class Catalog implements Environment {
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final BooleanSupplier readsUnboundedTable;
+  private final int sqlVersion;
   private long lastRecursionId;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
-  public Catalog(BooleanSupplier readsUnboundedTable) {
+  public Catalog(BooleanSupplier readsUnboundedTable, int sqlVersion) {
+    this.sqlVersion = sqlVersion;
     this.readsUnboundedTable = readsUnboundedTable;
   }
 
@@ -78,5 +80,10 @@ public final class Catalog implements Environment {
   @Override
   public SqlOperatorTable getOperators() {
     return OperatorTable.addFunctions(functions.values());
+  }
+
+  @Override
+  public int getSqlVersion() {
+    return sqlVersion;
   }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 
@@ -69,7 +68,7 @@ final class JoinTranslator {
         Joins.createJoin(JoinNode.Type.INNER, left.getNode(), right.getNode(), conjuncts);
     RowScope scope = new RowScope(translator, innerJoin, fields, left.getDomainColumns());
     if (type == JoinNode.Type.INNER) {
-      translator.applyConjuncts(scope, RelOptUtil.conjunctions(join.condition()));
+      translator.applyConjuncts(scope, RexNodes.splitConjuncts(join.condition()));
       return scope.projectRow(fields);
     }
 

@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
@@ -125,7 +124,7 @@ final class RelTranslator {
       case Filter filter -> {
         RowScope scope = createScope(filter.input(), domain);
         List<Expression> columns = scope.getNode().getColumns();
-        applyConjuncts(scope, RelOptUtil.conjunctions(filter.condition()));
+        applyConjuncts(scope, RexNodes.splitConjuncts(filter.condition()));
         yield scope.getNode().addProject(columns);
       }
       case Aggregate aggregate ->

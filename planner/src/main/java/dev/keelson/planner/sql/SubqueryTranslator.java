@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
@@ -109,7 +108,7 @@ final class SubqueryTranslator {
     if (body instanceof Filter filter
         && !filter.input().isCorrelated()
         && (operands.isEmpty() || !outputs.isEmpty())
-        && RelOptUtil.conjunctions(filter.condition()).stream()
+        && RexNodes.splitConjuncts(filter.condition()).stream()
             .noneMatch(term -> isCorrelated(term) && RelTranslator.hasSubquery(term))) {
       joinFilter(type, filter, operands, outputs, scope.translateExpressions(subquery.arguments()));
     } else {
@@ -127,7 +126,7 @@ final class SubqueryTranslator {
       List<Expression> operands,
       List<RexNode> outputs,
       List<Expression> arguments) {
-    List<RexNode> conjuncts = RelOptUtil.conjunctions(filter.condition());
+    List<RexNode> conjuncts = RexNodes.splitConjuncts(filter.condition());
     RowScope innerScope = translator.createScope(filter.input(), Domain.createEmpty());
     translator.applyConjuncts(
         innerScope, conjuncts.stream().filter(term -> !isCorrelated(term)).toList());

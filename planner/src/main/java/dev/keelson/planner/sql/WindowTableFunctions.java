@@ -20,6 +20,7 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.util.Collections;
 import java.util.List;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -60,8 +61,7 @@ final class WindowTableFunctions {
         };
     List<TypeDescriptor> types =
         Nodes.concatenate(
-            rows.getTypes(),
-            TypeCodec.encodeTypes(List.of(DataType.TIMESTAMP, DataType.TIMESTAMP)));
+            rows.getTypes(), Collections.nCopies(2, TypeMapping.toDescriptor(call.boundType())));
     return windows.addProject(
         Nodes.listRange(0, types.size()).stream()
             .map(column -> Expressions.createCast(windows.getColumn(column), types.get(column)))

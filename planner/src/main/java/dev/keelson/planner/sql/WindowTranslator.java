@@ -56,9 +56,12 @@ final class WindowTranslator {
     }
   }
 
+  /** Identifies a computed column. Equal expressions differ if they have other random calls. */
+  private record Operand(Expression value, List<RexCall> randomCalls) {}
+
   private final RexTranslator expressions;
   private final RowScope scope;
-  private final Map<Expression, Expression> computedColumns = new HashMap<>();
+  private final Map<Operand, Expression> computedColumns = new HashMap<>();
 
   WindowTranslator(RexTranslator expressions, RowScope scope) {
     this.expressions = expressions;
@@ -129,15 +132,17 @@ final class WindowTranslator {
       throw RelTranslator.createUnsupportedError("EXCLUDE in the frame of " + kind);
     }
     Iterator<Expression> operands = scope.translateExpressions(over.getOperands()).iterator();
+    Iterator<RexNode> sources = over.getOperands().iterator();
     Set<Integer> partitionColumns = new TreeSet<>();
     for (int index = 0; index < window.partitionKeyCount(); index++) {
-      partitionColumns.add(addColumn(operands.next()).getColumnIndex());
+      partitionColumns.add(addColumn(operands.next(), sources.next()).getColumnIndex());
     }
     scope.getDomainColumns().forEach(column -> partitionColumns.add(column.getColumnIndex()));
     List<SortKey> order = new ArrayList<>();
     for (SortOrder sortOrder : window.orders()) {
       order.add(
-          sortOrder.toSortKey(addColumn(Coercions.toOrderKey(operands.next())).getColumnIndex()));
+          sortOrder.toSortKey(
+              addColumn(Coercions.toOrderKey(operands.next()), sources.next()).getColumnIndex()));
     }
     List<Expression> arguments = Lists.newArrayList(operands);
     if ((kind == SqlKind.LAG || kind == SqlKind.LEAD) && arguments.size() == 3) {
@@ -155,7 +160,7 @@ final class WindowTranslator {
             window.function(),
             over.getType(),
             AggregateCalls.encodeArguments(window.function(), arguments).stream()
-                .map(this::addColumn)
+                .map(argument -> addColumn(argument, sources.next()))
                 .toList(),
             true);
     WindowCall call =
@@ -170,8 +175,10 @@ final class WindowTranslator {
     return new Call(over, List.copyOf(partitionColumns), order, call);
   }
 
-  private Expression addColumn(Expression expression) {
-    return computedColumns.computeIfAbsent(expression, scope::addColumn);
+  private Expression addColumn(Expression value, RexNode source) {
+    return computedColumns.computeIfAbsent(
+        new Operand(value, RexNodes.findCalls(List.of(source), Operation.RandomCall.class)),
+        _ -> scope.addColumn(value));
   }
 
   private FrameBound translateBound(Operation.Bound bound) {

@@ -25,7 +25,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Compiles the patterns with which timestamps are formatted and parsed. Names are English. */
-final class DateTimeFormats {
+public final class DateTimeFormats {
   /** PostgreSQL's template tokens and their Java patterns. A token precedes its prefixes. */
   private static final List<List<String>> TEMPLATE_TOKENS =
       List.of(
@@ -55,6 +55,11 @@ final class DateTimeFormats {
   private static final int MIN_TWO_DIGIT_YEAR = 1970;
 
   private DateTimeFormats() {}
+
+  /** Returns whether {@code pattern} is a Java pattern and not a PostgreSQL template. */
+  public static boolean isJavaPattern(String pattern) {
+    return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find();
+  }
 
   /** Compiles a pattern of {@link DateTimeFormatter}, as Spark and Flink use. */
   static DateTimeFormatter compileJavaPattern(String pattern) {
@@ -143,10 +148,6 @@ final class DateTimeFormats {
    */
   static DateTimeFormatter compileAsFirstRelease(String pattern) {
     return isJavaPattern(pattern) ? compileJavaPattern(pattern) : compileTemplate(pattern, true);
-  }
-
-  private static boolean isJavaPattern(String pattern) {
-    return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find();
   }
 
   /**

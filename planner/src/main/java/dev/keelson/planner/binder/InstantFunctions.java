@@ -1,0 +1,49 @@
+package dev.keelson.planner.binder;
+
+import dev.keelson.execution.expression.function.DateTimeFormats;
+import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.spi.function.SqlVersions;
+import java.util.regex.Pattern;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Finds the calls that return an instant. Their kernels give it as a TIMESTAMP in UTC. */
+final class InstantFunctions {
+  private static final Pattern FUNCTION_NAME =
+      Pattern.compile("(?i)NOW|CURRENT_TIMESTAMP|TIMESTAMP_(SECONDS|MILLIS|MICROS)");
+
+  private InstantFunctions() {}
+
+  /** Returns {@code call}, whose leaves are bound, as a TIMESTAMP_LTZ if it returns an instant. */
+  static SqlNode castIfInstant(SqlCall call, QueryContext context) {
+    return context.environment().getSqlVersion() > SqlVersions.INITIAL
+            && returnsInstant(call, context.converter())
+        ? SyntaxNodes.createCast(
+            call,
+            new SqlBasicTypeNameSpec(
+                SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, call.getParserPosition()))
+        : call;
+  }
+
+  /**
+   * TO_TIMESTAMP of a number or with a template is PostgreSQL's function, which returns an instant.
+   * Its other forms are Flink's, which return a TIMESTAMP.
+   */
+  private static boolean returnsInstant(SqlCall call, ScalarConverter converter) {
+    String name = call.getOperator().getName();
+    if (!name.equalsIgnoreCase("TO_TIMESTAMP") || call.operandCount() == 0) {
+      return FUNCTION_NAME.matcher(name).matches();
+    }
+    RexNode lastArgument = converter.convertExpression(call.getOperandList().getLast());
+    if (call.operandCount() == 1) {
+      return SqlTypeUtil.isNumeric(lastArgument.getType());
+    }
+    return !(lastArgument instanceof RexLiteral pattern
+        && DateTimeFormats.isJavaPattern(String.valueOf(pattern.getValue2())));
+  }
+}
