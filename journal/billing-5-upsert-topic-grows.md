@@ -1,0 +1,13 @@
+# An upsert topic that gains a partition keeps old rows
+
+**Found by** an independent model tester of the stream runtime.
+
+**Symptom.** A compacted topic had 46 live rows instead of 20, among them deleted keys.
+
+**Cause.** The producer hashed keys by the current partition count.
+
+**Fix.** The count at the first write of a key is stored, and used from then on. Failing the job instead would be a dead end, because Kafka
+cannot remove partitions. Added partitions get no keys. The count is in the cluster's storage, so two clusters that first write the topic at
+different sizes still disagree.
+
+**Test.** `KafkaCommitFaultTest.keepsKeysInTheirPartitionsWhenTopicGrows`.

@@ -1,0 +1,13 @@
+# A stream job silently skips compacted records
+
+**Found by** an independent model tester of the Kafka and PostgreSQL connectors.
+
+**Symptom.** A topic was compacted while the job was stopped. The total was 3 instead of 10.
+
+**Cause.** Only the batch reader looked for gaps between offsets.
+
+**Fix.** A gap is lost input under `scan.on-data-loss`, unless it precedes the partition's end at the job's first start. Removed aborted
+records and transaction markers count too, because a gap does not show what it held. Positions of earlier releases have no such end, so
+every gap counts for them.
+
+**Test.** `KafkaClusterTest.skipsOnlyCompactedRecordsThatPrecedeTheJob`.
