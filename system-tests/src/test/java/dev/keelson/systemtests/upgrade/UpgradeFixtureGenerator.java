@@ -100,7 +100,7 @@ final class UpgradeFixtureGenerator {
     for (JobState state : UpgradeServices.FIXTURE_STATES) {
       for (UpgradeJob job : UpgradeJob.values()) {
         statesByJobId.put(
-            submitJob(client, job.getInstanceName(state), job.formatReleaseScript(state)), state);
+            submitJob(client, job.getInstanceName(state), createStreamRequest(job, state)), state);
       }
     }
     waitForFiles(client, statesByJobId.keySet(), 1);
@@ -136,8 +136,19 @@ final class UpgradeFixtureGenerator {
                 inputs, UpgradeJob.formatDeltaOptions("report"), UpgradeFixture.BATCH_QUERY));
   }
 
+  private static SubmitJobRequest createStreamRequest(UpgradeJob job, JobState state) {
+    return System.getProperty("release.name").equals("f316c2a")
+        ? SubmitJobRequest.forScript(job.formatReleaseScript(state))
+        : SubmitJobRequest.forScript(job.formatScript(state))
+            .withOptions(Map.of("stream.snapshot-tables", "tariffs,surcharges"));
+  }
+
   private String submitJob(KeelsonClient client, String requestId, String script) {
-    String jobId = client.submitJob(SubmitJobRequest.forScript(script).withRequestId(requestId));
+    return submitJob(client, requestId, SubmitJobRequest.forScript(script));
+  }
+
+  private String submitJob(KeelsonClient client, String requestId, SubmitJobRequest request) {
+    String jobId = client.submitJob(request.withRequestId(requestId));
     jobIdsByRequestId.put(requestId, jobId);
     return jobId;
   }

@@ -16,14 +16,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts this build on everything that the release f316c2a stored. */
+/** Starts this build on everything that a release stored. */
+@ParameterizedClass
+@ValueSource(strings = {"f316c2a", "272d3c3b"})
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class UpgradeTest {
   private static final String INPUTS = UpgradeJob.declareInputs("");
@@ -32,14 +37,16 @@ final class UpgradeTest {
   private static final Map<String, String> RECOVERY_OPTIONS =
       Map.of("stream.rejected-rows", "skip", "stream.watermark.reset-to", "2000-01-01 00:00:00");
 
+  @Parameter String releaseName;
+
   private UpgradeFixture fixture;
   private UpgradeServices services;
   private ProcessCluster cluster;
   private KeelsonClient client;
 
-  @BeforeAll
+  @BeforeParameterizedClassInvocation(injectArguments = false)
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    fixture = UpgradeFixture.readArchive(UpgradeFixture.getArchivePath("f316c2a"));
+    fixture = UpgradeFixture.readArchive(UpgradeFixture.getArchivePath(releaseName));
     services = new UpgradeServices();
     services.importFiles(fixture.files());
     fixture.extractCluster(directory);
@@ -52,7 +59,7 @@ final class UpgradeTest {
     client = cluster.getClient();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   void stopCluster() throws IOException {
     try (UpgradeServices _ = services) {
       cluster.close();
