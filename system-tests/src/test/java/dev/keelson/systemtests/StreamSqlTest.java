@@ -180,6 +180,41 @@ final class StreamSqlTest {
   }
 
   @Test
+  void deadLettersRowsThatViolateDeclaredConstraints() throws Exception {
+    List.of("names", "short_names").forEach(topic -> kafka.createTopic(topic, 1));
+    for (int index = 0; index < 3; index++) {
+      sendEvent("names", 0, 0);
+    }
+    String names = "CASE id WHEN 0 THEN 'żółw' WHEN 1 THEN 'turtle' END";
+    String tables =
+        defineDelta("appended", "(name VARCHAR(4))")
+            + defineDelta("upserted", "(id BIGINT, name VARCHAR(4), PRIMARY KEY (id) NOT ENFORCED)")
+            + defineDelta("violations", "");
+    String script =
+        tables
+            + defineTopic("names", "")
+            + """
+            SET 'stream.dead-letter-table' = 'violations';
+            CREATE TABLE sent (name VARCHAR(4) NOT NULL) WITH (
+              'connector' = 'kafka', 'format' = 'json', 'topic' = 'short_names', 'properties.bootstrap.servers' = '%2$s');
+            INSERT INTO appended SELECT %1$s FROM names;
+            INSERT INTO upserted SELECT id, MAX(%1$s) FROM names GROUP BY id;
+            INSERT INTO sent SELECT %1$s FROM names;
+            """
+                .formatted(names, kafka.getBootstrapServers());
+
+    stopJobAt(runScript(script).getOutput(), 3);
+
+    assertThat(runQuery(tables + "SELECT source_table FROM violations"))
+        .containsExactlyInAnyOrder("appended", "upserted", "sent", "sent");
+    assertThat(
+            runQuery(
+                tables
+                    + "SELECT COUNT(*), MAX(LENGTH(name)) FROM (SELECT name FROM appended UNION ALL SELECT name FROM upserted)"))
+        .containsExactly("4,4");
+  }
+
+  @Test
   void readsPartitionThatWasEmptyAtLatestOffsetAfterCompatibleEdit() throws Exception {
     kafka.createTopic("latest", 2);
     sendEvent("latest", 0, 0);

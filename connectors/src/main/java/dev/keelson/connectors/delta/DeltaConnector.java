@@ -5,6 +5,7 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -54,6 +55,7 @@ public final class DeltaConnector implements Connector {
             keyIndexes,
             sink.getOmittedColumnsList(),
             table.getNotNullColumnsList(),
+            new ColumnConstraints(table.toBuilder().clearNotNullColumns().build()),
             options.retention,
             sink.getReadSet(),
             options.skipsLostFiles));

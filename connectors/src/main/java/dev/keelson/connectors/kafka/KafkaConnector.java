@@ -5,6 +5,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -62,6 +63,7 @@ public final class KafkaConnector implements Connector {
         context,
         topic,
         columns,
+        new ColumnConstraints(table),
         keyIndexes,
         sink.getMode() == SinkDefinition.Mode.UPSERT,
         options.findLong(LAST_APPLIED_COMMIT).map(OptionalLong::of).orElse(OptionalLong.empty()));

@@ -4,6 +4,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.publish.KafkaCommitter;
 import dev.keelson.connectors.kafka.write.RecordEncoder;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
@@ -25,6 +26,7 @@ final class KafkaSink implements TableSink {
       ConnectorContext context,
       KafkaTable table,
       List<Field> columns,
+      ColumnConstraints constraints,
       int[] keyIndexes,
       boolean isUpsert,
       OptionalLong lastAppliedCommit) {
@@ -32,7 +34,7 @@ final class KafkaSink implements TableSink {
     this.context = context;
     this.table = table;
     hasKeys = keyIndexes.length > 0;
-    encoder = new RecordEncoder(columns, keyIndexes, isUpsert);
+    encoder = new RecordEncoder(columns, constraints, keyIndexes, isUpsert);
   }
 
   @Override

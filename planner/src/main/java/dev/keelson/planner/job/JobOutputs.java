@@ -257,12 +257,13 @@ final class JobOutputs {
       LogicalNode rows = sink.node().getInput(0);
       // These sinks reject a stream's row themselves, which makes it a dead letter.
       String connector = table.getOptionsOrDefault("connector", "");
-      boolean checksLengths = !(isStream && connector.equals("jdbc"));
-      boolean checksNulls = !(isStream && Set.of("jdbc", "delta").contains(connector));
+      if (isStream && Set.of("jdbc", "delta", "kafka").contains(connector)) {
+        continue;
+      }
       List<Expression> checks = new ArrayList<>();
       for (int index = 0; index < table.getColumnsCount(); index++) {
         String name = table.getColumns(index).getName();
-        if (checksLengths && table.containsMaxLengths(name)) {
+        if (table.containsMaxLengths(name)) {
           checks.add(
               Expressions.createCall(
                   BuiltInScalar.REQUIRE_MAX_LENGTH,
@@ -271,7 +272,7 @@ final class JobOutputs {
                   Expressions.createLiteral(table.getMaxLengthsOrThrow(name), Expressions.INTEGER),
                   Expressions.createString(table.getName() + "." + name)));
         }
-        if (checksNulls && table.getNotNullColumnsList().contains(name)) {
+        if (table.getNotNullColumnsList().contains(name)) {
           checks.add(
               Expressions.createCall(
                   BuiltInScalar.REQUIRE_NOT_NULL,

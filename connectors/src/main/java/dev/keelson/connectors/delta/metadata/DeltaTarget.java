@@ -1,6 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -22,6 +23,7 @@ public record DeltaTarget(
     List<Integer> keyIndexes,
     List<Integer> omittedIndexes,
     List<String> notNullColumns,
+    ColumnConstraints lengths,
     DeltaRetention retention,
     ReadSet readSet,
     boolean skipsLostFiles) {

@@ -24,9 +24,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Finds the rows of one commit that the table cannot hold: NULL in a NOT NULL column, or an empty
- * partition value, which Delta would read as NULL. Writers stage such rows, so that they never
- * block a stream's input.
+ * Finds the rows of one commit that the table cannot hold: NULL in a NOT NULL column, a value above
+ * its declared length, or an empty partition value, which Delta would read as NULL. Writers stage
+ * such rows, so that they never block a stream's input.
  */
 final class RowConstraints implements AutoCloseable {
   private static final int REJECTED_ROW_OVERHEAD_BYTES = 128;
@@ -49,6 +49,7 @@ final class RowConstraints implements AutoCloseable {
 
   boolean canRejectRows() {
     return !notNullColumns.isEmpty()
+        || !target.lengths().isEmpty()
         || target.layout().getPartitionColumns().stream()
             .anyMatch(column -> column.type().kind() == TypeKind.VARCHAR);
   }
@@ -78,7 +79,8 @@ final class RowConstraints implements AutoCloseable {
   }
 
   boolean acceptsFile(StagedFile file) {
-    return Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
+    return !file.getMayViolateLengths()
+        && Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
         && file.getPartitionValuesList().stream()
             .noneMatch(
                 value ->
@@ -129,7 +131,7 @@ final class RowConstraints implements AutoCloseable {
                 .formatted(columns.get(index).name(), target.getDisplayName()));
       }
     }
-    return Optional.empty();
+    return target.lengths().findViolation(rows, rowIndex);
   }
 
   private void rejectRow(RowBatch rows, int rowIndex, String reason) {

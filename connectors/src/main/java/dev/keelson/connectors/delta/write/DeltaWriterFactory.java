@@ -26,6 +26,7 @@ public final class DeltaWriterFactory {
     }
     PartitionedWriter writer =
         createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
+    writer.setLengths(target.lengths());
     if (target.mode() == Mode.OVERWRITE) {
       writer.reportEmptyOutput();
     }

@@ -11,6 +11,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
@@ -54,6 +55,8 @@ public final class PartitionedWriter implements SinkWriter {
   private long bufferedBytes;
   private long fileCount;
   private boolean reportsEmptyOutput;
+  private @Nullable ColumnConstraints lengths;
+  private boolean hasLengthViolation;
   private long targetFileRowCount = Long.MAX_VALUE;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
@@ -95,6 +98,11 @@ public final class PartitionedWriter implements SinkWriter {
     reportsEmptyOutput = true;
   }
 
+  /** Marks the files of each commit that has a row which violates {@code lengths}. */
+  public void setLengths(ColumnConstraints lengths) {
+    this.lengths = lengths;
+  }
+
   /** Ends each file at about {@code rowCount} rows, even if it is small. */
   public void setTargetFileRowCount(long rowCount) {
     targetFileRowCount = rowCount;
@@ -106,6 +114,7 @@ public final class PartitionedWriter implements SinkWriter {
       return;
     }
 
+    hasLengthViolation = hasLengthViolation || (lengths != null && lengths.hasViolation(batch));
     if (layout.partitionIndexes().isEmpty()) {
       writeRows(List.of(), batch.selectColumns(storedIndexes));
       return;
@@ -127,7 +136,11 @@ public final class PartitionedWriter implements SinkWriter {
   public List<StagedFile> completeFiles() {
     flushPartitions();
     completeOpenFile();
-    List<StagedFile> files = List.copyOf(completedFiles);
+    List<StagedFile> files =
+        completedFiles.stream()
+            .map(file -> file.toBuilder().setMayViolateLengths(hasLengthViolation).build())
+            .toList();
+    hasLengthViolation = false;
     completedFiles.clear();
     return files;
   }

@@ -131,7 +131,9 @@ final class StagedRecords {
           key == null
               ? (int) (recordIndex++ / RECORDS_PER_PARTITION_RUN % partitionCount)
               : BuiltInPartitioner.partitionForKey(key, partitionCount);
-      if (recordBytes <= maxRecordBytes) {
+      if (batch.getColumnCount() > 2 && !batch.getColumn(2).isNull(row)) {
+        rejectionListener.accept(values.getString(row), batch.getBytesColumn(2).getString(row));
+      } else if (recordBytes <= maxRecordBytes) {
         output.accept(new ProducerRecord<>(table.getTopic(), partitionIndex, key, value));
       } else {
         rejectionListener.accept(
