@@ -290,7 +290,8 @@ class PublisherTest extends ServiceClusterFixture {
             + """
         SET 'execution.checkpointing.interval' = '200 ms';
         CREATE TABLE events (depot VARCHAR, weight INT) WITH (
-          'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
+          'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms',
+          'source.on-repeated-text' = 'read');
         INSERT INTO items SELECT depot FROM events WHERE weight IS NULL
         """
                 .formatted(directory.resolve(name));
