@@ -19,6 +19,7 @@ import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -39,6 +40,7 @@ public final class DeltaCommitter implements SinkCommitter {
   private final RewrittenFiles rewrittenFiles;
   private final DeltaMaintenance maintenance;
   private final RollbackDetector rollbacks;
+  private final LateFileCleaner lateFiles;
   private final StagedFileVerifier fileVerifier;
   private final String tableName;
   private long nextRenewalCheckMillis;
@@ -51,6 +53,7 @@ public final class DeltaCommitter implements SinkCommitter {
     rewrittenFiles = new RewrittenFiles(target, token);
     maintenance = new DeltaMaintenance(target, log, logWriter, rewrittenFiles);
     rollbacks = new RollbackDetector(target, log);
+    lateFiles = new LateFileCleaner(target, InstantSource.system());
     fileVerifier = new StagedFileVerifier(target.getStore(), Ticker.systemTicker());
     tableName = target.getDisplayName();
   }
@@ -92,6 +95,7 @@ public final class DeltaCommitter implements SinkCommitter {
 
   @Override
   public void renewMarker(SinkCommit lastCommit) {
+    lateFiles.startSweepIfDue();
     if (lastCommit.sequenceNumber() == 0 || System.currentTimeMillis() < nextRenewalCheckMillis) {
       return;
     }
@@ -128,6 +132,7 @@ public final class DeltaCommitter implements SinkCommitter {
 
   @Override
   public void close() {
+    lateFiles.close();
     maintenance.close();
     log.close();
   }
@@ -179,6 +184,7 @@ public final class DeltaCommitter implements SinkCommitter {
     if (isCommitted) {
       rollbacks.recordOwnCommit();
       maintenance.maintainTable(commit.isStream());
+      lateFiles.recordPublishedCommit(commit);
     }
     return isCommitted;
   }

@@ -14,11 +14,12 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files that an ended job has staged but not committed. They share a directory with its
+ * Deletes the files that a job has staged but not committed. They share a directory with its
  * committed files, so it deletes nothing unless the log holds its published commits and has a
  * protocol that this connector can write.
  */
@@ -53,6 +54,19 @@ final class StagingCleaner implements AutoCloseable {
       LOGGER.warn("Leaving the files in {}: {}", stagingUri, e.getMessage());
     }
     StagedFiles.deleteEmptyDirectory(target.tableUri());
+  }
+
+  /** Deletes only among {@code candidates}, and leaves the uploads of running writers alone. */
+  void deleteUnreferencedMatches(Predicate<String> candidates) {
+    target
+        .getStore()
+        .visitObjects(
+            stagingUri,
+            file -> {
+              if (candidates.test(file.uri()) && !isRetained(file.uri())) {
+                target.getStore().deleteObject(file.uri());
+              }
+            });
   }
 
   @Override
