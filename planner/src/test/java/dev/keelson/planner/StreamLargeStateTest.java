@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +133,33 @@ final class StreamLargeStateTest {
         if (random.nextInt(3) == 0) {
           runner.restart(plan);
         }
+      }
+    }
+  }
+
+  /** The lists have no chunks, and their heads together exceed what one evaluation reads. */
+  @Test
+  void dividesKeysWhoseHeadsExceedMemory() throws IOException {
+    Random random = new Random(4096);
+    String query =
+        "SELECT 1, SUM(LENGTH(p)) FROM (SELECT DISTINCT id, LPAD(CAST(k AS VARCHAR), 3000, 'x') AS p FROM a) JOIN b USING (id)";
+    JobPlan plan =
+        LocalJobRunner.planScript(
+            new EventTables(directory, random).defineTables(true)
+                + SINK
+                + "INSERT INTO sink "
+                + query,
+            Map.of(),
+            directory);
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      runner.addRows("a", createRows(0, 8000));
+      runner.takeCheckpoint();
+      for (long count = 1; count <= 2; count++) {
+        runner.addRows("b", createRows(0, 8000));
+        runner.takeCheckpoint();
+
+        assertThat(runner.getCommittedRows(0).getFirst().getLast()).isEqualTo(8000 * 3000 * count);
+        runner.restart(plan);
       }
     }
   }

@@ -15,9 +15,6 @@ import dev.keelson.protocol.plan.TimeBound;
 final class ListSweeper {
   private static final long SCAN_BYTES_PER_SWEEP = 256 << 10;
 
-  /** The cost of opening the cursors of a key group, as scanned bytes. */
-  private static final long KEY_GROUP_COST_BYTES = 8 << 10;
-
   /** Each deleted byte allows scanning this many more, so that deletions keep up with any input. */
   private static final int SCAN_BYTES_PER_DELETED_BYTE = 2;
 
@@ -31,18 +28,26 @@ final class ListSweeper {
     this.lists = lists;
     this.expiry = expiry;
     this.context = context;
-    this.nextKeyGroup = lists.getKeyGroups().start();
+    this.nextKeyGroup = lists.getStore().getKeyGroups().start();
   }
 
   /** Scans the next few key groups. */
   void sweepLists(long effectiveWatermarkMicros) {
-    KeyGroupRange keyGroups = lists.getKeyGroups();
+    KeyGroupRange keyGroups = lists.getStore().getKeyGroups();
     budgetBytes = Math.min(budgetBytes, 0) + SCAN_BYTES_PER_SWEEP;
+    long bytesPerKeyGroup =
+        lists.getStore().getRunBytes() / (keyGroups.end() - keyGroups.start()) + 1;
     while (budgetBytes > 0 && nextKeyGroup < keyGroups.end()) {
+      KeyGroupRange range =
+          new KeyGroupRange(
+              nextKeyGroup,
+              (int)
+                  Math.min(
+                      keyGroups.end(), nextKeyGroup + Math.ceilDiv(budgetBytes, bytesPerKeyGroup)));
       long scannedBytes =
-          lists.scanChunkedKeys(
-              nextKeyGroup++, key -> deleteIfExpired(key, effectiveWatermarkMicros));
-      budgetBytes -= KEY_GROUP_COST_BYTES + scannedBytes;
+          lists.scanChunkedKeys(range, key -> deleteIfExpired(key, effectiveWatermarkMicros));
+      budgetBytes -= Math.max(scannedBytes, bytesPerKeyGroup * (range.end() - range.start()));
+      nextKeyGroup = range.end();
     }
     if (nextKeyGroup == keyGroups.end()) {
       nextKeyGroup = keyGroups.start();

@@ -8,6 +8,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.stream.state.KeyGroupRange;
+import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.execution.stream.state.RowLists;
 import dev.keelson.execution.stream.state.StateKeys;
@@ -77,17 +78,17 @@ final class StoredInput {
     return state.tryOpenLists(keys.encoded()).map(lists -> new Selection(keys, lists, scope));
   }
 
-  KeyGroupRange getKeyGroups() {
-    return state.store().getKeyGroups();
+  KeyedStateStore getStore() {
+    return state.store();
   }
 
   /**
-   * Passes each key of {@code keyGroup} with a long list to {@code output}, and returns the count
+   * Passes each key of {@code keyGroups} with a long list to {@code output}, and returns the count
    * of scanned bytes.
    */
-  long scanChunkedKeys(int keyGroup, Consumer<KeySet> output) {
+  long scanChunkedKeys(KeyGroupRange keyGroups, Consumer<KeySet> output) {
     return state.scanChunkedKeys(
-        keyGroup, keyTypes, key -> output.accept(createKeySet(rows -> rows.addBatch(key))));
+        keyGroups, keyTypes, key -> output.accept(createKeySet(rows -> rows.addBatch(key))));
   }
 
   /** Returns the rows whose keys are in the first half of {@code keys}, or those in the second. */

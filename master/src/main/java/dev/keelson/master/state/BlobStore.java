@@ -86,12 +86,20 @@ public final class BlobStore {
 
   /** Returns a sink with all its options. It does not call the storage. */
   public SinkDefinition readSink(Submission submission, int sinkIndex) {
-    return readBlob(
-        Blob.newBuilder()
-            .setContent(submission.getEncryptedSinks(sinkIndex))
-            .setIsEncrypted(true)
-            .build(),
-        SinkDefinition.parser());
+    return readBlob(getSinkBlob(submission, sinkIndex), SinkDefinition.parser());
+  }
+
+  /** Returns whether the job has sinks, and they are stored under this master's key. */
+  public boolean hasReadableSinks(Submission submission) {
+    return submission.getEncryptedSinksCount() > 0
+        && readBlobIfDecryptable(getSinkBlob(submission, 0), SinkDefinition.parser()).isPresent();
+  }
+
+  private static Blob getSinkBlob(Submission submission, int sinkIndex) {
+    return Blob.newBuilder()
+        .setContent(submission.getEncryptedSinks(sinkIndex))
+        .setIsEncrypted(true)
+        .build();
   }
 
   /** Returns false if another key has encrypted a part of {@code submission} that is in the log. */

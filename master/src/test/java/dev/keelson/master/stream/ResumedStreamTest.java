@@ -270,6 +270,7 @@ final class ResumedStreamTest {
           """
           CASE WHEN COUNT(*) < 9 THEN SUM(v) WHEN SUM(w) > 9 THEN 1 END | in another order
           SUM(SUM(v)) OVER (PARTITION BY k ORDER BY SUM(w)) | in another order
+          COUNT(*) + COUNT(INITCAP(COALESCE(kind, ''))) | Write COUNT(*)
           CAST(SUM(v / 3.0) AS BIGINT) | other numeric types
           COUNT(DISTINCT COALESCE(v, '0')) | other numeric types
           """)

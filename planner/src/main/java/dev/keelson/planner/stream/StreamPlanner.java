@@ -91,6 +91,8 @@ public final class StreamPlanner {
             settings
                 .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
                 .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
+                .setMayHaveMergedCounts(
+                    plan.listNodes().stream().anyMatch(MergedCounts::mayAffectNode))
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions()));
     Sources.checkTimeColumns(result, !resumedOperatorIds.isEmpty());

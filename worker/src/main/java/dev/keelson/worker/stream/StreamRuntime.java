@@ -137,9 +137,7 @@ public final class StreamRuntime implements AutoCloseable {
                 services.connectorContext().objectStore(),
                 deployment.getStateDirectory(),
                 InlineLimits.createForJob(
-                    Duration.ofMillis(
-                        deployment.getPlan().getSettings().getCheckpointIntervalMillis()),
-                    deployment.getPlacement().getSlotsCount())),
+                    deployment.getPlan(), deployment.getPlacement().getSlotsCount())),
             stateExecutor,
             services);
     LocalExecution execution = new LocalExecution(context, reports);

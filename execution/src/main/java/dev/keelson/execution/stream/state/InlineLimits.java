@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.state;
 
+import dev.keelson.protocol.plan.StreamPlan;
 import java.time.Duration;
 
 /**
@@ -18,9 +19,23 @@ public record InlineLimits(long maxBytes, Duration uploadTimeout) {
 
   private static final int UPLOAD_TIMEOUTS_PER_INTERVAL = 25;
 
-  public static InlineLimits createForJob(Duration checkpointInterval, int parallelism) {
+  /**
+   * More operators share the limit of this many. Each has up to four stores, and all must fit in a
+   * worker's report.
+   */
+  private static final int MAX_OPERATOR_COUNT = 8;
+
+  public static InlineLimits createForJob(StreamPlan plan, int parallelism) {
+    long operatorCount =
+        plan.getStagesList().stream()
+            .flatMap(stage -> stage.getFragment().getNodesList().stream())
+            .filter(node -> !node.getStream().getOperatorId().isEmpty())
+            .count();
     return new InlineLimits(
-        MAX_CHECKPOINT_BYTES / parallelism,
-        checkpointInterval.dividedBy(UPLOAD_TIMEOUTS_PER_INTERVAL));
+        MAX_CHECKPOINT_BYTES
+            / parallelism
+            / Math.max(1, Math.ceilDiv(operatorCount, MAX_OPERATOR_COUNT)),
+        Duration.ofMillis(plan.getSettings().getCheckpointIntervalMillis())
+            .dividedBy(UPLOAD_TIMEOUTS_PER_INTERVAL));
   }
 }

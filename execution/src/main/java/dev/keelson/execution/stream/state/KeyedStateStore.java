@@ -177,13 +177,16 @@ public final class KeyedStateStore implements AutoCloseable {
     return keyGroups;
   }
 
-  /** Returns the entries of {@code keyGroup} in the runs, which may lack the latest writes. */
-  EntryCursor openKeyGroup(int keyGroup) {
-    KeyGroupRange range = new KeyGroupRange(keyGroup, keyGroup + 1);
+  public long getRunBytes() {
+    return runs.awaitRuns().stream().mapToLong(SortedRun::getByteCount).sum();
+  }
+
+  /** Returns the entries of {@code range} in the runs, which may lack the latest writes. */
+  EntryCursor openKeyGroups(KeyGroupRange range) {
     return new MergingCursor(
         runs.awaitRuns().stream()
             .filter(run -> !run.getKeyGroups().intersectRange(range).isEmpty())
-            .map(run -> run.openCursor(range))
+            .map(run -> run.openCursor(run.getKeyGroups().intersectRange(range)))
             .toList(),
         entry -> entry.isTombstone);
   }

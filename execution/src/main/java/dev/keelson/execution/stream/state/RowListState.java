@@ -42,12 +42,13 @@ public record RowListState(KeyedStateStore store, List<DataType> types) {
   }
 
   /**
-   * Passes the key of each list in {@code keyGroup} that had a chunk at the last snapshot to {@code
-   * output}, which may change the store. Returns the count of scanned bytes.
+   * Passes the key of each list in {@code keyGroups} that had a chunk at the last snapshot to
+   * {@code output}, which may change the store. Returns the count of scanned bytes.
    */
-  public long scanChunkedKeys(int keyGroup, List<DataType> keyTypes, BatchConsumer output) {
+  public long scanChunkedKeys(
+      KeyGroupRange keyGroups, List<DataType> keyTypes, BatchConsumer output) {
     long byteCount = 0;
-    for (EntryCursor cursor = store.openKeyGroup(keyGroup); cursor.advance(); ) {
+    for (EntryCursor cursor = store.openKeyGroups(keyGroups); cursor.advance(); ) {
       Entry entry = cursor.getEntry();
       byteCount += entry.end - entry.start;
       ByteReader key = new ByteReader(entry.data, entry.keyStart, entry.valueStart);
