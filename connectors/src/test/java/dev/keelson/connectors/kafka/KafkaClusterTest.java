@@ -11,7 +11,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
-import dev.keelson.connectors.kafka.read.KafkaStreamReader;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
@@ -57,7 +57,8 @@ class KafkaClusterTest {
 
   private final String topic = UUID.randomUUID().toString();
   private final List<Object> ids = new ArrayList<>();
-  private long initialEndOffset;
+  private final KafkaRange.Builder position =
+      KafkaRange.newBuilder().setTopicId(Uuid.ZERO_UUID.toString());
 
   @BeforeAll
   static void startBrokers() throws Exception {
@@ -93,19 +94,52 @@ class KafkaClusterTest {
       for (int id = 0; id < 3; id++) {
         sendRecord("key", id);
         pollUntil(reader, id);
-        admin
-            .alterPartitionReassignments(
-                Map.of(
-                    new TopicPartition(topic, 0),
-                    Optional.of(new NewPartitionReassignment(List.of(2 - id % 2)))))
-            .all()
-            .get();
-        while (!admin.listPartitionReassignments().reassignments().get().isEmpty()) {
+        startReassignment(2 - id % 2);
+        while (isReassigning()) {
           pollOnce(reader);
         }
       }
     }
     assertThat(ids).containsExactly(0, 1, 2);
+  }
+
+  /** The log has no record of leader epoch 1, as if compaction had removed them. */
+  @Test
+  void continuesAfterLeaderEpochThatNewReplicaDoesNotKnow() throws Exception {
+    first.createTopic(new NewTopic(topic, Map.of(0, List.of(1))));
+    sendRecord("key", 0);
+    for (int brokerId : List.of(2, 1)) {
+      startReassignment(brokerId);
+      while (isReassigning()) {
+        Thread.sleep(10);
+      }
+    }
+    sendRecord("key", 1);
+    position.setStartOffset(1).setLeaderEpoch(1);
+
+    try (StreamReader reader = openReader(PASSWORD)) {
+      pollUntil(reader, 1);
+    }
+
+    assertThat(ids).containsExactly(1);
+    position.getLastBatchBuilder().setRecordCount(1).setMaxTimestampMillis(1);
+    try (StreamReader reader = openReader(PASSWORD)) {
+      assertFailure(ErrorCode.OFFSET_OUT_OF_RANGE, () -> pollUntil(reader, 2), "other records");
+    }
+  }
+
+  private void startReassignment(int brokerId) throws Exception {
+    admin
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(topic, 0),
+                Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+        .all()
+        .get();
+  }
+
+  private static boolean isReassigning() throws Exception {
+    return !admin.listPartitionReassignments().reassignments().get().isEmpty();
   }
 
   @Test
@@ -121,7 +155,7 @@ class KafkaClusterTest {
       sendRecord(keys.get(id), id);
     }
 
-    initialEndOffset = keys.size();
+    position.setInitialEndOffset(keys.size());
     do {
       ids.clear();
       try (StreamReader reader = openReader(PASSWORD)) {
@@ -131,7 +165,7 @@ class KafkaClusterTest {
 
     assertThat(ids).containsExactly(1, 3, 4);
     ids.clear();
-    initialEndOffset = 2;
+    position.setInitialEndOffset(2);
     try (StreamReader reader = openReader(PASSWORD)) {
       assertFailure(
           ErrorCode.OFFSET_OUT_OF_RANGE,
@@ -235,11 +269,7 @@ class KafkaClusterTest {
             .build();
     TableSource.Unbounded source =
         (TableSource.Unbounded) new TestTables(directory).createSource(table);
-    Map<String, ByteString> positions =
-        KafkaStreamReader.encodePositions(
-            Uuid.ZERO_UUID,
-            Map.of(new TopicPartition(topic, 0), 0L),
-            Map.of(new TopicPartition(topic, 0), initialEndOffset));
+    Map<String, ByteString> positions = Map.of(topic + "-0", position.build().toByteString());
     return source.openReader(new int[] {0}, 0, 1, positions, (_, _, _, reason) -> ids.add(reason));
   }
 

@@ -385,6 +385,14 @@ final class PartitionFetcher implements AutoCloseable {
       FetchResponseData.PartitionData data,
       long logEndOffset) {
     Errors error = Errors.forCode(data.errorCode());
+    if (FetchResponse.isDivergingEpoch(data)
+        && data.divergingEpoch().endOffset() >= state.fetchOffset) {
+      // A new replica does not know an epoch whose records compaction has removed. The last batch
+      // tells that from a log in which other records have taken their offsets.
+      state.lastFetchedEpoch = Optional.empty();
+      state.requireVerification();
+      return true;
+    }
     if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
       if (state.isVerifying) {
         // The next request shows whether the fetch offset itself is valid.
