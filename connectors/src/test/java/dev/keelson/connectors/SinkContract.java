@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.FencingToken;
@@ -147,6 +148,42 @@ public abstract class SinkContract {
         ErrorCode.SINK_CONFLICT,
         () -> committer.verifyCommit(stageAppend("job", 1)),
         "continues from commit 0");
+  }
+
+  @Test
+  final void sendsNoCommitThatItsTrackerHasNotAllowed() throws Exception {
+    createCommitter(Mode.APPEND, TOKEN).publishCommit(stageAppend("job", 1, 1));
+    List<String> events = new ArrayList<>();
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {
+            events.add("absent");
+          }
+
+          @Override
+          public void beginWrite() {
+            if (events.contains("absent")) {
+              throw new KeelsonException(ErrorCode.CANCELLED, "withdrawn");
+            }
+          }
+        };
+    SinkCommit commit = stageAppend("job", 2, 2);
+    SinkCommit trackedCommit = new SinkCommit("job", 2, true, commit.pendingWrites(), 2, tracker);
+
+    assertFailure(
+        ErrorCode.CANCELLED,
+        () -> createCommitter(Mode.APPEND, TOKEN).publishCommit(trackedCommit),
+        "withdrawn");
+    SinkCommitter successor = createCommitter(Mode.APPEND, NEXT_TOKEN);
+    successor.fenceTable();
+    assertThat(readCommittedRows()).hasSize(1);
+
+    successor.publishCommit(commit);
+    events.clear();
+    successor.publishCommit(trackedCommit);
+    assertThat(events).isEmpty();
+    assertThat(readCommittedRows()).hasSize(2);
   }
 
   @Test

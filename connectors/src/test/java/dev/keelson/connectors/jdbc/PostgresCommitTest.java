@@ -178,6 +178,28 @@ class PostgresCommitTest {
     assertSecondCommitIsRefused(streamTableName);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE UNLOGGED TABLE target (id bigint, name text)|SINK_CONFLICT|UNLOGGED",
+        "CREATE FOREIGN DATA WRAPPER w; CREATE SERVER s FOREIGN DATA WRAPPER w; CREATE FOREIGN TABLE target (id bigint, name text) SERVER s|SINK_CONFLICT|foreign table",
+        "CREATE TABLE target (id oid PRIMARY KEY, name text)|ROW_REJECTED|cannot store '-1' unchanged"
+      })
+  void refusesATableThatWouldNotKeepTheRows(
+      String definition, ErrorCode expectedCode, String expectedMessage) throws SQLException {
+    execute(definition);
+    GroupMember member = stageUpserts(defineTable("target"), 1, -1);
+
+    assertFailure(
+        expectedCode,
+        () -> {
+          member.committer().verifySubmission(member.commit());
+          publish(member);
+        },
+        expectedMessage);
+  }
+
   @Test
   void refusesToOverwriteAllPartitions() throws SQLException {
     execute(CREATE_PARTITIONS);

@@ -99,7 +99,7 @@ public final class PublishRequests {
       boolean isPublished = isPublished(context.state(), job, commit.getCheckpointId());
       CommitContent content =
           CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit);
-      request.setOwnerId(content.ownerId());
+      request.setOwnerId(content.ownerId()).setHasUnpublishedCommits(!isPublished);
       for (SinkWrites writes : content.sinks()) {
         request.addWrites(isPublished ? writes.toBuilder().clearManifests().build() : writes);
         if (!request.containsPublishedSequenceNumbers(writes.getSinkIndex())) {

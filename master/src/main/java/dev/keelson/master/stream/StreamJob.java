@@ -187,6 +187,11 @@ final class StreamJob {
 
   private boolean continuesCheckpoint(StreamReport report) {
     StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
+    // Tasks are further ahead only if the log has lost decisions, and they cannot go back.
+    if (report.getSnapshotsList().stream()
+        .anyMatch(snapshot -> snapshot.getCheckpointId() > checkpoints.getNextCheckpointId())) {
+      return false;
+    }
     return report.getExecution().equals(checkpoint.getExecution())
         || report.getRestoredCheckpointId() == checkpoint.getCheckpointId();
   }

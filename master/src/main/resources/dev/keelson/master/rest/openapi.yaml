@@ -73,7 +73,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/cancel:
     post:
-      summary: Cancel a job, unless its commit is decided.
+      summary: Cancel a job. A decided batch commit is cancelled only if it stalls before any table changes.
       x-role: SUBMITTER
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:
@@ -89,7 +89,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/resolve:
     post:
-      summary: Give up the unpublished commits of a COMMITTING job, which becomes FAILED.
+      summary: End a COMMITTING job at once. A batch job becomes FAILED, and a stream job keeps its unpublished commits for a resume.
       x-role: OPERATOR
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:

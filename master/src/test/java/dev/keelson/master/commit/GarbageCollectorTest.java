@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -287,6 +289,10 @@ class GarbageCollectorTest {
                 .getWritesList())
         .map(SinkWrites::getSequenceNumber)
         .containsExactly(1L, 2L);
+    PublishRequest request =
+        PublishRequests.createDeletionRequest(fixture.context, fixture.getJob("stream"));
+    assertThat(request.getHasUnpublishedCommits()).isTrue();
+    assertThat(request.getPublishedSequenceNumbersMap()).isEqualTo(Map.of(0, 0L));
   }
 
   @Test

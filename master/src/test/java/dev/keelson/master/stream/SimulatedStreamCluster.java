@@ -153,6 +153,23 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
     workers.forEach(worker -> disconnectWorker(worker, random.nextInt(300)));
   }
 
+  /**
+   * Returns what a leader whose log ends at {@code checkpointId} does when the workers register.
+   */
+  List<StreamAction> listActionsOfRestoredLeader(int checkpointId) {
+    StreamCoordinator restored = new StreamCoordinator(epoch + 1);
+    restored.addJob(
+        new StreamJobDefinition(
+            JOB_ID, PLAN, "jobs/job", log.get(checkpointId), checkpointId, true),
+        timeMillis);
+    workers.stream()
+        .filter(worker -> getStatus().workerIds().contains(worker.workerId))
+        .forEach(
+            worker ->
+                restored.handleRegistration(worker.getDescriptor(), worker.getState(), timeMillis));
+    return restored.advanceTime(timeMillis);
+  }
+
   @Override
   protected void sendReport(SimulatedStreamWorker worker, StreamReport report) {
     long connectionId = worker.connectionId;

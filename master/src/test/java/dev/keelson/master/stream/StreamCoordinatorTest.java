@@ -4,6 +4,7 @@ import static dev.keelson.master.stream.SimulatedStreamCluster.INTERVAL_MILLIS;
 import static dev.keelson.master.stream.SimulatedStreamCluster.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
 import java.util.List;
 import java.util.Random;
@@ -91,6 +92,17 @@ final class StreamCoordinatorTest {
 
     assertThat(cluster.executionIds).hasSize(1);
     assertThat(cluster.maxLagMillis).isLessThan(2 * INTERVAL_MILLIS);
+  }
+
+  @Test
+  void cancelsAnExecutionThatIsAheadOfTheLog() {
+    cluster.runFor(10 * INTERVAL_MILLIS);
+
+    assertThat(cluster.listActionsOfRestoredLeader(2))
+        .contains(
+            Execution.createCancellation(
+                cluster.getStatus().workerIds().iterator().next(),
+                Iterables.getOnlyElement(cluster.executionIds)));
   }
 
   @Test

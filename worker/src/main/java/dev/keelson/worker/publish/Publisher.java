@@ -306,6 +306,9 @@ final class Publisher implements AutoCloseable {
             new SinkCommit(request.getOwnerId(), sequenceNumber, request.getIsStream(), List.of()));
       }
       if (request.getHasDeadLetterSink() && sinkIndex == request.getSinksCount() - 1) {
+        if (request.getHasUnpublishedCommits()) {
+          continue;
+        }
         deadLetters
             .findLastCommit(request.getJobId())
             .ifPresent(

@@ -69,10 +69,12 @@ public final class PostgresCommitter implements SinkCommitter {
         List.of(sink),
         (session, targets) -> {
           try {
+            targets.getFirst().checkDurability(sink, commit);
             session.execute("SET LOCAL lock_timeout = '3s'");
             new TableLocks(session, token).lockTables(targets, false);
             for (TableCommit table :
                 listPendingTables(createGroup(commit, Optional.empty()), targets, true)) {
+
               table.checkTable(true);
               table.writeMarker();
             }

@@ -158,6 +158,10 @@ record TargetColumn(
       // The cast of a host address to text appends a netmask that its output lacks.
       return "abbrev(CAST(value AS inet)) <> value";
     }
+    if (storedType.equals("oid")) {
+      // A negative integer wraps around, and back again.
+      return "CAST(value AS numeric) < 0";
+    }
     String condition =
         "CAST(CAST(CAST(value AS %1$s) AS %2$s) AS %1$s) <> CAST(value AS %1$s)"
             .formatted(field.type().kind() == TypeKind.VARCHAR ? "text" : valueType, storedType);

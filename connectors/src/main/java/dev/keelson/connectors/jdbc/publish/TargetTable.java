@@ -1,9 +1,12 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.StringJoiner;
@@ -47,6 +50,25 @@ record TargetTable(SqlSession session, TableName name) {
 
   boolean isPartitioned() throws SQLException {
     return testCatalog("relkind = 'p'");
+  }
+
+  /** Refuses a new job whose rows would not be stored atomically with its marker. */
+  void checkDurability(PostgresSinkDefinition sink, SinkCommit commit) throws SQLException {
+    if (commit.sequenceNumber() > 1) {
+      return;
+    }
+    if (testCatalog("relkind = 'f'")) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          sink.getTableIdentity()
+              + " is a foreign table, so a retry could repeat a commit; write to its own server");
+    }
+    if (commit.isStream() && testCatalog("relpersistence = 'u'")) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          sink.getTableIdentity()
+              + " is UNLOGGED, so a crash would remove the stream job's rows; use ALTER TABLE ... SET LOGGED");
+    }
   }
 
   /** Returns the other relations through which a job can write this one's rows. */

@@ -1,0 +1,13 @@
+# A stream job resumed on rows from an older dump
+
+Found by an independent model tester of backups and restores. After `TRUNCATE` and `pg_restore --data-only`, a total was 100
+instead of 200.
+
+**Cause.** The marker is in another table, and the only check was whether any row exists.
+
+**Fix.** An upsert stores a checksum of up to 32 of its keys' rows. If no row is as old as the marker, by `xmin`, the next commit
+scans the table and compares them. That costs a few queries per commit, and also stops a job after an outside update of all rows
+that changes the sample. A full checksum would forbid all outside changes; the sample misses a dump in which those keys are equal.
+Appending jobs have no such check, because consumers may delete their rows.
+
+**Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed`.
