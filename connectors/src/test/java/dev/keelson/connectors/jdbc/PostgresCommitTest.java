@@ -4,6 +4,7 @@ import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -16,6 +17,8 @@ import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -24,14 +27,18 @@ import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.read.TableCopier;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.testservices.PgBouncerServer;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -198,6 +205,52 @@ class PostgresCommitTest {
           publish(member);
         },
         expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "public"})
+  void doesNotFollowTheSearchPathOfAnotherClientOfThePooler(String searchPath) throws Exception {
+    execute("CREATE SCHEMA AUTHORIZATION CURRENT_USER; " + CREATE_TARGET);
+    try (PgBouncerServer pooler = PgBouncerServer.start(server)) {
+      TableDefinition table =
+          defineTable("target").toBuilder().putOptions("url", pooler.getJdbcUrl()).build();
+      try (Connection client =
+          DriverManager.getConnection(
+              pooler.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD)) {
+        new SqlSession(client).execute("SELECT set_config('search_path', ?, false)", searchPath);
+      }
+      GroupMember member = stageRows(table, Mode.APPEND, 1, List.of(createRow(1L, "row")));
+
+      if (searchPath.isEmpty()) {
+        publish(member);
+        assertThat(execute("SELECT id FROM target")).containsExactly("1");
+      } else {
+        assertFailure(ErrorCode.INVALID_OPTION, () -> publish(member), "add the schema");
+      }
+    } finally {
+      execute("DROP SCHEMA %s CASCADE".formatted(PostgresServer.USERNAME));
+    }
+  }
+
+  @Test
+  void abortsALongStatementWhoseSessionTheServerDoesNotHave() throws Exception {
+    TableDefinition table =
+        defineTable("target").toBuilder().putOptions("password", PostgresServer.PASSWORD).build();
+    PostgresDatabase database =
+        new PostgresDatabase(
+            new TableOptions(
+                table, new ConnectorContext(new ObjectStores(Map.of()), "", Map.of())));
+    // The statement hangs on a server that another one has replaced at the table's URL.
+    try (PostgresServer formerServer = PostgresServer.start();
+        Connection connection = formerServer.openConnection()) {
+      connection.setNetworkTimeout(Runnable::run, 2000);
+
+      assertThatThrownBy(
+              () ->
+                  new SqlSession(connection, Optional.of(database))
+                      .executeUnbounded("SELECT pg_sleep(50)"))
+          .isInstanceOf(SQLException.class);
+    }
   }
 
   @Test

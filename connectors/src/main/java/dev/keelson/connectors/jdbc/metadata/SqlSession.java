@@ -7,10 +7,20 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** Runs parameterized statements on one connection. */
-public record SqlSession(Connection connection) {
+/**
+ * Runs parameterized statements on one connection.
+ *
+ * @param database lets a {@link SessionWatchdog} open a second connection
+ */
+public record SqlSession(Connection connection, Optional<PostgresDatabase> database) {
   private static final Duration UNBOUNDED_STATEMENT_TIMEOUT = Duration.ofHours(1);
+
+  public SqlSession(Connection connection) {
+    this(connection, Optional.empty());
+  }
 
   public static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
@@ -67,22 +77,30 @@ public record SqlSession(Connection connection) {
         SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL jit = off
         """
             .formatted(characteristics));
+    // A dump that was restored through a pooler leaves its session without a search path.
+    if (Set.of("", "\"\"").contains(queryText("SHOW search_path"))) {
+      execute("SET LOCAL search_path TO DEFAULT");
+    }
   }
 
   /**
    * Runs a statement whose time grows with the table, so that the socket timeout cannot bound it.
    */
   public List<List<String>> executeUnbounded(String sql, Object... parameters) throws SQLException {
-    int timeoutMillis = connection.getNetworkTimeout();
-    extendSocketTimeout();
-    List<List<String>> rows = execute(sql, parameters);
-    // After a failure, the caller closes the connection.
-    connection.setNetworkTimeout(Runnable::run, timeoutMillis);
-    return rows;
+    return runUnbounded(_ -> execute(sql, parameters));
   }
 
-  public void extendSocketTimeout() throws SQLException {
-    connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
+  /** Runs {@code query} for as long as the server has this session, within a transaction. */
+  public <T> T runUnbounded(PostgresDatabase.Query<T> query) throws SQLException {
+    int timeoutMillis = connection.getNetworkTimeout();
+    try (SessionWatchdog _ = new SessionWatchdog(this, Duration.ofMillis(timeoutMillis))) {
+      connection.setNetworkTimeout(Runnable::run, (int) UNBOUNDED_STATEMENT_TIMEOUT.toMillis());
+      return query.execute(this);
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+      }
+    }
   }
 
   /** The scan may have to pass any number of deleted rows. */

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -8,8 +10,30 @@ import java.util.Set;
 
 /** The name of a table or view, which need not exist, with its schema. Neither part is quoted. */
 public record TableName(String schema, String table) {
-  /** Resolves {@code name} as PostgreSQL resolves a name in SQL. */
+  /**
+   * Resolves {@code name} as PostgreSQL resolves a name in SQL, within a transaction. A pooled
+   * session may have the search path of another client, so a name that depends on that is refused.
+   */
   public static TableName resolveName(SqlSession session, String name) throws SQLException {
+    TableName resolved = lookUpName(session, name);
+    List<String> searchPaths =
+        session
+            .execute("SELECT current_setting('search_path'), set_config('search_path', NULL, true)")
+            .getFirst();
+    if (!searchPaths.getFirst().equals(searchPaths.getLast())) {
+      TableName byDefault = lookUpName(session, name);
+      if (!resolved.equals(byDefault)) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_OPTION,
+            "Table %s is %s with the role's search_path, but %s with that of the pooled session; add the schema to 'table-name'"
+                .formatted(name, byDefault.getQualifiedName(), resolved.getQualifiedName()));
+      }
+      session.execute("SELECT set_config('search_path', ?, true)", searchPaths.getFirst());
+    }
+    return resolved;
+  }
+
+  private static TableName lookUpName(SqlSession session, String name) throws SQLException {
     List<String> parts =
         session
             .execute(

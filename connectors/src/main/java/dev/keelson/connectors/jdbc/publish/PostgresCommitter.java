@@ -245,7 +245,7 @@ public final class PostgresCommitter implements SinkCommitter {
       if (lease == null) {
         lease = sink.database().acquireConnection();
       }
-      SqlSession session = new SqlSession(lease.getConnection());
+      SqlSession session = new SqlSession(lease.getConnection(), Optional.of(sink.database()));
       configureTransaction(session);
       boolean isCommitted = body.execute(session, resolveTargets(session, sinks));
       if (isCommitted) {

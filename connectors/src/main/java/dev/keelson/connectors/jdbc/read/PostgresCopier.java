@@ -16,9 +16,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,7 @@ public final class PostgresCopier implements TableCopier {
   public void openSnapshot() {
     try {
       SqlSession session = openSession();
+      session.beginTransaction("READ ONLY");
       String qualifiedName = TableName.resolveName(session, tableName).getQualifiedName();
       session.connection().commit();
       session.beginTransaction("ISOLATION LEVEL REPEATABLE READ, READ ONLY");
@@ -160,21 +163,22 @@ public final class PostgresCopier implements TableCopier {
 
   @Override
   public void copyRows(MemoryReservation memory) {
-    SqlSession session = new SqlSession(requireNonNull(connection));
+    SqlSession session = new SqlSession(requireNonNull(connection), Optional.of(database));
     try {
       SourceTable table = SourceTable.readCatalog(session, database, tableName);
       table.checkValues(session, columns);
       String query = table.createTextQuery(columns);
-      session.extendSocketTimeout();
+
       // The server is idle once it has sent the last row, while a write to storage may be slow.
       session.execute(EXTEND_IDLE_TIMEOUT);
-      CopyOut rows =
-          session
-              .connection()
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyOut("COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(query));
-      writeFiles(rows, memory);
+      CopyManager copyManager = session.connection().unwrap(PGConnection.class).getCopyAPI();
+      session.runUnbounded(
+          _ -> {
+            CopyOut rows =
+                copyManager.copyOut("COPY (%s) TO STDOUT (FORMAT csv, HEADER)".formatted(query));
+            writeFiles(rows, memory);
+            return rows;
+          });
       for (String name : trackedTableNames) {
         directory.locateFingerprint(name).recordRows(session, name);
       }
