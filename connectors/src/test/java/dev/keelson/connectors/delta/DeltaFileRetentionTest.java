@@ -1,9 +1,14 @@
 package dev.keelson.connectors.delta;
 
+import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
@@ -108,6 +113,27 @@ class DeltaFileRetentionTest extends DeltaTableFixture {
     source.readSplit(split, columnIndexes, batch -> ids.add(batch.getLongColumn(0).getLong(0)));
 
     assertThat(ids).containsExactly(100L);
+  }
+
+  @Test
+  void keepsFileThatCloneAddsByAbsolutePath() {
+    table = table.toBuilder().putOptions("vacuum.retention", "0 s").build();
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 1, 100));
+    FileAction file = listLiveFiles().getFirst();
+    commitAsOtherEngine(
+        "CLONE",
+        List.of(
+            DeltaJson.createEntry(
+                "add", file.action().<ObjectNode>deepCopy().put("path", file.uri())),
+            file.createRemoveEntry(true, false)));
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 2, 101)),
+        "CLONE");
+
+    writeIds(Mode.APPEND, 200);
+
+    assertIds(100, 200);
   }
 
   private void recordPins() {

@@ -166,6 +166,22 @@ class DeltaSharedTableTest extends DeltaTableFixture {
   }
 
   @Test
+  void readsTableWithVoidColumn() {
+    writeIds(Mode.CREATE, 1);
+
+    changeMetadata(
+        metadata ->
+            metadata.put(
+                "schemaString",
+                metadata
+                    .get("schemaString")
+                    .asText()
+                    .replace("[", "[{\"name\":\"n\",\"type\":\"void\"},")));
+
+    assertIds(1);
+  }
+
+  @Test
   void deletesFilesOfOtherEngineOnlyWithOptions() {
     writeIds(Mode.CREATE, 1);
     setProperty("delta.deletedFileRetentionDuration", "interval 0 seconds");

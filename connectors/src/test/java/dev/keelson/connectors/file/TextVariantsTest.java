@@ -13,6 +13,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectStores;
@@ -226,6 +227,27 @@ class TextVariantsTest {
   void readsWholeJsonNumberAsInteger() {
     assertThat(readText("1.json", "{'id':5.000}", List.of(ID))).isEqualTo("[[5]]");
     assertRefusal("5.000", "1.json", "{'id':'5.000'}", List.of(ID));
+  }
+
+  @Test
+  void readsOnlyFilesThatSparkStreamHasCommitted() throws IOException {
+    Path log = Files.createDirectory(directory.resolve("_spark_metadata"));
+    Files.writeString(log.resolve("9.compact"), "v1\n{\"path\":\"file:///old/1.json\"}");
+    Files.writeString(log.resolve("10"), "v1\n{\"path\":\"file:///old/3.json\"}");
+    readText("1.json", "{'id':1}", List.of(ID));
+    readText("2.json", "{'id':2}", List.of(ID));
+
+    assertThat(readText("3.json", "{'id':3}", List.of(ID))).isEqualTo("[[1], [3]]");
+  }
+
+  @Test
+  void escapesOnlyAsciiInPartitionDirectories() {
+    List<PartitionValue> values = List.of(PartitionPaths.createValue("city", "München/東京 $1"));
+
+    String directories = PartitionPaths.formatDirectories(values);
+
+    assertThat(directories).isEqualTo("city=München%2F東京%20%241/");
+    assertThat(PartitionPaths.parseDirectories(directories + "file")).isEqualTo(values);
   }
 
   private void assertRefusal(

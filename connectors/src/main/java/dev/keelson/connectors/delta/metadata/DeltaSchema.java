@@ -67,6 +67,8 @@ public final class DeltaSchema {
     return struct
         .path("fields")
         .valueStream()
+        // Spark stores no values for a column of only NULL literals, and omits it from reads.
+        .filter(field -> !field.path("type").asText().equals("void"))
         .map(field -> new Field(getName.apply(field), decodeType(field.path("type"), getName)))
         .toList();
   }

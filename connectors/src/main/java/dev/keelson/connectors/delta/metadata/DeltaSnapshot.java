@@ -120,9 +120,13 @@ public final class DeltaSnapshot {
     return action == null ? 0 : action.path("version").asLong();
   }
 
+  static boolean isAbsolutePath(String path) {
+    return ABSOLUTE_URI.matcher(path).matches();
+  }
+
   /** Returns the storage URI of a percent-encoded {@code path} in the log. */
   public static String resolvePath(String tableUri, String path) {
-    if (ABSOLUTE_URI.matcher(path).matches()) {
+    if (isAbsolutePath(path)) {
       return PartitionPaths.decodePath(path)
           .replaceFirst("^file:/+", "file:///")
           .replaceFirst("^s3[an]:", "s3:");

@@ -55,9 +55,15 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     return new FileAction(file.getUri(), action, true);
   }
 
-  /** Identifies the file's rows. Of the actions with one key, the last one counts. */
+  /**
+   * Identifies the file's rows. Of the actions with one key, the last one counts. As in other
+   * engines, a file's absolute and relative paths are different keys.
+   */
   public HashCode getKey() {
-    return FingerprintMap.hashText(uri + DeltaDeletionVectors.getUniqueId(action));
+    return FingerprintMap.hashText(
+        DeltaSnapshot.isAbsolutePath(action.path("path").asText())
+            + uri
+            + DeltaDeletionVectors.getUniqueId(action));
   }
 
   /** A {@code remove} action may omit them. */

@@ -45,8 +45,9 @@ final class CommitSummary {
     return removedFileCount;
   }
 
+  /** A clone over an existing table, as from a backup, restores it too. */
   boolean isRestore() {
-    return getOperation().equals("RESTORE");
+    return getOperation().equals("RESTORE") || getOperation().equals("CLONE");
   }
 
   /** Returns whether the commit replaces a table that has rows. */

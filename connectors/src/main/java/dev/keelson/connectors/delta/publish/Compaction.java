@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta.publish;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.protocol.connector.StagedFile;
@@ -15,12 +16,12 @@ import java.util.Set;
 record Compaction(List<StagedFile> addedFiles, List<FileAction> removedFiles) {
   /** Returns false if another commit has removed one of the inputs. */
   boolean hasLiveInputs(DeltaSnapshot snapshot) {
-    Set<String> missingUris = new HashSet<>(Lists.transform(removedFiles, FileAction::uri));
-    snapshot.getFiles().forEachCachedFile(file -> missingUris.remove(file.uri()));
-    if (!missingUris.isEmpty()) {
-      snapshot.getFiles().forEachFile(file -> missingUris.remove(file.uri()));
+    Set<HashCode> missingKeys = new HashSet<>(Lists.transform(removedFiles, FileAction::getKey));
+    snapshot.getFiles().forEachCachedFile(file -> missingKeys.remove(file.getKey()));
+    if (!missingKeys.isEmpty()) {
+      snapshot.getFiles().forEachFile(file -> missingKeys.remove(file.getKey()));
     }
-    return missingUris.isEmpty();
+    return missingKeys.isEmpty();
   }
 
   List<ObjectNode> createEntries(DeltaSnapshot snapshot) {

@@ -7,12 +7,10 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.FingerprintMap;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
-import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +108,7 @@ final class DeltaTransactions {
 
   /** Returns a positive number that identifies a data file, wherever its table is. */
   static long computeFileId(String uri) {
-    return FingerprintMap.hashText(ObjectUris.getFileName(uri)).asLong() >>> 1 | 1;
+    return RewrittenFiles.hashName(uri).asLong() >>> 1 | 1;
   }
 
   /** Records the file that a stream job has added last, or with 0 that it is unknown. */

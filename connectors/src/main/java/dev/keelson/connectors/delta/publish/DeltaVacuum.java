@@ -5,6 +5,7 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectStore;
@@ -79,19 +80,32 @@ final class DeltaVacuum {
   /** Returns whether a file has expired. */
   boolean deleteExpiredFiles(DeltaSnapshot snapshot) {
     AtomicBoolean hasExpiredFiles = new AtomicBoolean();
-    ChunkBuffer<String> deletions =
-        new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteFiles);
     snapshot
         .getFiles()
-        .forEachAction(
-            action -> {
-              if (isExpired(action)) {
-                hasExpiredFiles.set(true);
-                deletions.accept(action.uri());
-              }
-            });
-    deletions.flush();
-    return hasExpiredFiles.get();
+        .forEachAction(action -> hasExpiredFiles.compareAndSet(false, isExpired(action)));
+    if (!hasExpiredFiles.get()) {
+      return false;
+    }
+    // A removed file can be live under another spelling of its path, as after a shallow clone.
+    try (FingerprintMap liveNames =
+        new FingerprintMap(target.context().createMemoryReservation(), 0)) {
+      snapshot
+          .getFiles()
+          .forEachFile(file -> liveNames.addKey(RewrittenFiles.hashName(file.uri())));
+      ChunkBuffer<String> deletions =
+          new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteFiles);
+      snapshot
+          .getFiles()
+          .forEachAction(
+              action -> {
+                if (isExpired(action)
+                    && !liveNames.containsKey(RewrittenFiles.hashName(action.uri()))) {
+                  deletions.accept(action.uri());
+                }
+              });
+      deletions.flush();
+    }
+    return true;
   }
 
   private long computeCutoffMillis(DeltaSnapshot snapshot, boolean isStreamRewrite) {

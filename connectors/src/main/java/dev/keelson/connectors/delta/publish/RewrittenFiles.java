@@ -89,7 +89,7 @@ final class RewrittenFiles {
     }
   }
 
-  private static HashCode hashName(String uri) {
+  static HashCode hashName(String uri) {
     return FingerprintMap.hashText(ObjectUris.getFileName(uri));
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
@@ -50,6 +52,6 @@ public final class DeltaWriterFactory {
    */
   private static String formatDirectories(List<PartitionValue> values) {
     String directories = PartitionPaths.formatDirectories(values);
-    return directories.length() <= MAX_DIRECTORY_LENGTH ? directories : "";
+    return directories.getBytes(UTF_8).length <= MAX_DIRECTORY_LENGTH ? directories : "";
   }
 }

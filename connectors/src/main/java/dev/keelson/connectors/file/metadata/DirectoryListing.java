@@ -41,15 +41,18 @@ public final class DirectoryListing implements FileListing {
     files =
         objects.isEmpty()
             ? listSingleFile(store, uri)
-            : objects.stream()
-                // Hadoop tools leave empty objects for buckets without rows and for directories.
-                .filter(object -> object.length() > 0 && isDataFile(uri, object))
-                .map(object -> checkFileName(store, object))
-                .map(
-                    object ->
-                        new DataFile(
-                            object, PartitionPaths.parseDirectories(getRelativePath(uri, object))))
-                .toList();
+            : new SparkCommitLog(store, uri)
+                .selectCommittedFiles(objects).stream()
+                    // Hadoop tools leave empty objects for buckets without rows and for
+                    // directories.
+                    .filter(object -> object.length() > 0 && isDataFile(uri, object))
+                    .map(object -> checkFileName(store, object))
+                    .map(
+                        object ->
+                            new DataFile(
+                                object,
+                                PartitionPaths.parseDirectories(getRelativePath(uri, object))))
+                    .toList();
   }
 
   /** Returns false for names that start with a dot or an underscore, such as {@code _SUCCESS}. */

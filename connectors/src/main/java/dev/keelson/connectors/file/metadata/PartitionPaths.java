@@ -21,11 +21,14 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Hive-style partition directories, such as {@code day=2027-01-04/region=EU}. */
 public final class PartitionPaths {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+
+  private static final Pattern ASCII_RUN = Pattern.compile("\\p{ASCII}+");
 
   private PartitionPaths() {}
 
@@ -38,11 +41,11 @@ public final class PartitionPaths {
   public static String formatDirectories(List<PartitionValue> values) {
     StringBuilder path = new StringBuilder();
     for (PartitionValue value : values) {
-      String text = value.hasText() ? encodeSegment(value.getText()) : NULL_VALUE;
+      String text = value.hasText() ? escapeText(value.getText()) : NULL_VALUE;
       if (value.hasText() && text.equals(NULL_VALUE)) {
         text = "%5F" + NULL_VALUE.substring(1);
       }
-      path.append(encodeSegment(value.getColumn())).append('=').append(text).append('/');
+      path.append(escapeText(value.getColumn())).append('=').append(text).append('/');
     }
     return path.toString();
   }
@@ -60,6 +63,11 @@ public final class PartitionPaths {
       }
     }
     return values;
+  }
+
+  /** Spark and Hive decode each escape as one character, so only ASCII characters are escaped. */
+  private static String escapeText(String text) {
+    return ASCII_RUN.matcher(text).replaceAll(run -> encodeSegment(run.group()));
   }
 
   public static String encodeSegment(String text) {

@@ -118,7 +118,12 @@ final class CopyDetector {
       Copy copy = findCopy(name, file, head, key).orElse(null);
       if (copy != null) {
         copiesByName.put(name, copy);
-        return listingTimeMillis - copy.startMillis > timeouts.apply(key).toMillis()
+        // The original of a complete copy cannot be deleted any more if it is already missing.
+        Duration timeout =
+            copy.comparison == Comparison.SHORTER || copy.wasOriginalPresent
+                ? timeouts.apply(key)
+                : SHORT_COPY_TIMEOUT;
+        return listingTimeMillis - copy.startMillis > timeout.toMillis()
             ? applyPolicy(copy, start)
             : Optional.empty();
       }
@@ -158,7 +163,10 @@ final class CopyDetector {
     // The timeout starts again while a partial copy grows.
     long startMillis =
         previous
-            .filter(copy -> copy.file.equals(file) || copy.comparison != Comparison.SHORTER)
+            .filter(
+                copy ->
+                    copy.file.equals(file)
+                        || (copy.comparison != Comparison.SHORTER && copy.comparison == comparison))
             .map(Copy::startMillis)
             .orElseGet(clock::millis);
     boolean wasOriginalPresent =

@@ -5,6 +5,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.SparkCommitLog;
 import dev.keelson.connectors.file.read.FileMatcher.UnreadFile;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.io.BufferPool;
@@ -47,6 +48,7 @@ public final class DirectoryScanner implements AutoCloseable {
   private final FilePositions positions;
   private final FileMatcher matcher;
   private final GrowthVerifier verifier;
+  private final SparkCommitLog sparkLog;
 
   // Only the scanner's thread writes these.
   private final AtomicLong unqueuedBytes = new AtomicLong();
@@ -65,6 +67,7 @@ public final class DirectoryScanner implements AutoCloseable {
     this.clock = clock;
     positions = new FilePositions(readerIndex, readerCount, checkpoint, this::queueEvent);
     verifier = new GrowthVerifier(directory);
+    sparkLog = new SparkCommitLog(directory.store(), directory.uri());
     matcher = new FileMatcher(directory, positions, verifier, this::queueEvent, clock);
     thread = Thread.ofPlatform().daemon().name("directory-scanner").start(this::scanRepeatedly);
   }
@@ -152,7 +155,7 @@ public final class DirectoryScanner implements AutoCloseable {
   private Map<String, ObjectMetadata> listFiles() {
     String uri = directory.uri();
     Map<String, ObjectMetadata> files = new HashMap<>();
-    for (ObjectMetadata file : directory.store().listObjects(uri)) {
+    for (ObjectMetadata file : sparkLog.selectCommittedFiles(directory.store().listObjects(uri))) {
       if (DirectoryListing.isDataFile(uri, file) && !file.uri().endsWith(".tmp")) {
         files.put(
             DirectoryListing.getRelativePath(uri, file),
