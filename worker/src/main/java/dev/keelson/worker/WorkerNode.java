@@ -19,6 +19,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.StorageMarker;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
+import dev.keelson.worker.control.StallDetector;
 import dev.keelson.worker.control.StorageCheck;
 import dev.keelson.worker.control.WorkerStateFile;
 import dev.keelson.worker.copy.TableCopyRuntime;
@@ -94,6 +95,11 @@ public final class WorkerNode implements AutoCloseable {
             configuration.masters(),
             stateFile,
             storageCheck,
+            addResource(
+                new StallDetector(
+                    services.eventLoop(),
+                    configuration.directory(),
+                    StallDetector.DEFAULT_TIMEOUT)),
             services.eventLoop());
     copyRuntime =
         addResource(
@@ -208,8 +214,7 @@ public final class WorkerNode implements AutoCloseable {
       WorkerConfiguration configuration, long incarnation, ObjectStore objectStores)
       throws IOException {
     Path temporaryDirectory = configuration.directory().resolve("temporary");
-    LocalDisk.deleteRecursively(temporaryDirectory);
-    Files.createDirectories(temporaryDirectory);
+    LocalDisk.prepareEmptyDirectory(temporaryDirectory);
 
     ConnectorContext connectorContext =
         new ConnectorContext(objectStores, configuration.storageUri(), configuration.environment());

@@ -40,6 +40,7 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   private final Set<Connection> connections = new HashSet<>();
   private final Map<String, Registration> registrations = new HashMap<>();
   private final BatchReport.Builder reports = BatchReport.newBuilder();
+  private final Set<Connection> stalledConnections = new HashSet<>();
   private long epoch;
   private String storageUri = "";
   private int heartbeatCount;
@@ -85,6 +86,12 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
             .build());
   }
 
+  /** Ignores all further frames of the established control connections, and keeps them open. */
+  synchronized void stallControlConnections() {
+    stalledConnections.addAll(controlConnections.values());
+    registrations.clear();
+  }
+
   @Override
   public Parser<WorkerMessage> getHeaderParser() {
     return WorkerMessage.parser();
@@ -93,6 +100,9 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   @Override
   public synchronized void handleFrame(Connection source, WorkerMessage message, ByteBuf payload) {
     connections.add(source);
+    if (stalledConnections.contains(source)) {
+      return;
+    }
     if (epoch == 0 && message.hasHeartbeat()) {
       source.send(MasterMessage.getDefaultInstance());
     } else if (epoch == 0) {

@@ -70,6 +70,47 @@ class WorkerNodeTest {
   }
 
   @Test
+  void replacesStalledControlConnection() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      AttemptId map = workers.runMap(0, JOB, 0);
+
+      workers.leader.stallControlConnections();
+
+      assertThat(workers.waitForRegistration(workers.leader, 0).getBatchState().getResultsList())
+          .map(AttemptResult::getAttempt)
+          .containsExactly(map);
+    }
+  }
+
+  @Test
+  void storesEpochAndRestartsWithoutCreatingAFile() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      // As on a full disk, the temporary file cannot be written.
+      Files.createDirectories(directory.resolve("worker-0/worker.properties.tmp/entry"));
+      long incarnation = workers.getWorker(0).getDescriptor().getIncarnation();
+
+      workers.leader.changeEpoch(15);
+      workers.waitForRegistration(workers.leader, 0);
+
+      assertThat(directory.resolve("worker-0/worker.properties"))
+          .content()
+          .contains("highest-epoch=15\n");
+      assertThat(workers.restartWorker(0).getWorker().getIncarnation()).isGreaterThan(incarnation);
+    }
+  }
+
+  @Test
+  void namesTheRemedyForTheDirectoryOfAnotherCluster() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 0)) {
+      Path workerDirectory = Files.createDirectories(directory.resolve("worker-0"));
+      Files.writeString(workerDirectory.resolve("worker.properties"), "cluster-id=other");
+
+      assertThatThrownBy(() -> workers.startWorker(0))
+          .hasMessageContainingAll("cluster-id 'other'", "delete " + workerDirectory);
+    }
+  }
+
+  @Test
   void refusesDirectoryThatIsInUse() throws Exception {
     try (TestWorkers workers = new TestWorkers(directory, 1)) {
       assertThatThrownBy(() -> workers.startWorker(0)).hasMessageContaining("in use");

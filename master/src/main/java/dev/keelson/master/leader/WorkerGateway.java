@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * election.
  */
 public final class WorkerGateway {
-  // A worker whose control connection is half-open learns that from its heartbeat connection.
-  private static final int MAX_UNREGISTERED_HEARTBEAT_COUNT = 20;
 
   /** Where the frames of one epoch go. */
   record Receiver(long epoch, EventLoop loop, LeaderCore core) {}
@@ -112,7 +110,9 @@ public final class WorkerGateway {
 
     @Override
     public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
-      if (target != null) {
+      if (message.hasHeartbeat()) {
+        connection.send(MasterMessage.newBuilder().setHeartbeat(message.getHeartbeat()).build());
+      } else if (target != null) {
         target.handleMessage(message);
       }
     }
@@ -131,7 +131,6 @@ public final class WorkerGateway {
    * leader.
    */
   private final class HeartbeatHandler implements FrameHandler<WorkerMessage> {
-    private int unregisteredHeartbeatCount; // Only the event loop accesses it.
 
     @Override
     public Parser<WorkerMessage> getHeaderParser() {
@@ -151,18 +150,7 @@ public final class WorkerGateway {
         current
             .loop()
             .executeLazily(
-                () ->
-                    recordHeartbeat(
-                        connection, current.core().getWorkers(), message.getHeartbeat()));
-      }
-    }
-
-    private void recordHeartbeat(
-        Connection connection, WorkerManager workers, Heartbeat heartbeat) {
-      unregisteredHeartbeatCount =
-          workers.handleHeartbeat(heartbeat) ? 0 : unregisteredHeartbeatCount + 1;
-      if (unregisteredHeartbeatCount > MAX_UNREGISTERED_HEARTBEAT_COUNT) {
-        connection.close();
+                () -> current.core().getWorkers().handleHeartbeat(message.getHeartbeat()));
       }
     }
 

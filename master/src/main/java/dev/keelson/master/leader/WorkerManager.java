@@ -18,9 +18,11 @@ import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.control.WorkerState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -47,6 +49,8 @@ public final class WorkerManager {
   private final TableCopyTracker tableCopies;
   // The ALIVE workers that the stream and commit coordinators already treat as SUSPECT.
   private final Set<String> silentWorkerIds = new HashSet<>();
+  // The last logged cause of each worker's refusal or stall.
+  private final Map<String, String> lastProblemsByWorkerId = new HashMap<>();
   private long nextTickMillis;
 
   WorkerManager(
@@ -127,10 +131,11 @@ public final class WorkerManager {
             ? membership.registerWorker(worker, loop.getNowMillis())
             : Optional.empty();
     if (registered.isEmpty()) {
-      connection.close();
+      refuseRegistration(connection, worker, previous);
       return;
     }
     Member member = registered.get();
+    lastProblemsByWorkerId.remove(worker.getWorkerId());
     silentWorkerIds.remove(worker.getWorkerId());
     tableCopies.abandonCopies(worker.getWorkerId());
     if (previous.isPresent()) {
@@ -153,6 +158,26 @@ public final class WorkerManager {
     updateDraining(member);
   }
 
+  private void refuseRegistration(
+      WorkerChannel connection, WorkerDescriptor worker, Optional<Member> previous) {
+    if (previous.isEmpty() || !worker.getWorkerId().equals(connection.getPeerId())) {
+      connection.close();
+      return;
+    }
+    WorkerDescriptor other = previous.get().descriptor();
+    String cause =
+        "the process at %s has registered with the same id and a higher incarnation (%d, not %d); stop it, or give each worker its own id"
+            .formatted(other.getDataAddress(), other.getIncarnation(), worker.getIncarnation());
+    recordProblem(previous.get(), "is refused at %s: %s".formatted(worker.getDataAddress(), cause));
+    sessions.sendRefusal(connection, cause);
+  }
+
+  private void recordProblem(Member member, String predicate) {
+    if (!predicate.equals(lastProblemsByWorkerId.put(member.getWorkerId(), predicate))) {
+      recordEvent(member, "WARN", predicate);
+    }
+  }
+
   private static Stream<String> listJobIds(Registration registration) {
     BatchReport batchState = registration.getBatchState();
     return Stream.of(
@@ -166,12 +191,16 @@ public final class WorkerManager {
         .flatMap(jobIds -> jobIds);
   }
 
-  /** Returns whether the worker has a session. */
-  public boolean handleHeartbeat(Heartbeat heartbeat) {
+  public void handleHeartbeat(Heartbeat heartbeat) {
+    if (!heartbeat.getStallCause().isEmpty()) {
+      membership
+          .findMember(heartbeat.getWorkerId())
+          .ifPresent(member -> recordProblem(member, "is stalled: " + heartbeat.getStallCause()));
+      return;
+    }
     membership
         .recordHeartbeat(heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis())
         .ifPresent(this::applyChange);
-    return sessions.hasSession(heartbeat.getWorkerId());
   }
 
   void handleDisconnection(WorkerChannel connection) {

@@ -60,6 +60,11 @@ final class WorkerSessions {
     sessionsByIndex.put(member.index(), session);
   }
 
+  /** The worker closes {@code connection}, because closing it here could drop the message. */
+  void sendRefusal(WorkerChannel connection, String cause) {
+    connection.send(MasterMessage.newBuilder().setEpoch(epoch).setRefusal(cause).build());
+  }
+
   void closeSession(String workerId) {
     Session session = sessionsByWorkerId.remove(workerId);
     if (session != null) {

@@ -67,16 +67,21 @@ public final class Membership {
     this.lastCallMillis = nowMillis;
   }
 
-  /** Returns the ALIVE member, or nothing if a later incarnation of the worker has registered. */
+  /**
+   * Returns the ALIVE member, or nothing if a higher incarnation of the worker may still be
+   * running. An incarnation decreases if a worker loses its directory and its clock is set back.
+   */
   public Optional<Member> registerWorker(WorkerDescriptor descriptor, long nowMillis) {
     observeClock(nowMillis);
     Entry previous = entries.get(descriptor.getWorkerId());
     if (previous != null
-        && previous.member.descriptor().getIncarnation() > descriptor.getIncarnation()) {
+        && previous.member.descriptor().getIncarnation() > descriptor.getIncarnation()
+        && !previous.member.hasExited()
+        && previous.member.state() != WorkerState.LOST) {
       return Optional.empty();
     }
     int index = previous == null ? entries.size() : previous.member.index();
-    Member member = new Member(index, descriptor, WorkerState.ALIVE, false, nowMillis);
+    Member member = new Member(index, descriptor, WorkerState.ALIVE, false, nowMillis, nowMillis);
     entries.put(descriptor.getWorkerId(), new Entry(member, runningMillis));
     return Optional.of(member);
   }
@@ -237,12 +242,17 @@ public final class Membership {
         .filter(entry -> entry.member.state() != WorkerState.LOST);
   }
 
-  private static Member changeState(
-      Entry entry, WorkerState state, boolean hasExited, long nowMillis) {
+  private Member changeState(Entry entry, WorkerState state, boolean hasExited, long nowMillis) {
     Member previous = entry.member;
     long sinceMillis = previous.state() == state ? previous.stateSinceMillis() : nowMillis;
     entry.member =
-        new Member(previous.index(), previous.descriptor(), state, hasExited, sinceMillis);
+        new Member(
+            previous.index(),
+            previous.descriptor(),
+            state,
+            hasExited,
+            sinceMillis,
+            nowMillis - (runningMillis - entry.lastContactMillis));
     return entry.member;
   }
 

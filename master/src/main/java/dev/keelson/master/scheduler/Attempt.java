@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** An unfinished assignment of a task to a worker. */
 final class Attempt {
   static final long NEVER = -1;
+  // Three times the workers' heartbeat interval.
+  private static final long MAX_HEARTBEAT_GAP_MILLIS = 1_500;
 
   final AttemptId id;
   final Assignment.Kind kind;
@@ -32,6 +34,8 @@ final class Attempt {
   // Whether the worker must be told to ask again once all inputs are available.
   boolean needsAnnouncement;
   boolean isSlow;
+  // Whether the worker runs no other task meanwhile.
+  boolean isIsolated;
 
   Attempt(
       AttemptId id,
@@ -51,6 +55,17 @@ final class Attempt {
   /** Returns whether the attempt produces the task's output, as opposed to copying it. */
   boolean isProducer() {
     return kind == Assignment.Kind.COMPUTE || kind == Assignment.Kind.DOWNLOAD;
+  }
+
+  /**
+   * Returns whether the attempt can be the cause of its worker's failure. It cannot if it is
+   * blocked, or if the worker was already silent at its assignment.
+   */
+  boolean mayHaveStoppedWorker() {
+    return kind == Assignment.Kind.COMPUTE
+        && blockedStatus == null
+        && (worker.isAlive()
+            || assignmentMillis - worker.member.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
   }
 
   /** Returns whether the scheduler counts on this attempt, so that the task needs no other. */

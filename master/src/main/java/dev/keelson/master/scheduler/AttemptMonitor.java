@@ -107,7 +107,9 @@ final class AttemptMonitor {
 
   /** A task that may fail or crash workers gets no further attempt beside its current one. */
   private static boolean allowsBackup(ScheduledTask task) {
-    return !task.hasHadStraggler && task.failures == null && task.countPossibleCrashes() == 0;
+    return !task.hasHadStraggler
+        && (task.failures == null || task.failures.hasOnlyOutages())
+        && task.countPossibleCrashes() == 0;
   }
 
   private static boolean isStraggler(Attempt attempt, double elapsedSeconds) {

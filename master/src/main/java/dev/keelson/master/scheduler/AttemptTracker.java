@@ -68,9 +68,10 @@ final class AttemptTracker {
       assignment.setStoredOutput(Objects.requireNonNull(task.storedOutput));
     }
     outbox.getWorkerCommand(worker, assignment.getTask()).addAssignments(assignment.setAttempt(id));
-    trackAttempt(
-        new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority()),
-        nowMillis);
+    Attempt attempt =
+        new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority());
+    attempt.isIsolated = assignment.getIsIsolated();
+    trackAttempt(attempt, nowMillis);
   }
 
   /** Records an attempt that its worker already has. */
@@ -120,7 +121,7 @@ final class AttemptTracker {
     worker.attempts.remove(attempt.id);
     setBlocked(attempt, false);
     setNeedsSlot(attempt, false);
-    if (task.equals(worker.isolatedTask)) {
+    if (attempt.isIsolated) {
       worker.isolatedTask = null;
     }
   }

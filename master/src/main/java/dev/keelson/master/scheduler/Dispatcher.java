@@ -7,11 +7,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +48,7 @@ final class Dispatcher {
 
   private final WorkerPool workers;
   private final AttemptTracker attempts;
-  // The workers that finish their queue to run a task alone.
-  private final Set<ScheduledWorker> isolatingWorkers = new LinkedHashSet<>();
+  private final TaskIsolator isolator;
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
@@ -59,6 +57,11 @@ final class Dispatcher {
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
     this.workers = workers;
     this.attempts = attempts;
+    isolator =
+        new TaskIsolator(
+            workers,
+            (task, worker) ->
+                startTask(task, worker, task.getAttemptReason(), FAIR_SHARE_PRIORITY));
   }
 
   void dispatchTasks(Collection<ScheduledJob> jobs, long nowMillis) {
@@ -90,7 +93,7 @@ final class Dispatcher {
       }
       candidates.forEach(this::fillQueue);
     }
-    isolatingWorkers.removeIf(this::tryStartIsolatedTask);
+    isolator.startIsolatedTasks(nowMillis);
   }
 
   /** Returns whether reruns of {@code job} wait for the recovery budget. */
@@ -307,26 +310,26 @@ final class Dispatcher {
   private boolean tryAssignTask(
       TaskQueue queue, ScheduledWorker worker, boolean allowsRemoteInput, int priority) {
     ScheduledJob job = queue.stage.job;
-    if (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job)) {
+    // The previous task of the same pass may have reserved the worker.
+    if (!worker.acceptsTasks()
+        || (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job))) {
       return false;
     }
     ScheduledTask task = job.readyTasks.pollTask(queue, worker, allowsRemoteInput);
     if (task == null) {
       return false;
     }
-    ScheduledWorker target = worker.isSuitableFor(task) ? worker : findSuitableWorker(task, worker);
+    ScheduledWorker target =
+        worker.isSuitableFor(task)
+            ? worker
+            : Objects.requireNonNullElse(workers.findWorkerFor(task), worker);
     if (task.countPossibleCrashes() >= ISOLATION_CRASH_COUNT) {
-      reserveWorker(task, target);
+      isolator.reserveWorker(task, target, nowMillis);
     } else if (task.attempts.stream()
         .noneMatch(other -> other.isProducer() && other.worker.equals(target))) {
       startTask(task, target, queue.reason, isTiny(queue.stage) ? TINY_PRIORITY : priority);
     }
     return true;
-  }
-
-  private ScheduledWorker findSuitableWorker(ScheduledTask task, ScheduledWorker fallback) {
-    ScheduledWorker worker = workers.findNextWorker(other -> other.isSuitableFor(task));
-    return worker == null ? fallback : worker;
   }
 
   private void startTask(
@@ -341,35 +344,5 @@ final class Dispatcher {
     }
     task.stage.placement.addWorker(worker.index);
     attempts.startAttempt(task, worker, reason, assignment, nowMillis);
-  }
-
-  private void reserveWorker(ScheduledTask task, ScheduledWorker worker) {
-    if (isolatingWorkers.stream().noneMatch(other -> task.equals(other.isolatedTask))) {
-      worker.isolatedTask = task;
-      isolatingWorkers.add(worker);
-    }
-  }
-
-  /** Returns whether {@code worker} no longer waits to start its isolated task. */
-  private boolean tryStartIsolatedTask(ScheduledWorker worker) {
-    ScheduledTask task = worker.isolatedTask;
-    if (task == null) {
-      return true;
-    }
-    ScheduledJob job = task.stage.job;
-    if (!worker.canRunTasks()
-        || job.isRemoved
-        || job.findStage(task.stage.key) == null
-        || !task.needsAttempt()
-        || (!task.canDownload() && task.findUnavailableInput() != null)) {
-      worker.isolatedTask = null;
-      job.isLineageStale = true;
-      return true;
-    }
-    if (!worker.slotAttempts.isEmpty() || task.awaitsExitProbe(nowMillis)) {
-      return false;
-    }
-    startTask(task, worker, task.getAttemptReason(), FAIR_SHARE_PRIORITY);
-    return true;
   }
 }

@@ -1,19 +1,39 @@
 package dev.keelson.master.scheduler;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /** The failures of one task, counted by cause. */
 final class FailureHistory {
-  final List<ScheduledWorker> failedWorkers = new ArrayList<>();
+  // In the order of their latest failures.
+  final SequencedSet<ScheduledWorker> failedWorkers = new LinkedHashSet<>();
+  // Those of them whose latest failure was an unreachable service.
+  final Set<ScheduledWorker> outageWorkers = new HashSet<>();
   int errorCount;
-  // The number of worker processes that ended while the task was assigned to them.
+  // The number of workers that ended or became LOST while the task was assigned to them.
   int crashCount;
   // The disk failures since the last eviction of outputs, and the time of the first of them.
   int diskFailureCount;
   long firstDiskFailureMillis;
 
-  long outageStartMillis = Attempt.NEVER;
+  // The time that the task has spent on retries during outages, and the latest such failure.
+  long outageMillis;
+  long lastOutageFailureMillis = Attempt.NEVER;
   long retryMillis;
   String lastMessage = "";
+
+  void addFailedWorker(ScheduledWorker worker, boolean isOutage) {
+    failedWorkers.addLast(worker);
+    if (isOutage) {
+      outageWorkers.add(worker);
+    } else {
+      outageWorkers.remove(worker);
+    }
+  }
+
+  boolean hasOnlyOutages() {
+    return errorCount == 0 && diskFailureCount == 0;
+  }
 }

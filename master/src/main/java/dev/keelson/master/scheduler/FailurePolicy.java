@@ -1,8 +1,10 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.Member;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
+import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -20,6 +22,10 @@ final class FailurePolicy {
   private static final int MAX_DATA_ERROR_COUNT = 2;
   private static final int MAX_CRASH_COUNT = 3;
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
+  // A longer attempt may have worked for most of its time, between two separate outages.
+  private static final long MAX_OUTAGE_MILLIS_PER_ATTEMPT = 60_000;
+  // The share of the workers that may lack a mount or a credential without failing a job.
+  private static final double MAX_MISCONFIGURED_SHARE = 0.1;
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5_000;
   private static final long COPY_RETRY_DELAY_MILLIS = 1_000;
@@ -69,20 +75,29 @@ final class FailurePolicy {
     } else if (code == ErrorCode.LOCAL_DISK_FAILURE) {
       recordDiskFailure(attempt, failure, nowMillis);
     } else if (code.getCategory() == ErrorCode.Category.EXTERNAL) {
+      task.getOrCreateFailures().addFailedWorker(attempt.worker, true);
+      attempt.worker.outage.recordFailure(task.stage.key);
       delayRetry(task, failure, nowMillis);
     } else if (attempt.kind == Assignment.Kind.DOWNLOAD) {
       task.isUploadCorrupt = true;
     } else {
       FailureHistory history = task.getOrCreateFailures();
-      history.failedWorkers.add(attempt.worker);
-      boolean isDeterministic =
-          code.getCategory() == ErrorCode.Category.DATA
-              || code.getCategory() == ErrorCode.Category.REQUEST;
+      history.addFailedWorker(attempt.worker, false);
       int attemptCount = ++history.errorCount + history.crashCount;
-      if (history.errorCount >= (isDeterministic ? MAX_DATA_ERROR_COUNT : MAX_ERROR_COUNT)) {
+      if (history.errorCount >= getMaxErrorCount(code)) {
         failJob(task, failure, "failed %d times".formatted(attemptCount));
       }
     }
+  }
+
+  private int getMaxErrorCount(ErrorCode code) {
+    if (code == ErrorCode.PATH_NOT_FOUND || code == ErrorCode.ACCESS_DENIED) {
+      return MAX_DATA_ERROR_COUNT + (int) (MAX_MISCONFIGURED_SHARE * workers.getWorkers().size());
+    }
+    return switch (code.getCategory()) {
+      case DATA, REQUEST -> MAX_DATA_ERROR_COUNT;
+      case RESOURCE, EXTERNAL, INTERNAL -> MAX_ERROR_COUNT;
+    };
   }
 
   /** Fails the job only if no output is left to evict and nothing else is about to free space. */
@@ -93,12 +108,11 @@ final class FailurePolicy {
     if (history.diskFailureCount == 0 || evictor.hasEvictedSince(history.firstDiskFailureMillis)) {
       history.diskFailureCount = 0;
       history.firstDiskFailureMillis = nowMillis;
-      history.outageStartMillis = Attempt.NEVER;
+      history.outageMillis = 0;
+      history.lastOutageFailureMillis = Attempt.NEVER;
       recordLoss(attempt);
     }
-    if (!task.hasFailedOn(attempt.worker)) {
-      history.failedWorkers.add(attempt.worker);
-    }
+    history.addFailedWorker(attempt.worker, false);
     if (++history.diskFailureCount < MAX_ERROR_COUNT
         || evictor.tryEvictDescendants(task.stage, nowMillis)) {
       scheduleRetry(task, failure, nowMillis + DISK_RETRY_DELAY_MILLIS);
@@ -149,20 +163,24 @@ final class FailurePolicy {
     return failure.toBuilder().setMessage(message).build();
   }
 
-  /** Handles an attempt whose worker process ended. */
+  /** Handles an attempt whose worker has ended or become LOST. */
   void recordCrash(Attempt attempt) {
     recordLoss(attempt);
-    // A blocked attempt has not started, so it cannot be the cause.
-    if (attempt.kind != Assignment.Kind.COMPUTE || attempt.blockedStatus != null) {
+    if (!attempt.mayHaveStoppedWorker()) {
       return;
     }
     ScheduledTask task = attempt.task;
     task.getOrCreateFailures().crashCount++;
     int crashCount = task.countCrashes();
-    if (crashCount >= MAX_CRASH_COUNT && task.equals(attempt.worker.isolatedTask)) {
+    if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
+      Member member = attempt.worker.member;
+      boolean isSilent = member.state() == WorkerState.LOST && !member.hasExited();
       String message =
-          "The process of worker %s ended while it ran only this task%s"
-              .formatted(attempt.worker.member.getWorkerId(), describeInput(task));
+          "The process of worker %s %s while it ran only this task%s"
+              .formatted(
+                  member.getWorkerId(),
+                  isSilent ? "stopped responding" : "ended",
+                  describeInput(task));
       failJob(
           task,
           FailureCodec.createFailure(ErrorCode.WORKER_CRASHED, message),
@@ -190,14 +208,24 @@ final class FailurePolicy {
   /** Blames the workers on which {@code task} failed, now that it has succeeded on another. */
   void recordSuccess(ScheduledTask task, ScheduledWorker successfulWorker, long nowMillis) {
     task.formerWorker = null;
+    successfulWorker.outage.recordLocalSuccess(task.stage.key);
     FailureHistory history = task.failures;
     if (history == null) {
       return;
     }
     task.failures = null;
     for (ScheduledWorker worker : history.failedWorkers) {
-      if (!worker.equals(successfulWorker)
-          && ++worker.blamedFailureCount >= EXCLUSION_FAILURE_COUNT) {
+      if (worker.equals(successfulWorker)) {
+        continue;
+      }
+      if (history.outageWorkers.contains(worker)) {
+        if (worker.outage.recordSuccessElsewhere() >= EXCLUSION_FAILURE_COUNT) {
+          workers.tryExcludeWorker(
+              worker,
+              "it cannot reach a service that other workers reach: " + history.lastMessage,
+              nowMillis);
+        }
+      } else if (++worker.blamedFailureCount >= EXCLUSION_FAILURE_COUNT) {
         workers.tryExcludeWorker(worker, "it fails tasks that succeed elsewhere", nowMillis);
       }
     }
@@ -212,10 +240,12 @@ final class FailurePolicy {
 
   private void delayRetry(ScheduledTask task, Failure failure, long nowMillis) {
     FailureHistory history = task.getOrCreateFailures();
-    if (history.outageStartMillis == Attempt.NEVER) {
-      history.outageStartMillis = nowMillis;
+    if (history.lastOutageFailureMillis != Attempt.NEVER) {
+      history.outageMillis +=
+          Math.min(nowMillis - history.lastOutageFailureMillis, MAX_OUTAGE_MILLIS_PER_ATTEMPT);
     }
-    long outageMillis = nowMillis - history.outageStartMillis;
+    history.lastOutageFailureMillis = nowMillis;
+    long outageMillis = history.outageMillis;
     if (outageMillis > MAX_OUTAGE_MILLIS) {
       failJob(task, failure, "kept failing for %d s".formatted(outageMillis / 1000));
     }

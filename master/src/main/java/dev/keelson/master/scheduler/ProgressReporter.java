@@ -3,6 +3,7 @@ package dev.keelson.master.scheduler;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -58,6 +59,10 @@ final class ProgressReporter {
                 .formatted(worker.member.getWorkerId(), worker.exclusionReason));
       }
     }
+    workers.getWorkers().stream()
+        .flatMap(worker -> describeIsolation(job, worker).stream())
+        .limit(MAX_LISTED_WORKER_COUNT)
+        .forEach(causes::add);
     if (!suspectIds.isEmpty()) {
       causes.add(
           "%d suspect workers hold tasks or outputs of the job: %s"
@@ -89,6 +94,15 @@ final class ProgressReporter {
         .findFirst()
         .ifPresent(task -> causes.add("Retrying: " + task.getOrCreateFailures().lastMessage));
     return causes;
+  }
+
+  private static Optional<String> describeIsolation(ScheduledJob job, ScheduledWorker worker) {
+    return Optional.ofNullable(worker.isolatedTask)
+        .filter(task -> task.stage.job.equals(job))
+        .map(
+            task ->
+                "Worker %s is reserved for %s, which runs alone because its earlier workers failed"
+                    .formatted(worker.member.getWorkerId(), task.describeTask()));
   }
 
   private static boolean hasDataOn(ScheduledJob job, ScheduledWorker worker) {

@@ -90,14 +90,13 @@ final class ReportHandler {
 
   void updateWorker(Member member) {
     ScheduledWorker worker = workers.getOrAddWorker(member);
-    if (member.hasExited()) {
+    worker.member = member;
+    if (member.hasExited() || member.state() == WorkerState.LOST) {
       endAttempts(worker, failurePolicy::recordCrash);
     }
     if (member.state() == WorkerState.LOST) {
-      endAttempts(worker, failurePolicy::recordLoss);
       worker.registrationNumber++;
     }
-    worker.member = member;
     workers.recordChange();
   }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's state of one task. A stage may have 300,000, so the lists are immutable. */
 final class ScheduledTask {
-  private static final long EXIT_PROBE_TIMEOUT_MILLIS = 3_000;
 
   final ScheduledStage stage;
   final int index;
@@ -81,19 +80,6 @@ final class ScheduledTask {
     return crashCount == 1 && formerWorker != null ? 2 : crashCount;
   }
 
-  /**
-   * Returns whether the task's isolated attempt may have just caused the crash that fails the job.
-   */
-  boolean awaitsExitProbe(long nowMillis) {
-    return attempts.stream()
-        .map(attempt -> attempt.worker)
-        .anyMatch(
-            worker ->
-                equals(worker.isolatedTask)
-                    && !worker.isAlive()
-                    && nowMillis - worker.member.stateSinceMillis() < EXIT_PROBE_TIMEOUT_MILLIS);
-  }
-
   boolean hasFailedOn(ScheduledWorker worker) {
     return failures != null && failures.failedWorkers.contains(worker);
   }
@@ -117,7 +103,9 @@ final class ScheduledTask {
       return false;
     }
     for (Attempt attempt : attempts) {
-      if (attempt.isReliable()) {
+      // An isolated attempt on a suspect worker may have caused the crash that fails the job.
+      if (attempt.isReliable()
+          || (attempt.isIsolated && !attempt.worker.isAlive() && attempt.mayHaveStoppedWorker())) {
         return false;
       }
     }

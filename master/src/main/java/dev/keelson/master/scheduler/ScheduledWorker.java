@@ -33,6 +33,7 @@ final class ScheduledWorker {
   @Nullable ScheduledTask isolatedTask;
   final WorkerDisk disk = new WorkerDisk();
   final WorkerSpeed speed = new WorkerSpeed();
+  final WorkerOutage outage = new WorkerOutage();
 
   // Whether the tasks that write exchanges go to other workers, which have disk space left.
   boolean isAvoidedForDiskSpace;
@@ -93,14 +94,16 @@ final class ScheduledWorker {
   }
 
   boolean isSuitableFor(ScheduledTask task) {
+    return !task.hasFailedOn(this) && acceptsAttemptOf(task);
+  }
+
+  boolean acceptsAttemptOf(ScheduledTask task) {
     for (Attempt attempt : task.attempts) {
       if (attempt.worker.equals(this)) {
         return false;
       }
     }
-    return acceptsTasksOf(task.stage)
-        && !task.hasFailedOn(this)
-        && !(isAvoidedForDiskSpace && task.failures != null);
+    return acceptsTasksOf(task.stage) && !(isAvoidedForDiskSpace && task.failures != null);
   }
 
   /** Returns the relative run time of the stage's tasks here. That of a scan depends on storage. */

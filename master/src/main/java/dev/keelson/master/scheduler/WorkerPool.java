@@ -95,6 +95,21 @@ final class WorkerPool {
     return null;
   }
 
+  /**
+   * Returns a worker on which {@code task} has not failed, or else the one with the earliest
+   * failure, so that retries reach all workers in turn.
+   */
+  @Nullable ScheduledWorker findWorkerFor(ScheduledTask task) {
+    ScheduledWorker worker = findNextWorker(other -> other.isSuitableFor(task));
+    if (worker != null || task.failures == null) {
+      return worker;
+    }
+    return task.failures.failedWorkers.stream()
+        .filter(other -> other.acceptsAttemptOf(task))
+        .findFirst()
+        .orElse(null);
+  }
+
   void setStreamWorkers(Set<String> workerIds) {
     streamWorkerIds = workerIds;
   }
@@ -130,7 +145,9 @@ final class WorkerPool {
   /** Stops giving tasks to {@code worker} for a while, unless too many get none already. */
   boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
     long aliveCount =
-        workers.values().stream().filter(other -> other.isAlive() && !other.isReserved).count();
+        workers.values().stream()
+            .filter(other -> other.isAlive() && !other.isReserved && !other.isDraining)
+            .count();
     long maxExcludedCount =
         Math.min(
             aliveCount / 2,

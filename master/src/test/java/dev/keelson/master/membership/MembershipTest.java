@@ -56,6 +56,22 @@ class MembershipTest {
     assertThat(listSuspectIndexes()).isEmpty();
   }
 
+  @Test
+  void acceptsALowerIncarnationOnceTheHigherOneHasExitedOrIsLost() {
+    WorkerDescriptor lower = WorkerDescriptor.newBuilder().setWorkerId("worker-0").build();
+    WorkerDescriptor higher = lower.toBuilder().setIncarnation(9).build();
+    membership.registerWorker(higher, nowMillis);
+    assertThat(membership.registerWorker(lower, nowMillis)).isEmpty();
+
+    membership.recordDisconnection("worker-0", 9, nowMillis);
+    membership.recordRefusedConnection("worker-0", 9, nowMillis);
+    assertThat(membership.registerWorker(lower, nowMillis)).isPresent();
+
+    membership.registerWorker(higher, nowMillis);
+    advanceTime(36_000, Set.of());
+    assertThat(membership.registerWorker(lower, nowMillis)).isPresent();
+  }
+
   private void advanceTime(long durationMillis, Set<Integer> silentIndexes) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
       nowMillis += Membership.TICK_INTERVAL_MILLIS;

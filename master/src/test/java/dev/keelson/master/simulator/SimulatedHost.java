@@ -1,5 +1,6 @@
 package dev.keelson.master.simulator;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.DiskUsage;
@@ -39,6 +40,8 @@ final class SimulatedHost {
   long disconnectedUntilMillis;
   double slowdownFactor = 1;
   boolean failsEveryTask;
+  // Every task fails with this error a few milliseconds after its start.
+  ErrorCode storageError;
 
   // The size of the disk, or 0 for a disk that never fills and is not reported.
   long diskBytes;

@@ -63,6 +63,8 @@ final class SimulatedJob {
   boolean hasRepeatableFunctions;
   // Whether a task that crashes its worker does so at its start, before any cancellation.
   boolean crashesAtStart;
+  // Whether such a task stops its worker without closing the worker's connections.
+  boolean crashesSilently;
   boolean writesSharedTable;
   double copyBytesPerMilli = 80_000;
   int poisonedStartCount;

@@ -171,6 +171,13 @@ final class SimulatedLeader extends SimulatedProcess {
     mainThread.loop.execute(() -> core.getWorkers().updateDraining(getMember(host)));
   }
 
+  List<String> listExcludedWorkerIds() {
+    return core.getWorkers().listMembers().stream()
+        .filter(member -> core.getWorkers().createStatus(member).state().equals("EXCLUDED"))
+        .map(Member::getWorkerId)
+        .toList();
+  }
+
   boolean isWorkerDrained(SimulatedHost host) {
     return core.getWorkers().createStatus(getMember(host)).state().equals("DRAINED");
   }

@@ -38,6 +38,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
   private static final long RECONNECT_DELAY_MILLIS = 100;
   private static final long TASK_TIMEOUT_MILLIS = 60_000;
+  private static final long STORAGE_ERROR_MILLIS = 20;
 
   private static final class Run {
     final Assignment assignment;
@@ -330,7 +331,19 @@ final class SimulatedWorker extends SimulatedProcess {
     AttemptId id = run.assignment.getAttempt();
     Optional<ErrorCode> poison = job.startTask(id);
     if (job.crashesAtStart && poison.isPresent()) {
-      cluster.crashWorker(host);
+      crashProcess(job);
+      return;
+    }
+    ErrorCode storageError = host.storageError;
+    if (storageError != null) {
+      postAction(
+          STORAGE_ERROR_MILLIS,
+          () -> {
+            if (runs.remove(id) != null) {
+              reportFailure(id, storageError);
+              startRuns();
+            }
+          });
       return;
     }
     long durationMillis =
@@ -347,7 +360,7 @@ final class SimulatedWorker extends SimulatedProcess {
             return;
           }
           if (poison.equals(Optional.of(ErrorCode.WORKER_CRASHED))) {
-            cluster.crashWorker(host);
+            crashProcess(job);
             return;
           }
           if (poison.isPresent() || host.failsEveryTask) {
@@ -361,6 +374,14 @@ final class SimulatedWorker extends SimulatedProcess {
           }
           startRuns();
         });
+  }
+
+  private void crashProcess(SimulatedJob job) {
+    if (job.crashesSilently) {
+      killProcess();
+    } else {
+      cluster.crashWorker(host);
+    }
   }
 
   private void finishComputation(Run run, long durationMillis) {

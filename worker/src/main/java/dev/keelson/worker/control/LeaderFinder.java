@@ -1,5 +1,6 @@
 package dev.keelson.worker.control;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.Parser;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +53,7 @@ final class LeaderFinder implements AutoCloseable {
 
   private final EventLoop loop = new EventLoop("worker-heartbeat");
   private final Transport transport;
-  private final WorkerMessage heartbeat;
+  private final Supplier<Heartbeat> heartbeatSupplier;
   private final Listener listener;
   private final List<MasterLink> links;
   private long highestEpoch;
@@ -58,9 +61,12 @@ final class LeaderFinder implements AutoCloseable {
   private long lastReplyTick = -SILENT_LEADER_TICKS;
 
   LeaderFinder(
-      Transport transport, List<NodeAddress> masters, Heartbeat heartbeat, Listener listener) {
+      Transport transport,
+      List<NodeAddress> masters,
+      Supplier<Heartbeat> heartbeatSupplier,
+      Listener listener) {
     this.transport = transport;
-    this.heartbeat = WorkerMessage.newBuilder().setHeartbeat(heartbeat).build();
+    this.heartbeatSupplier = heartbeatSupplier;
     this.listener = listener;
     this.links = new ArrayList<>(masters.stream().map(MasterLink::new).toList());
   }
@@ -110,7 +116,7 @@ final class LeaderFinder implements AutoCloseable {
     private long unansweredSinceTick = NEVER;
     private int reconnectTicks = MIN_RECONNECT_TICKS;
     private boolean isLeader;
-    private boolean hasLoggedRefusal;
+    private String loggedProblem = "";
 
     MasterLink(NodeAddress address) {
       this.address = address;
@@ -140,16 +146,33 @@ final class LeaderFinder implements AutoCloseable {
         sendHeartbeat();
       } else {
         attempt = null;
-        if (failure instanceof HandshakeException && !hasLoggedRefusal) {
-          hasLoggedRefusal = true;
-          logger.error("Cannot join the cluster: {}", failure.getMessage());
+        if (failure instanceof HandshakeException) {
+          logProblem(String.valueOf(failure.getMessage()));
+        } else if (failure != null
+            && Throwables.getCausalChain(failure).stream()
+                .anyMatch(SSLException.class::isInstance)) {
+          logProblem(
+              "the TLS handshake with %s failed: %s. All nodes need certificates of one authority"
+                  .formatted(address, Throwables.getRootCause(failure).getMessage()));
+        } else if (failure != null
+            && tickCount - lastReplyTick > FAST_SEARCH_TICKS
+            && loggedProblem.isEmpty()) {
+          logProblem(
+              "no leader replies, and the connection to %s failed: %s".formatted(address, failure));
         }
+      }
+    }
+
+    private void logProblem(String problem) {
+      if (!problem.equals(loggedProblem)) {
+        loggedProblem = problem;
+        logger.error("Cannot join the cluster: {}", problem);
       }
     }
 
     void sendHeartbeat() {
       if (connection != null) {
-        connection.send(heartbeat);
+        connection.send(WorkerMessage.newBuilder().setHeartbeat(heartbeatSupplier.get()).build());
         unansweredSinceTick = Math.min(unansweredSinceTick, tickCount);
       }
     }
@@ -196,12 +219,18 @@ final class LeaderFinder implements AutoCloseable {
         return;
       }
       if (message.getEpoch() < highestEpoch) {
+        if (tickCount - lastReplyTick > FAST_SEARCH_TICKS) {
+          logProblem(
+              "%s leads epoch %d, but this worker has seen epoch %d"
+                  .formatted(address, message.getEpoch(), highestEpoch));
+        }
         disconnect();
         return;
       }
       links.forEach(link -> link.isLeader = link.equals(this));
       highestEpoch = message.getEpoch();
       lastReplyTick = tickCount;
+      loggedProblem = "";
       listener.handleLeader(address, highestEpoch, message.getRedirect().getStorage());
     }
 

@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeaderSession implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(12);
+  // The silence of the control connection is counted in replies on the heartbeat connection, two
+  // per
+  // second, so that a pause of the worker or of the leader does not count.
+  private static final int PROBE_REPLY_COUNT = 6;
+  private static final int MIN_TIMEOUT_REPLY_COUNT = 20;
+  private static final int MAX_TIMEOUT_REPLY_COUNT = 160;
+  private static final WorkerMessage PROBE =
+      WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build();
 
   /** The worker's side of the control protocol. Called on the event loop. */
   public interface Handler {
@@ -42,10 +52,14 @@ public final class LeaderSession implements AutoCloseable {
   private final WorkerStateFile stateFile;
   private final Transport transport;
   private final LeaderFinder finder;
+  private final AtomicBoolean isReplyPending = new AtomicBoolean();
   private @Nullable Handler handler;
   private @Nullable ControlLink link;
   private volatile boolean isRegistered;
   private long unstoredEpoch;
+  private int timeoutReplyCount = MIN_TIMEOUT_REPLY_COUNT;
+  private String loggedRefusal = "";
+  private long nextAttemptNanos = System.nanoTime();
 
   public LeaderSession(
       String workerId,
@@ -53,6 +67,7 @@ public final class LeaderSession implements AutoCloseable {
       List<NodeAddress> masters,
       WorkerStateFile stateFile,
       StorageCheck storageCheck,
+      StallDetector stallDetector,
       EventLoop loop) {
     this.loop = loop;
     this.stateFile = stateFile;
@@ -66,14 +81,19 @@ public final class LeaderSession implements AutoCloseable {
         new LeaderFinder(
             transport,
             masters,
-            heartbeat,
+            () -> heartbeat.toBuilder().setStallCause(stallDetector.getStallCause()).build(),
             (address, epoch, storage) -> {
+              // A registration would make a stalled worker ALIVE.
+              if (!stallDetector.getStallCause().isEmpty() || isReplyPending.getAndSet(true)) {
+                return;
+              }
               var _ =
                   storageCheck
                       .checkLeaderStorage(storage)
-                      .thenAcceptAsync(
-                          mayRegister -> {
-                            if (mayRegister) {
+                      .whenCompleteAsync(
+                          (mayRegister, failure) -> {
+                            isReplyPending.set(false);
+                            if (failure == null && mayRegister) {
                               handleLeader(address, epoch);
                             }
                           },
@@ -99,7 +119,10 @@ public final class LeaderSession implements AutoCloseable {
   }
 
   private void handleLeader(NodeAddress address, long epoch) {
-    if (handler == null || !tryAcceptEpoch(epoch) || (link != null && link.epoch == epoch)) {
+    if (handler == null
+        || System.nanoTime() - nextAttemptNanos < 0
+        || !tryAcceptEpoch(epoch)
+        || (link != null && link.epoch == epoch && link.checkConnection())) {
       return;
     }
     disconnect();
@@ -117,7 +140,10 @@ public final class LeaderSession implements AutoCloseable {
             });
   }
 
-  /** While the disk is full, the worker obeys no new leader and tries again with each heartbeat. */
+  /**
+   * While the disk refuses writes, the worker obeys no new leader and tries again with each
+   * heartbeat.
+   */
   private boolean tryAcceptEpoch(long epoch) {
     try {
       return stateFile.acceptEpoch(epoch);
@@ -149,10 +175,26 @@ public final class LeaderSession implements AutoCloseable {
     private final long epoch;
     private final Handler messageHandler;
     private @Nullable Connection connection;
+    private int silentReplyCount;
 
     ControlLink(long epoch, Handler messageHandler) {
       this.epoch = epoch;
       this.messageHandler = messageHandler;
+    }
+
+    /** Handles a heartbeat reply of the leader. Returns false if this connection is stalled. */
+    boolean checkConnection() {
+      if (connection != null && ++silentReplyCount == PROBE_REPLY_COUNT) {
+        connection.send(PROBE);
+      }
+      if (silentReplyCount < timeoutReplyCount) {
+        return true;
+      }
+      logger.warn(
+          "The leader of epoch {} answers heartbeats, but not on the control connection", epoch);
+      // With a fixed timeout, a large registration might never pass a congested network.
+      timeoutReplyCount = Math.min(2 * timeoutReplyCount, MAX_TIMEOUT_REPLY_COUNT);
+      return false;
     }
 
     void runIfCurrent(Runnable event) {
@@ -188,15 +230,26 @@ public final class LeaderSession implements AutoCloseable {
 
     @Override
     public void handleFrame(Connection source, MasterMessage message, ByteBuf payload) {
-      runIfCurrent(
-          () -> {
-            if (message.hasRedirect() || !stateFile.acceptEpoch(message.getEpoch())) {
-              disconnect();
-            } else {
-              isRegistered = true;
-              messageHandler.handleMessage(message);
-            }
-          });
+      runIfCurrent(() -> handleMessage(message));
+    }
+
+    private void handleMessage(MasterMessage message) {
+      silentReplyCount = 0;
+      if (message.hasHeartbeat()) {
+        timeoutReplyCount = MIN_TIMEOUT_REPLY_COUNT;
+      } else if (message.hasRefusal()) {
+        if (!message.getRefusal().equals(loggedRefusal)) {
+          loggedRefusal = message.getRefusal();
+          logger.error("The leader refuses this worker: {}", loggedRefusal);
+        }
+        nextAttemptNanos = System.nanoTime() + REFUSAL_RETRY_DELAY.toNanos();
+        disconnect();
+      } else if (message.hasRedirect() || !stateFile.acceptEpoch(message.getEpoch())) {
+        disconnect();
+      } else {
+        isRegistered = true;
+        messageHandler.handleMessage(message);
+      }
     }
 
     @Override

@@ -1,18 +1,23 @@
 package dev.keelson.worker.control;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.worker.runtime.LocalDisk;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Properties;
 
 /**
@@ -23,6 +28,8 @@ public final class WorkerStateFile implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String INCARNATION = "incarnation";
   private static final String HIGHEST_EPOCH = "highest-epoch";
+  // The file is padded to a multiple of this size, so that an overwrite does not change its length.
+  private static final int SECTOR_BYTES = 512;
 
   private final Path directory;
   private final Path file;
@@ -35,9 +42,7 @@ public final class WorkerStateFile implements AutoCloseable {
     this.directory = directory;
     this.file = directory.resolve("worker.properties");
     LocalFiles.createDirectories(directory);
-    lockFile =
-        FileChannel.open(
-            directory.resolve("worker.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockFile = FileChannel.open(directory.resolve("worker.lock"), CREATE, WRITE);
     try {
       lockDirectory();
       if (Files.exists(file)) {
@@ -102,7 +107,8 @@ public final class WorkerStateFile implements AutoCloseable {
     if (storedValue != null && !storedValue.equals(expectedValue)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          "%s has %s '%s'; expected '%s'".formatted(file, key, storedValue, expectedValue));
+          "%s has %s '%s'; expected '%s'. Check the worker's id and credentials, or delete %s, which holds only data that jobs can recompute"
+              .formatted(file, key, storedValue, expectedValue, directory));
     }
   }
 
@@ -118,16 +124,36 @@ public final class WorkerStateFile implements AutoCloseable {
     }
   }
 
+  /**
+   * Replaces the file. If the disk has no space for a second file, it overwrites the existing one,
+   * because only a registered worker learns which outputs it can delete.
+   */
   private void storeProperties() throws IOException {
+    byte[] content = encodeProperties();
     Path temporaryFile = directory.resolve("worker.properties.tmp");
-    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-      properties.store(output, null);
+    try {
+      Files.write(temporaryFile, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (!Files.exists(file)) {
+        throw e;
+      }
+      Files.write(file, padContent(content, (int) Files.size(file)), WRITE, SYNC);
     }
-    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-      channel.force(true);
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     LocalFiles.syncDirectory(directory);
+  }
+
+  private byte[] encodeProperties() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    properties.store(output, null);
+    return padContent(
+        output.toByteArray(), Math.ceilDiv(output.size(), SECTOR_BYTES) * SECTOR_BYTES);
+  }
+
+  private static byte[] padContent(byte[] content, int minLength) {
+    byte[] padded = Arrays.copyOf(content, Math.max(content.length, minLength));
+    Arrays.fill(padded, content.length, padded.length, (byte) ' ');
+    return padded;
   }
 
   @Override

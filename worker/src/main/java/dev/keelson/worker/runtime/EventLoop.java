@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +16,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private static final int CRASH_EXIT_STATUS = 70;
 
   private final ScheduledThreadPoolExecutor executor;
+  private final AtomicLong startedEventCount = new AtomicLong();
 
   public EventLoop(String threadName) {
     executor =
@@ -38,7 +40,13 @@ public final class EventLoop implements Executor, AutoCloseable {
     var _ = executor.schedule(() -> runEvent(event), delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private static void runEvent(Runnable event) {
+  /** Any thread may call it. */
+  public long getStartedEventCount() {
+    return startedEventCount.get();
+  }
+
+  private void runEvent(Runnable event) {
+    startedEventCount.incrementAndGet();
     try {
       event.run();
     } catch (RuntimeException e) {

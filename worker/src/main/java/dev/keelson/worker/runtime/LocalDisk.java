@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -56,6 +57,16 @@ public final class LocalDisk {
       if (channel.read(destination, start + destination.position()) < 0) {
         throw new EOFException("the file ends before byte " + (start + destination.limit()));
       }
+    }
+  }
+
+  /** Creates or empties {@code directory}. A full disk could not create a deleted one again. */
+  public static void prepareEmptyDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+      deleteFile(directory);
+    }
+    try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+      entries.forEach(LocalDisk::deleteRecursively);
     }
   }
 

@@ -1,0 +1,197 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retries are bounded and move to other workers. All durations are simulated. */
+class RetrySimulationTest {
+  private static final long SEED = 11;
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 2_000, 100_000})
+  void failsATaskThatSilencesItsWorkers(long taskMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 4, taskMillis));
+    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 1), ErrorCode.WORKER_CRASHED);
+    poisoned.crashesSilently = true;
+
+    cluster.waitUntil(poisoned::hasEnded);
+
+    assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
+    assertThat(poisoned.failure.getMessage()).contains("task 1 of stage 0");
+    assertThat(cluster.hosts).filteredOn(host -> host.worker.isKilled()).hasSize(3);
+  }
+
+  @Test
+  void blamesNoTaskForWorkersThatWereSilentBeforeItsAssignment() {
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, 12, 1, 1);
+      SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 20_000));
+      cluster.advanceTime(1_000);
+      cluster.destroyWorker(findBusyHost(cluster), true);
+      for (SimulatedHost host : cluster.chooseLiveHosts(8)) {
+        cluster.advanceTime(100);
+        cluster.destroyWorker(host, true);
+      }
+
+      cluster.waitForSuccess(job);
+    }
+  }
+
+  @Test
+  void toleratesPausesThatFollowOneTask() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 200_000));
+    for (int count = 0; count < 8; count++) {
+      findBusyHost(cluster).worker.pauseProcess(29_000);
+    }
+
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void isolatesEveryTaskOfAStageThatIsAssignedAtOnce() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 200, 30));
+    for (int count = 0; count < 2; count++) {
+      cluster.waitUntil(
+          () -> cluster.hosts.stream().mapToInt(host -> host.worker.getRunCount()).sum() > 150);
+      cluster.hosts.forEach(cluster::crashWorker);
+      cluster.hosts.forEach(cluster::startWorker);
+    }
+
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void movesAnIsolatedTaskAwayFromARunawayTask() {
+    for (int slowIndex = 1; slowIndex < 4; slowIndex++) {
+      SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 2);
+      cluster.hosts.get(slowIndex).slowdownFactor = 1_000_000;
+      // Each of these jobs has one task, which therefore gets no backup.
+      cluster.hosts.forEach(_ -> cluster.submitJob(JobShape.createChain(1, 1, 1_000)));
+      cluster.advanceTime(3_000);
+      cluster.hosts.get(slowIndex).slowdownFactor = 1;
+      cluster.submitJob(JobShape.createChain(1, 5_000, 2_000));
+      SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+      poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
+
+      cluster.advanceTime(120_000);
+
+      assertThat(poisoned.hasEnded()).as("with the runaway task on worker %d", slowIndex).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void retriesAStorageErrorOnAnotherWorker(int taskCount) {
+    for (int index = 0; index < 10; index++) {
+      SimulatedCluster cluster = new SimulatedCluster(SEED, 10, 1, 1);
+      cluster.hosts.get(index).storageError = ErrorCode.SERVICE_UNAVAILABLE;
+      SimulatedJob job = cluster.submitJob(JobShape.createChain(1, taskCount, 1_000));
+
+      cluster.waitForSuccess(job);
+
+      assertThat(job.getDurationMillis()).isLessThan(10_000);
+    }
+  }
+
+  @Test
+  void leavesAWorkerWithoutStorageAfterAGeneralOutage() {
+    for (int index = 0; index < 4; index++) {
+      SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+      SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+      injectOutage(cluster, 60_000);
+      cluster.hosts.get(index).storageError = ErrorCode.SERVICE_UNAVAILABLE;
+
+      cluster.waitForSuccess(job);
+
+      assertThat(job.getDurationMillis()).isLessThan(75_000);
+    }
+  }
+
+  @Test
+  void excludesAWorkerWithoutStorageButNoneAfterAGeneralOutage() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 10, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(2, 1_000, 1_000));
+    injectOutage(cluster, 1_000);
+    cluster.advanceTime(30_000);
+    assertThat(cluster.leader.listExcludedWorkerIds()).isEmpty();
+
+    cluster.waitForProgress(job, 0.51);
+    cluster.hosts.get(3).storageError = ErrorCode.SERVICE_UNAVAILABLE;
+    cluster.advanceTime(30_000);
+
+    assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly("worker-3");
+  }
+
+  @Test
+  void failsAJobAfterALongOutage() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+
+    injectOutage(cluster, 660_000);
+
+    assertThat(job.failure.getCode()).isEqualTo("SERVICE_UNAVAILABLE");
+    assertThat(job.getDurationMillis()).isGreaterThan(550_000);
+  }
+
+  @Test
+  void countsNoOutageWhileATaskRunsBetweenTwoShortOutages() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000_000));
+    injectOutage(cluster, 3_000);
+    cluster.advanceTime(700_000);
+    cluster.crashWorker(findBusyHost(cluster));
+    injectOutage(cluster, 3_000);
+
+    cluster.waitForSuccess(job);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PATH_NOT_FOUND", "ACCESS_DENIED"})
+  void toleratesATenthOfTheWorkersWithoutAMount(ErrorCode code) {
+    for (int seed = 0; seed < 5; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, 5, 10, 1);
+      cluster.chooseLiveHosts(5).forEach(host -> host.storageError = code);
+
+      cluster.waitForSuccess(cluster.submitJob(JobShape.createChain(1, 1_000, 1_000)));
+    }
+  }
+
+  @Test
+  void excludesAFailingWorkerWhileOthersDrain() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 10, 1);
+    cluster.listRackHosts(1).forEach(cluster.leader::drainWorker);
+    cluster.hosts.getFirst().failsEveryTask = true;
+    cluster.submitJob(JobShape.createChain(1, 300, 1_000));
+
+    cluster.advanceTime(30_000);
+
+    assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly("worker-0");
+  }
+
+  private static void injectOutage(SimulatedCluster cluster, long durationMillis) {
+    cluster.hosts.forEach(host -> host.storageError = ErrorCode.SERVICE_UNAVAILABLE);
+    cluster.advanceTime(durationMillis);
+    cluster.hosts.forEach(host -> host.storageError = null);
+  }
+
+  /** Waits for a running worker that has an attempt. */
+  private static SimulatedHost findBusyHost(SimulatedCluster cluster) {
+    cluster.waitUntil(() -> !listBusyHosts(cluster).isEmpty());
+    return listBusyHosts(cluster).getFirst();
+  }
+
+  private static List<SimulatedHost> listBusyHosts(SimulatedCluster cluster) {
+    return cluster.hosts.stream()
+        .filter(host -> host.worker.isRunning() && !host.worker.isIdle())
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keelson.worker.control;
+
+import dev.keelson.worker.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that the worker cannot carry out commands although its process runs: its event loop or
+ * its disk is blocked. Time is counted in checks, so a pause of the whole process is not a stall.
+ */
+public final class StallDetector implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
+  private static final int CHECKS_PER_TIMEOUT = 5;
+
+  /** An event that runs repeatedly on a loop, which is stalled if it starts no further event. */
+  private static final class Probe {
+    private final EventLoop loop;
+    private final Runnable event;
+    private final String stallCause;
+    private long eventCount = -1;
+    private int failedCheckCount;
+
+    Probe(EventLoop loop, Runnable event, String stallCause) {
+      this.loop = loop;
+      this.event = event;
+      this.stallCause = stallCause;
+    }
+
+    /** Returns whether the loop is stalled. */
+    boolean checkProgress() {
+      long currentCount = loop.getStartedEventCount();
+      if (currentCount == eventCount) {
+        return ++failedCheckCount >= CHECKS_PER_TIMEOUT;
+      }
+      eventCount = currentCount;
+      failedCheckCount = 0;
+      loop.execute(event);
+      return false;
+    }
+  }
+
+  private final EventLoop checkLoop = new EventLoop("worker-stall-detector");
+  private final EventLoop diskLoop = new EventLoop("worker-disk-probe");
+  private final List<Probe> probes;
+  private volatile String stallCause = "";
+
+  public StallDetector(EventLoop eventLoop, Path directory, Duration timeout) {
+    String suffix = " has been blocked for over %d s".formatted(timeout.toSeconds());
+    probes =
+        List.of(
+            new Probe(eventLoop, () -> {}, "its event loop" + suffix),
+            new Probe(
+                diskLoop, () -> touchDirectory(directory), "a write to " + directory + suffix));
+    checkLoop.scheduleRepeatedly(timeout.dividedBy(CHECKS_PER_TIMEOUT), this::checkProbes);
+  }
+
+  /** Returns why the worker is stalled, or an empty string. Any thread may call it. */
+  String getStallCause() {
+    return stallCause;
+  }
+
+  /** The disk's probe is last and takes precedence, because it also explains a blocked loop. */
+  private void checkProbes() {
+    String cause = "";
+    for (Probe probe : probes) {
+      if (probe.checkProgress()) {
+        cause = probe.stallCause;
+      }
+    }
+    stallCause = cause;
+  }
+
+  private static void touchDirectory(Path directory) {
+    try {
+      Files.setLastModifiedTime(directory, FileTime.from(Instant.now()));
+    } catch (IOException e) {
+      // A disk that refuses writes is not blocked, and the tasks report its errors.
+      logger.debug("Cannot set the modification time of {}: {}", directory, e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    checkLoop.close();
+    diskLoop.close();
+  }
+}
