@@ -1,0 +1,14 @@
+# Workers with full disks never registered with a new leader
+
+**Found by** independent model testers of batch scheduling and of the operator's procedures (also as operator-11).
+
+**How it showed.** After a failover, workers whose outputs had filled their disks neither registered nor restarted, so no leader could make
+them delete those outputs.
+
+**Cause.** Storing an epoch or an incarnation needed a new file.
+
+**Fix.** If the temporary file cannot be written, the worker overwrites `worker.properties` in place and syncs it. The file is padded to
+whole sectors, so its length stays the same; earlier releases can read it. The start empties `temporary/` instead of creating it again. A
+full copy-on-write file system can refuse the overwrite too.
+
+**Test.** `WorkerNodeTest.storesEpochAndRestartsWithoutCreatingAFile`.
