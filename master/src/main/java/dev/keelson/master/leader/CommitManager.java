@@ -164,7 +164,10 @@ final class CommitManager {
 
   /** Deletes what a finished job has staged in its sinks. Blocks. */
   void deleteStagedData(JobRecord job) {
-    callPublisher(job.getSubmission(), PublishRequests.createDeletionRequest(context, job));
+    // After a rotation of the key, a retry would keep the job in the history forever.
+    if (context.blobs().hasReadableSinks(job.getSubmission())) {
+      callPublisher(job.getSubmission(), PublishRequests.createDeletionRequest(context, job));
+    }
   }
 
   private void callPublisher(Submission submission, PublishRequest request) {
