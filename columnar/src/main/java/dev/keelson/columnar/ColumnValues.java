@@ -162,7 +162,7 @@ public final class ColumnValues {
 
   private static long encodeTemporal(Object object) {
     return switch (object) {
-      case LocalDate date -> date.toEpochDay();
+      case LocalDate date -> Math.toIntExact(date.toEpochDay());
       case LocalTime time -> time.toNanoOfDay() / NANOS_PER_MICRO;
       case LocalDateTime timestamp -> encodeTemporal(timestamp.toInstant(ZoneOffset.UTC));
       case Instant instant -> toMicros(instant.getEpochSecond(), instant.getNano());
@@ -171,7 +171,7 @@ public final class ColumnValues {
           throw new KeelsonException(
               ErrorCode.INVALID_CAST,
               "The period %s has days; expected only years and months".formatted(period));
-      case Period period -> period.toTotalMonths();
+      case Period period -> Math.toIntExact(period.toTotalMonths());
       default -> ((Number) object).longValue();
     };
   }

@@ -42,9 +42,37 @@ public final class IntervalText {
     boolean keepsUnit =
         lastUnit != TimeUnit.MILLISECOND && total.remainder(lastUnit.multiplier).signum() == 0;
     TimeUnit unit = keepsUnit ? lastUnit : lastUnit.yearMonth ? TimeUnit.MONTH : TimeUnit.SECOND;
+    // The type's leading field decides whether EXTRACT finds days.
+    if (!isDayUnit(unit)
+        && terms.stream().map(IntervalText::getUnit).anyMatch(IntervalText::isDayUnit)) {
+      return createDayToSecondLiteral(position, total);
+    }
     String count = total.divide(unit.multiplier).stripTrailingZeros().toPlainString();
     return SqlLiteral.createInterval(
         1, count, new SqlIntervalQualifier(unit, null, position), position);
+  }
+
+  private static boolean isDayUnit(TimeUnit unit) {
+    return unit == TimeUnit.DAY || unit == TimeUnit.WEEK;
+  }
+
+  private static SqlLiteral createDayToSecondLiteral(
+      SqlParserPos position, BigDecimal totalMillis) {
+    BigDecimal[] days = totalMillis.abs().divideAndRemainder(TimeUnit.DAY.multiplier);
+    BigDecimal[] minutes = days[1].divideAndRemainder(TimeUnit.MINUTE.multiplier);
+    int minuteCount = minutes[0].intValue();
+    String text =
+        "%s %s:%s:%s"
+            .formatted(
+                days[0].toBigInteger(),
+                minuteCount / 60,
+                minuteCount % 60,
+                minutes[1].movePointLeft(3).stripTrailingZeros().toPlainString());
+    return SqlLiteral.createInterval(
+        totalMillis.signum() < 0 ? -1 : 1,
+        text,
+        new SqlIntervalQualifier(TimeUnit.DAY, TimeUnit.SECOND, position),
+        position);
   }
 
   private static TimeUnit getUnit(MatchResult term) {

@@ -145,7 +145,10 @@ public final class SyntaxNodes {
 
   /** Calcite's EXTRACT is always an integer, so a field with a fraction uses DATE_PART. */
   public static SqlNode createExtract(
-      SqlParserPos position, SqlIntervalQualifier unit, SqlNode value) {
+      SqlParserPos position, SqlIntervalQualifier unit, String unitText, SqlNode value) {
+    if (unitText.equalsIgnoreCase("DAYOFWEEK")) {
+      return SyntaxOperators.EXTRACT_DAY_OF_WEEK.createCall(position, unit, value);
+    }
     String field = unit.timeFrameName == null ? unit.timeUnitRange.name() : unit.timeFrameName;
     return FRACTIONAL_FIELD.matcher(field).matches()
         ? createCall(

@@ -5,6 +5,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlInternalOperator;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -20,6 +21,13 @@ public final class SyntaxOperators {
 
   /** Spark's form of UNNEST, in which an element that is a ROW stays one column. */
   public static final SqlOperator EXPLODE = new SqlInternalOperator("EXPLODE", SqlKind.UNNEST);
+
+  /**
+   * EXTRACT(DAYOFWEEK FROM value). Its operands are the unit DOW, which Calcite makes of that name,
+   * and the value.
+   */
+  public static final SqlOperator EXTRACT_DAY_OF_WEEK =
+      new SqlSpecialOperator("$extract_day_of_week", SqlKind.OTHER);
 
   private SyntaxOperators() {}
 

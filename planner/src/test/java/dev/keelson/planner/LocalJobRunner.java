@@ -34,6 +34,7 @@ import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
@@ -122,6 +123,25 @@ final class LocalJobRunner {
     return ScriptPlanner.planScript(
         new ScriptRequest("job", script, definitions, directory.toString(), 0),
         createContext(directory));
+  }
+
+  /** Plans {@code script} as the resume of a job that an earlier release started. */
+  static JobPlan planInitialVersion(String script, Path directory) {
+    return ScriptPlanner.planScript(
+        new ScriptRequest(
+            "job",
+            script,
+            Map.of(),
+            directory.toString(),
+            0,
+            List.of(),
+            false,
+            SqlVersions.INITIAL),
+        createContext(directory));
+  }
+
+  static JobResult runPlan(JobPlan plan, Path directory) {
+    return new LocalJobRunner(directory, DEFAULT_CLUSTER, 0).runJob(plan, UnaryOperator.identity());
   }
 
   static JobResult runScript(String script, Path directory) {

@@ -24,6 +24,8 @@ class SqlLogicTest {
 
   static DuckDbOracle createOracle(Path directory) throws IOException, SQLException {
     DuckDbOracle newOracle = new DuckDbOracle(directory);
+    // With two threads, DuckDB sometimes misses the rows of a WITH item in a recursion's subquery.
+    newOracle.execute("SET threads = 1");
     newOracle.execute(Files.readString(RESOURCES.resolve("tables.sql")));
     newOracle.exportTables();
     return newOracle;

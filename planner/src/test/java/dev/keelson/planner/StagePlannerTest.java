@@ -634,4 +634,72 @@ class StagePlannerTest {
                 .getStageId())
         .isEqualTo(9);
   }
+
+  @Test
+  void sumsWideDecimalsBesideDistinctAggregate() {
+    JobResult job =
+        runScript(
+            """
+      SELECT SUM(CAST(IF(id % 2 = 0, 2000000000000000, -2000000000000000) AS DECIMAL(38, 18))) = 0, COUNT(DISTINCT id % 2)
+      FROM numbers""");
+
+    assertThat(job.getRows()).containsExactly(List.of(true, 2L));
+  }
+
+  @Test
+  void dividesOnlyAfterAllReorderedJoins() {
+    JobResult job =
+        runScript(
+            """
+      SELECT COUNT(*) FROM numbers s JOIN (SELECT id + 1 AS id FROM numbers) b ON s.id = b.id
+      JOIN digits t ON s.id = t.id WHERE s.id / t.id > 0""");
+
+    assertThat(job.getRows()).containsExactly(List.of(9L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+    t RANGE BETWEEN INTERVAL '1' MONTH PRECEDING AND CURRENT ROW | b.t BETWEEN a.t - INTERVAL '1' MONTH AND a.t
+    t RANGE BETWEEN CURRENT ROW AND INTERVAL '1' MONTH FOLLOWING | b.t BETWEEN a.t AND a.t + INTERVAL '1' MONTH
+    t DESC RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '1' MONTH FOLLOWING | b.t >= a.t - INTERVAL '1' MONTH
+    """)
+  void computesFramesOfMonthsByValue(String window, String condition) {
+    String view =
+        "CREATE VIEW v AS SELECT id, TIMESTAMP '2027-01-20 00:00:00' + id * INTERVAL '7' HOUR AS t FROM numbers WHERE id < 300;";
+    String calls =
+        "COUNT(*) %1$s, SUM(b.id) %1$s, MAX(b.id) %1$s, SUM(b.id * 1e0) %1$s, MEDIAN(b.id) %1$s, COUNT(DISTINCT b.id) %1$s";
+
+    assertThat(
+            runScript(
+                    view
+                        + "SELECT id, %s FROM v b WINDOW w AS (ORDER BY %s)"
+                            .formatted(calls.formatted("OVER w"), window))
+                .getRows())
+        .containsExactlyInAnyOrderElementsOf(
+            runScript(
+                    view
+                        + "SELECT a.id, %s FROM v a JOIN v b ON %s GROUP BY a.id"
+                            .formatted(calls.formatted(""), condition))
+                .getRows());
+  }
+
+  @Test
+  void trustsNoConstraintOfSourceTable() throws IOException {
+    Files.writeString(
+        directory.resolve("t.json"),
+        "{\"id\":1,\"s\":\"abc\",\"t\":\"2027-01-01 00:00:00.7\"}\n".repeat(2));
+    JobResult job =
+        runScript(
+            """
+     CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL, s VARCHAR(1), t TIMESTAMP(0))
+     WITH ('connector' = 'filesystem', 'path' = 't.json', 'format' = 'json');
+     SELECT COUNT(*), COUNT(a.n), COUNT(DISTINCT id), MAX(CAST(a.s AS VARCHAR(1))), MAX(SECOND(CAST(a.t AS TIMESTAMP(0))))
+     FROM t a LEFT JOIN t b USING (id) WHERE a.n IS NULL""");
+
+    assertThat(job.getRows()).containsExactly(List.of(4L, 0L, 1L, "a", 1L));
+  }
 }

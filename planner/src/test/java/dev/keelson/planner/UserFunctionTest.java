@@ -10,6 +10,7 @@ import dev.keelson.api.function.TableFunction;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Java functions, which these scripts load from the test class path. */
 public class UserFunctionTest {
@@ -170,5 +173,45 @@ public class UserFunctionTest {
     assertThat(ObjectUris.toPath(plan.getSettings().getJarUris(0)))
         .isNotEqualTo(jar)
         .hasSameBinaryContentAs(jar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN b ON f(x, 'k') = y",
+        ", b WHERE y = f(x, 'k')",
+        "WHERE f(x, 'k') IN (SELECT y FROM b)",
+        "LEFT JOIN b ON f(x, 'k') = y WHERE y IS NOT NULL"
+      })
+  void hashesJoinKeyThatCallsFunction(String join) {
+    LocalJobRunner.JobResult job =
+        runScript(
+            Describe.class,
+            "WITH b(y) AS (VALUES ('2:k')) SELECT x FROM (VALUES (1), (2)) a(x) " + join);
+
+    assertThat(job.getRows()).containsExactly(List.of(2));
+    assertThat(job.listNodes(PlanNode.KindCase.JOIN))
+        .extracting(node -> node.getJoin().getProbeKeyColumnsCount())
+        .containsExactly(1);
+  }
+
+  @Test
+  void callsFunctionOnlyForRowsThatPassEarlierSubquery() {
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT x FROM (VALUES (1), (-1)) a(x) WHERE x IN (VALUES (1)) AND f(x, 'k') = '1:k'"))
+        .containsExactly("[1]");
+  }
+
+  @Test
+  void groupsByFunctionCallOrItsAlias() {
+    assertThat(
+            queryText(
+                Describe.class,
+                """
+      SELECT f(x, 'k') AS y, f(x, 'k') || '!', GROUPING(f(x, 'k')) FROM (VALUES (1), (1), (2)) a(x)
+      GROUP BY ROLLUP(y) HAVING f(x, 'k') < '2' AND y > '0' ORDER BY f(x, 'k')"""))
+        .containsExactly("[1:k, 1:k!, 0]");
   }
 }

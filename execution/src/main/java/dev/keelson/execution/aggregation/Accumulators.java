@@ -60,7 +60,7 @@ public final class Accumulators {
     DataType argumentType = getArgumentType(call);
     DataType resultType = TypeCodec.decodeType(call.getResultType());
     if (argumentType.isFloatingPoint()) {
-      return new DoubleSumAccumulator(resultType);
+      return new DoubleSumAccumulator(resultType, call.getSqlVersion());
     }
     return argumentType.getLayout() == ColumnLayout.LONG
         ? new LongSumAccumulator(argumentType, resultType)

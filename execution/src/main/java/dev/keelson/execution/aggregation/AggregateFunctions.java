@@ -65,6 +65,11 @@ public final class AggregateFunctions {
     };
   }
 
+  /** Returns whether {@code function} is computed from the moments of its arguments as DOUBLE. */
+  public static boolean isStatistic(BuiltInAggregate function) {
+    return Statistic.findStatistic(function).isPresent();
+  }
+
   /** Returns whether the result of {@code call} for no rows is 0 and not NULL. */
   public static boolean isCount(AggregateCall call) {
     return BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT

@@ -11,7 +11,9 @@ import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.spi.function.SqlVersions;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,12 @@ final class DoubleSumAccumulator extends SumAccumulator {
   private @Nullable FixedPointSum[] remainders = new FixedPointSum[0];
   private int remainderCount;
 
-  DoubleSumAccumulator(DataType resultType) {
+  /** The initial SQL version divides the rounded sum. */
+  private final boolean dividesExactSum;
+
+  DoubleSumAccumulator(DataType resultType, int sqlVersion) {
     super(resultType);
+    this.dividesExactSum = sqlVersion > SqlVersions.INITIAL;
   }
 
   @Override
@@ -174,6 +180,10 @@ final class DoubleSumAccumulator extends SumAccumulator {
       ((LongColumnBuilder) results).appendDouble(nonFiniteSum);
       return;
     }
+    if (dividesExactSum && divisor > 1) {
+      ExactNumbers.appendFinite(divideExactSum(groupIndex, divisor), resultType, results);
+      return;
+    }
     // Both branches round the exact sum to the nearest double.
     double sum =
         getRemainder(groupIndex) == null
@@ -184,6 +194,28 @@ final class DoubleSumAccumulator extends SumAccumulator {
     } else {
       ExactNumbers.appendQuotient(getFiniteSum(groupIndex), divisor, resultType, results);
     }
+  }
+
+  /** Returns the double that is nearest to a group's finite sum divided by {@code divisor}. */
+  private double divideExactSum(int groupIndex, long divisor) {
+    if (getRemainder(groupIndex) == null) {
+      double sum = parts[2 * groupIndex] + parts[2 * groupIndex + 1];
+      double sumError = computeRoundingError(parts[2 * groupIndex], parts[2 * groupIndex + 1], sum);
+      double quotient = sum / divisor;
+      if (sumError == 0) {
+        return quotient;
+      }
+      double correction = (Math.fma(-quotient, (double) divisor, sum) + sumError) / divisor;
+      // The correction is itself rounded, which matters only near a tie or an underflow.
+      double result = quotient + correction * (1 + 0x1p-40);
+      if (Math.abs(quotient) > 0x1p-900 && result == quotient + correction * (1 - 0x1p-40)) {
+        return result;
+      }
+    }
+    BigDecimal sum = getFiniteSum(groupIndex);
+    // A quotient that has a finite decimal form, as each tie has, is exact at this precision.
+    return sum.divide(BigDecimal.valueOf(divisor), new MathContext(sum.precision() + Long.SIZE))
+        .doubleValue();
   }
 
   @Override

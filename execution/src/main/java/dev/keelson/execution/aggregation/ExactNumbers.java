@@ -3,6 +3,7 @@ package dev.keelson.execution.aggregation;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Int128Column;
@@ -15,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 
 /** Converts between the numbers that accumulators hold and the values of SQL types. */
 final class ExactNumbers {
@@ -74,6 +76,17 @@ final class ExactNumbers {
   static double getDouble(DataType type, Column column, int rowIndex) {
     double unscaledValue = getUnscaledDouble(type.isFloatingPoint(), column, rowIndex);
     return type.scale() == 0 ? unscaledValue : unscaledValue / Math.pow(10, type.scale());
+  }
+
+  /** Returns a finite value of any numeric type exactly. */
+  static BigDecimal getDecimal(DataType type, Column column, int rowIndex) {
+    Number value = (Number) Objects.requireNonNull(ColumnValues.getObject(type, column, rowIndex));
+    if (value instanceof BigDecimal decimal) {
+      return decimal;
+    }
+    return type.isFloatingPoint()
+        ? new BigDecimal(value.doubleValue())
+        : BigDecimal.valueOf(value.longValue());
   }
 
   static double getUnscaledDouble(boolean isFloatingPoint, Column column, int rowIndex) {

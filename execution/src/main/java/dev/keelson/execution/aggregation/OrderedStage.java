@@ -2,8 +2,6 @@ package dev.keelson.execution.aggregation;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
@@ -51,7 +49,6 @@ public final class OrderedStage implements CallStage {
     List<SortKey> sortKeys = new ArrayList<>(createSortKeys(0, keyCount));
     for (SortKey key : getOrder(call)) {
       if (!columns.contains(key.getColumnIndex())) {
-        checkNotDistinct(call);
         columns.add(key.getColumnIndex());
       }
       sortKeys.add(key.toBuilder().setColumnIndex(columns.indexOf(key.getColumnIndex())).build());
@@ -101,15 +98,6 @@ public final class OrderedStage implements CallStage {
     return IntStream.range(startColumn, endColumn)
         .mapToObj(column -> SortKey.newBuilder().setColumnIndex(column).build())
         .toList();
-  }
-
-  private static void checkNotDistinct(AggregateCall call) {
-    if (call.getIsDistinct()) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_SQL,
-          "In %s with DISTINCT, each ORDER BY expression must be an argument"
-              .formatted(call.getFunctionName()));
-    }
   }
 
   /** Returns the call that keeps the one result per group of {@code call}. */

@@ -10,6 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.SqlVersions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -21,10 +22,12 @@ import java.util.function.LongFunction;
  */
 public final class Percentile {
   private final boolean isDiscrete;
+  private final boolean isExact;
   private final List<DataType> argumentTypes;
 
   public Percentile(AggregateCall call) {
     this.isDiscrete = BuiltInAggregate.getFunction(call) == BuiltInAggregate.PERCENTILE_DISC;
+    this.isExact = call.getSqlVersion() > SqlVersions.INITIAL;
     this.argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
   }
 
@@ -43,7 +46,10 @@ public final class Percentile {
           ErrorCode.INVALID_ARGUMENT,
           "The percentile fraction is %s; expected 0 to 1".formatted(fraction));
     }
-    return fraction;
+    return isExact && argumentTypes.size() > 1
+        ? ExactNumbers.getDecimal(argumentTypes.getFirst(), arguments.getColumn(0), rowIndex)
+            .doubleValue()
+        : fraction;
   }
 
   /**
@@ -59,6 +65,10 @@ public final class Percentile {
       results.appendRow(values.apply(index), 0);
       return;
     }
+    if (isExact) {
+      ((LongColumnBuilder) results).appendDouble(interpolateExactly(fraction, valueCount, values));
+      return;
+    }
     double position = fraction * (double) (valueCount - 1);
     long index = (long) position;
     double weight = position - (double) index;
@@ -67,5 +77,24 @@ public final class Percentile {
         weight == 0 ? lower : ExactNumbers.getDouble(getValueType(), values.apply(index + 1), 0);
     ((LongColumnBuilder) results)
         .appendDouble(lower == upper ? lower : lower * (1 - weight) + upper * weight);
+  }
+
+  private double interpolateExactly(double fraction, long valueCount, LongFunction<Column> values) {
+    BigDecimal position = BigDecimal.valueOf(fraction).multiply(BigDecimal.valueOf(valueCount - 1));
+    long index = position.longValue();
+    BigDecimal weight = position.subtract(BigDecimal.valueOf(index));
+    Column lower = values.apply(index);
+    Column upper = weight.signum() == 0 ? lower : values.apply(index + 1);
+    double roundedLower = ExactNumbers.getDouble(getValueType(), lower, 0);
+    double roundedUpper = ExactNumbers.getDouble(getValueType(), upper, 0);
+    if (!Double.isFinite(roundedLower) || !Double.isFinite(roundedUpper)) {
+      return roundedLower + roundedUpper;
+    }
+    BigDecimal start = ExactNumbers.getDecimal(getValueType(), lower, 0);
+    return ExactNumbers.getDecimal(getValueType(), upper, 0)
+        .subtract(start)
+        .multiply(weight)
+        .add(start)
+        .doubleValue();
   }
 }

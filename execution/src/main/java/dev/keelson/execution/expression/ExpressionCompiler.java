@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -138,7 +139,8 @@ public final class ExpressionCompiler {
             && function != BuiltInScalar.COALESCE;
     if (!FunctionLibrary.isDeterministic(call)) {
       nondeterministicCallCount++;
-      CallSignature signature = createSignature(function, type, operands, types);
+      CallSignature signature =
+          createSignature(function, type, operands, types, call.getSqlVersion());
       Kernel kernel =
           call.getClassName().isEmpty()
               ? FunctionLibrary.bindFunction(signature)
@@ -152,7 +154,7 @@ public final class ExpressionCompiler {
           case COALESCE -> compileCoalesce(type, operands);
           case TRUE_OR_FAILING -> new TolerantEvaluator(operands.getFirst());
           case IN -> compileIn(operands, types);
-          default -> bindCall(function, type, operands, types);
+          default -> bindCall(function, type, operands, types, call.getSqlVersion());
         };
     return areConstant(operands) ? foldConstant(evaluator) : evaluator;
   }
@@ -173,7 +175,7 @@ public final class ExpressionCompiler {
 
   private Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {
     if (areConstant(operands.subList(1, operands.size()))) {
-      return bindCall(BuiltInScalar.IN, DataType.BOOLEAN, operands, types);
+      return bindCall(BuiltInScalar.IN, DataType.BOOLEAN, operands, types, SqlVersions.CURRENT);
     }
     List<Evaluator> comparisons = new ArrayList<>();
     for (int index = 1; index < operands.size(); index++) {
@@ -182,14 +184,20 @@ public final class ExpressionCompiler {
               BuiltInScalar.EQUAL,
               DataType.BOOLEAN,
               List.of(operands.getFirst(), operands.get(index)),
-              List.of(types.getFirst(), types.get(index))));
+              List.of(types.getFirst(), types.get(index)),
+              SqlVersions.CURRENT));
     }
     return new LogicalEvaluator(false, comparisons);
   }
 
   private Evaluator bindCall(
-      BuiltInScalar function, DataType type, List<Evaluator> operands, List<DataType> types) {
-    Kernel kernel = FunctionLibrary.bindFunction(createSignature(function, type, operands, types));
+      BuiltInScalar function,
+      DataType type,
+      List<Evaluator> operands,
+      List<DataType> types,
+      int sqlVersion) {
+    Kernel kernel =
+        FunctionLibrary.bindFunction(createSignature(function, type, operands, types, sqlVersion));
     int[] variableIndexes =
         IntStream.range(0, operands.size())
             .filter(index -> !(operands.get(index) instanceof Evaluator.Constant))
@@ -211,12 +219,16 @@ public final class ExpressionCompiler {
   }
 
   private static CallSignature createSignature(
-      BuiltInScalar function, DataType type, List<Evaluator> operands, List<DataType> types) {
+      BuiltInScalar function,
+      DataType type,
+      List<Evaluator> operands,
+      List<DataType> types,
+      int sqlVersion) {
     List<@Nullable Column> constants = new ArrayList<>();
     for (Evaluator operand : operands) {
       constants.add(operand instanceof Evaluator.Constant constant ? constant.getValue() : null);
     }
-    return new CallSignature(function, type, types, constants);
+    return new CallSignature(function, type, types, constants, sqlVersion);
   }
 
   private static boolean areConstant(List<Evaluator> operands) {

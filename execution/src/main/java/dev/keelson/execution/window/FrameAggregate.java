@@ -74,6 +74,7 @@ final class FrameAggregate implements WindowFunction {
   Column computeFrames(Frames located) {
     int rowCount = located.starts().length;
     if (lastResult != null
+        && frames.isMonotonic()
         && located.starts()[rowCount - 1] == lastStart
         && located.ends()[rowCount - 1] == lastEnd) {
       return RowBatches.repeatRow(lastResult, 0, rowCount);
@@ -91,7 +92,7 @@ final class FrameAggregate implements WindowFunction {
     if (movingAggregate != null) {
       return movingAggregate.aggregateFrames(groups);
     }
-    return isRetractable(arguments.getCall())
+    return isRetractable(arguments.getCall()) && frames.isMonotonic()
         ? slideFrames(groups)
         : aggregateParts(List.of(groups));
   }
@@ -105,7 +106,8 @@ final class FrameAggregate implements WindowFunction {
     groupEnds[0] = ends[0];
     int groupIndex = 0;
     for (int index = 1; index < starts.length; index++) {
-      groupIndex += ((starts[index - 1] - starts[index]) | (ends[index - 1] - ends[index])) >>> 31;
+      int changedBits = (starts[index - 1] ^ starts[index]) | (ends[index - 1] ^ ends[index]);
+      groupIndex += -changedBits >>> 31;
       groupStarts[groupIndex] = starts[index];
       groupEnds[groupIndex] = ends[index];
       groupIndexes[index] = groupIndex;

@@ -11,6 +11,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,7 @@ final class FrameLocator {
   private final WindowCall call;
   private final WindowRows window;
   private final boolean isWholePartition;
+  private final boolean isMonotonic;
   private final Bound start;
   private final Bound end;
 
@@ -39,8 +41,24 @@ final class FrameLocator {
                 || (isPeerPartition && startKind == FrameBound.Kind.CURRENT_ROW))
             && (endKind == FrameBound.Kind.UNBOUNDED_FOLLOWING
                 || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
+    this.isMonotonic =
+        call.getFunction().getSqlVersion() == SqlVersions.INITIAL
+            || !(hasMonthOffset(call.getFrameStart()) || hasMonthOffset(call.getFrameEnd()))
+            || types.get(order.getFirst().getColumnIndex()).equals(DataType.DATE);
     this.start = createBound(call.getFrameStart(), false, order, types);
     this.end = createBound(call.getFrameEnd(), true, order, types);
+  }
+
+  private static boolean hasMonthOffset(FrameBound bound) {
+    return bound.getOffset().getType().equals(TypeCodec.encodeType(DataType.INTERVAL_MONTH));
+  }
+
+  /**
+   * Returns whether no bound decreases from one row to the next. One with an offset in months can:
+   * a month before March 28 23:00 is later than a month before March 29 00:00.
+   */
+  boolean isMonotonic() {
+    return isMonotonic;
   }
 
   boolean isWholePartition() {
@@ -109,7 +127,8 @@ final class FrameLocator {
       return chunk -> locateGroupBounds(chunk, shift);
     }
     SortKey key = order.getFirst();
-    return new RangeBound(bound, isEnd, key, types.get(key.getColumnIndex()), window.getRows());
+    return new RangeBound(
+        bound, isEnd, key, types.get(key.getColumnIndex()), window.getRows(), isMonotonic);
   }
 
   /** Returns the signed number of rows or groups from the current one. */

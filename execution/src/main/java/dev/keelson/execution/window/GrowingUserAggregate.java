@@ -39,7 +39,7 @@ final class GrowingUserAggregate implements MovingAggregate {
   public Column aggregateFrames(Frames frames) {
     ColumnBuilder results = arguments.createResultBuilder(frames.starts().length);
     for (int index = 0; index < frames.starts().length; index++) {
-      if (frames.starts()[index] != start) {
+      if (frames.starts()[index] != start || frames.ends()[index] < end) {
         aggregator.discardRows();
         start = frames.starts()[index];
         end = start;

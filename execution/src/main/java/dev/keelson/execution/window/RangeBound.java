@@ -29,9 +29,18 @@ final class RangeBound implements FrameLocator.Bound {
   /** The cursor skips a row whose comparison with the bound is below this. */
   private final int stopOrder;
 
+  private final boolean isMonotonic;
+
   private int position;
 
-  RangeBound(FrameBound bound, boolean isEnd, SortKey key, DataType keyType, SortedRows rows) {
+  RangeBound(
+      FrameBound bound,
+      boolean isEnd,
+      SortKey key,
+      DataType keyType,
+      SortedRows rows,
+      boolean isMonotonic) {
+    this.isMonotonic = isMonotonic;
     DataType offsetType = TypeCodec.decodeType(bound.getOffset().getType());
     // The stored value of a time is compared as a number, because time arithmetic wraps at
     // midnight.
@@ -95,15 +104,21 @@ final class RangeBound implements FrameLocator.Bound {
     int[] bounds = new int[starts.length];
     for (int index = 0; index < bounds.length; index++) {
       position = Math.max(position, starts[index]);
-      while (position < ends[index]) {
-        int batchRow = keys.seekRow(position);
-        if (order.compareRows(keys.getBatch(), batchRow, targets, index) >= stopOrder) {
-          break;
-        }
+      while (!isMonotonic
+          && position > starts[index]
+          && reachesBound(position - 1, targets, index)) {
+        position--;
+      }
+      while (position < ends[index] && !reachesBound(position, targets, index)) {
         position++;
       }
       bounds[index] = position;
     }
     return bounds;
+  }
+
+  private boolean reachesBound(int rowIndex, RowBatch targets, int targetIndex) {
+    int batchRow = keys.seekRow(rowIndex);
+    return order.compareRows(keys.getBatch(), batchRow, targets, targetIndex) >= stopOrder;
   }
 }

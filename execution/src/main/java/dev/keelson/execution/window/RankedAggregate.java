@@ -100,10 +100,13 @@ final class RankedAggregate implements MovingAggregate {
     ColumnBuilder results = arguments.createResultBuilder(frames.starts().length);
     for (int index = 0; index < frames.starts().length; index++) {
       int newStart = frames.starts()[index];
+      int newEnd = frames.ends()[index];
       countRows(start, Math.min(newStart, end), -1);
-      countRows(Math.max(newStart, end), frames.ends()[index], 1);
+      countRows(Math.max(newEnd, start), end, -1);
+      countRows(newStart, Math.min(start, newEnd), 1);
+      countRows(Math.max(newStart, end), newEnd, 1);
       start = newStart;
-      end = frames.ends()[index];
+      end = newEnd;
       function.appendResult(results);
     }
     return results.build();

@@ -4,7 +4,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.sort.SortedRows;
 import java.util.function.UnaryOperator;
 
-/** Reads some columns of sorted rows at an index that never decreases, a chunk at a time. */
+/** Reads some columns of sorted rows at an index that rarely decreases, a chunk at a time. */
 final class RowCursor {
   private final SortedRows rows;
   private final int[] columnIndexes;
@@ -20,10 +20,12 @@ final class RowCursor {
 
   /** Returns the index in {@link #getBatch} of the row {@code rowIndex}. */
   int seekRow(int rowIndex) {
-    if (rowIndex - batchStart >= batch.getRowCount()) {
-      int count = Math.min(rows.getChunkRowCount(), rows.getRowCount() - rowIndex);
-      batch = transformation.apply(rows.readRange(columnIndexes, rowIndex, count));
-      batchStart = rowIndex;
+    if (rowIndex < batchStart || rowIndex - batchStart >= batch.getRowCount()) {
+      // A step back is followed by steps in both directions.
+      batchStart =
+          rowIndex < batchStart ? Math.max(0, rowIndex - rows.getChunkRowCount() / 2) : rowIndex;
+      int count = Math.min(rows.getChunkRowCount(), rows.getRowCount() - batchStart);
+      batch = transformation.apply(rows.readRange(columnIndexes, batchStart, count));
     }
     return rowIndex - batchStart;
   }

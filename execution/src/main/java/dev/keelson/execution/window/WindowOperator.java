@@ -135,7 +135,7 @@ public final class WindowOperator implements Operator {
     if (!hasExclusion && frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
       return new PartitionAggregate(function, window);
     }
-    return !hasExclusion && SlidingAggregate.isSupported(function)
+    return !hasExclusion && frames.isMonotonic() && SlidingAggregate.isSupported(function)
         ? new SlidingAggregate(function, frames, window.getRows(), types, context)
         : new FrameAggregate(function, frames, window.getRows(), types, context);
   }

@@ -12,6 +12,11 @@ public interface Environment {
 
   SqlOperatorTable getOperators();
 
+  /**
+   * Records that a query selects all columns but some, by {@code * EXCEPT} or {@code * REPLACE}.
+   */
+  void recordModifiedStar();
+
   /** Returns one of {@link dev.keelson.spi.function.SqlVersions}. */
   int getSqlVersion();
 

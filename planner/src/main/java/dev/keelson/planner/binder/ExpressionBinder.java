@@ -3,12 +3,14 @@ package dev.keelson.planner.binder;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.planner.expression.CastTargets;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -146,6 +148,12 @@ final class ExpressionBinder {
     }
     if (SubqueryBinder.isSubqueryOrQuantifier(call)) {
       return new BoundValue(new SubqueryBinder(scope, position).bindCall(call), position);
+    }
+    if (SqlUtil.isCallTo(call, SyntaxOperators.EXTRACT_DAY_OF_WEEK)) {
+      return bindCall(
+          scope.context().environment().getSqlVersion() == SqlVersions.INITIAL
+              ? SqlStdOperatorTable.EXTRACT.createCall(position, call.getOperandList())
+              : SyntaxNodes.createCall("DAYOFWEEK", position, call.getOperandList().subList(1, 2)));
     }
     refuseUnsupportedCall(call);
     String name = call.getOperator().getName();

@@ -24,7 +24,7 @@ record QueryContext(
   static QueryContext createRoot(Environment environment, Consumer<SqlCall> currentTimeCalls) {
     return new QueryContext(
         environment,
-        new ScalarConverter(environment.getOperators()),
+        new ScalarConverter(environment.getOperators(), environment.getSqlVersion()),
         currentTimeCalls,
         null,
         new Parameters(null),

@@ -111,7 +111,7 @@ final class ScalarConverter {
   private final Validator validator;
   private final SqlToRelConverter converter;
 
-  ScalarConverter(SqlOperatorTable operators) {
+  ScalarConverter(SqlOperatorTable operators, int sqlVersion) {
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     TypeAliases.TYPES_BY_NAME.forEach(
         (name, type) -> schema.add(name, _ -> TypeMapping.toCalciteType(type)));
@@ -122,7 +122,7 @@ final class ScalarConverter {
     this.validator = new Validator(operators, reader);
     this.converter =
         new SqlToRelConverter(
-            null, validator, reader, cluster, new Convertlets(), CONVERTER_CONFIG) {
+            null, validator, reader, cluster, new Convertlets(sqlVersion), CONVERTER_CONFIG) {
           @Override
           protected @Nullable RexNode convertExtendedExpression(
               SqlNode node, Blackboard blackboard) {
@@ -145,13 +145,27 @@ final class ScalarConverter {
   }
 
   static RexNode selectField(RexNode row, SqlIdentifier name) {
-    RelDataTypeField field =
-        row.getType().isStruct() ? row.getType().getField(name.getSimple(), false, false) : null;
-    if (field == null) {
+    List<RelDataTypeField> fields =
+        row.getType().isStruct() ? row.getType().getFieldList() : List.of();
+    List<RelDataTypeField> matches =
+        fields.stream().filter(field -> field.getName().equals(name.getSimple())).toList();
+    if (matches.isEmpty()) {
+      matches =
+          fields.stream()
+              .filter(field -> field.getName().equalsIgnoreCase(name.getSimple()))
+              .toList();
+    }
+    if (matches.size() > 1) {
+      throw new BindException(
+          name,
+          "Field '%s' is ambiguous in type %s"
+              .formatted(name, TypeMapping.toDataType(row.getType())));
+    }
+    if (matches.isEmpty()) {
       throw new BindException(
           name, "Type %s has no field '%s'".formatted(TypeMapping.toDataType(row.getType()), name));
     }
-    return BUILDER.makeFieldAccess(row, field.getIndex());
+    return BUILDER.makeFieldAccess(row, matches.getFirst().getIndex());
   }
 
   RexNode convertExpression(SqlNode expression) {

@@ -122,6 +122,7 @@ final class SelectList {
     switch (item) {
       case SqlIdentifier star when star.isStar() -> addStarColumns(expandStar(star));
       case SqlStarExclude exclude -> {
+        scope.context().environment().recordModifiedStar();
         List<Column> columns = expandStar(exclude.getStarIdentifier());
         Set<Column> excluded = new HashSet<>();
         exclude
@@ -129,9 +130,11 @@ final class SelectList {
             .forEach(name -> excluded.addAll(matchColumns(columns, (SqlIdentifier) name)));
         addStarColumns(columns.stream().filter(column -> !excluded.contains(column)).toList());
       }
-      case SqlStarReplace replace ->
-          addStarColumns(
-              replaceColumns(expandStar(replace.getStarIdentifier()), replace.getReplaceList()));
+      case SqlStarReplace replace -> {
+        scope.context().environment().recordModifiedStar();
+        addStarColumns(
+            replaceColumns(expandStar(replace.getStarIdentifier()), replace.getReplaceList()));
+      }
       default -> {
         RexNode value = expressions.bindExpression(SqlUtil.stripAs(item));
         String name = SqlValidatorUtil.alias(item, outputs.size());

@@ -15,10 +15,12 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -27,8 +29,10 @@ final class CallTranslator {
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
   private final long submissionTimeMicros;
+  private final int sqlVersion;
 
-  CallTranslator(long submissionTimeMicros) {
+  CallTranslator(long submissionTimeMicros, int sqlVersion) {
+    this.sqlVersion = sqlVersion;
     this.submissionTimeMicros = submissionTimeMicros;
   }
 
@@ -64,7 +68,7 @@ final class CallTranslator {
       case MOD -> translateModulo(type, arguments);
       case MINUS_PREFIX ->
           createCall(BuiltInScalar.NEGATE, type, Coercions.castAll(arguments, type));
-      case CAST, SAFE_CAST -> CastTranslator.translateCast(call, arguments.getFirst());
+      case CAST, SAFE_CAST -> CastTranslator.translateCast(call, arguments.getFirst(), sqlVersion);
       case CASE -> translateCase(type, arguments);
       case COALESCE, NVL ->
           createCall(BuiltInScalar.COALESCE, type, Coercions.castAll(arguments, type));
@@ -110,7 +114,46 @@ final class CallTranslator {
       return Expressions.createNull(type);
     }
     Expression result = translateFunction(function, type, arguments);
+    if (sqlVersion > SqlVersions.INITIAL) {
+      result = applyLeadingField(call, result);
+    }
     return operatorName.contains("NOT ") ? createCall(BuiltInScalar.NOT, type, result) : result;
+  }
+
+  /**
+   * An interval type that starts with HOUR or a smaller unit has no days, so its hours may exceed
+   * 23.
+   */
+  private static Expression applyLeadingField(RexCall call, Expression result) {
+    if (call.getOperands().isEmpty()
+        || !(call.getOperands().getLast().getType().getIntervalQualifier()
+            instanceof SqlIntervalQualifier interval)
+        || !interval.getStartUnit().name().matches("HOUR|MINUTE|SECOND")) {
+      return result;
+    }
+    List<Expression> arguments = Expressions.getArguments(result);
+    String field =
+        switch (BuiltInScalar.getFunction(result.getCall())) {
+          case EXTRACT, DATE_PART ->
+              arguments.getFirst().getLiteral().getBytesValue().toStringUtf8();
+          case DAY -> "DAY";
+          default -> "";
+        };
+    if (!field.matches("(?i)(HOUR|DAY)S?")) {
+      return result;
+    }
+    Expression seconds = extractField("EPOCH", arguments.getLast());
+    return field.matches("(?i)HOURS?")
+        ? createCall(
+            BuiltInScalar.DIVIDE,
+            Expressions.BIGINT,
+            seconds,
+            Expressions.createLiteral(TimeUnit.HOURS.toSeconds(1), Expressions.BIGINT))
+        : createCall(
+            BuiltInScalar.MULTIPLY,
+            Expressions.BIGINT,
+            seconds,
+            Expressions.createLiteral(0, Expressions.BIGINT));
   }
 
   /** The operands are the side, the characters to remove, and the string. */

@@ -11,6 +11,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.sql.SqlKind;
@@ -20,7 +21,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class CastTranslator {
   private CastTranslator() {}
 
-  static Expression translateCast(RexCall cast, Expression value) {
+  static Expression translateCast(RexCall cast, Expression value, int sqlVersion) {
     TypeDescriptor type = TypeMapping.toDescriptor(cast.getType());
     if (ExactRexBuilder.isImplicitCast(cast)) {
       return Coercions.castImplicitly(value, type);
@@ -33,12 +34,17 @@ final class CastTranslator {
         && Expressions.getTypeKind(type) == TypeKind.DECIMAL) {
       return value.toBuilder().setType(type).build();
     }
-    // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it. A second,
-    // exact cast converts such text, and fails for an offset.
+    // PostgreSQL ignores an offset in the text of a TIMESTAMP and Spark applies it. A second
+    // cast converts such text, and fails for an offset.
     TypeDescriptor textType = keepTimestampText(value.getType(), type);
     if (cast.getKind() != SqlKind.SAFE_CAST) {
+      Expression text = Expressions.createCast(value, textType);
+      boolean parsesTimestamp = !textType.equals(type) && !Expressions.isNull(text);
       return applyPrecision(
-          cast, Coercions.castImplicitly(Expressions.createCast(value, textType), type));
+          cast,
+          parsesTimestamp && sqlVersion > SqlVersions.INITIAL
+              ? createCall(BuiltInScalar.LOCAL_TIME_CAST, type, text)
+              : Coercions.castImplicitly(text, type));
     }
     if (textType.equals(type)) {
       return applyPrecision(cast, createCall(BuiltInScalar.TRY_CAST, type, value));

@@ -5,6 +5,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
@@ -81,7 +82,9 @@ public final class Coercions {
 
   /** Returns {@code value} as {@code type}. It fails for a value that the type cannot represent. */
   public static Expression castImplicitly(Expression value, TypeDescriptor type) {
-    return isLossless(value, TypeCodec.decodeType(type))
+    boolean mayRoundText =
+        !Expressions.isNull(value) && CallVersions.isInitiallyUnchecked(value.getType(), type);
+    return isLossless(value, TypeCodec.decodeType(type)) && !mayRoundText
         ? Expressions.createCast(value, type)
         : Expressions.createCall(BuiltInScalar.EXACT_CAST, type, value);
   }

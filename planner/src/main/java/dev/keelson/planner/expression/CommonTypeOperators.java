@@ -17,6 +17,7 @@ import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandCountRanges;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces the Calcite operators that cast their operands by rules of their own. */
 final class CommonTypeOperators {
@@ -53,7 +54,13 @@ final class CommonTypeOperators {
         binding -> ResultTypes.getCommonType(binding, binding.collectOperandTypes()),
         null,
         OperandTypes.ONE_OR_MORE,
-        SqlFunctionCategory.SYSTEM);
+        SqlFunctionCategory.SYSTEM) {
+      /** Calcite swaps the operands of LEAST and GREATEST in order to compare two calls. */
+      @Override
+      public @Nullable SqlOperator reverse() {
+        return getKind() == SqlKind.COALESCE ? null : this;
+      }
+    };
   }
 
   /** Calcite adds casts only to a binding that has the syntax of the call. */

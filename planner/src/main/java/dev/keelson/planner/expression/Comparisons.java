@@ -102,7 +102,7 @@ public final class Comparisons {
   /** Returns two expressions of one type that compare as the operands do. */
   private static List<Expression> createKeys(Expression left, Expression right) {
     List<Expression> operands = List.of(parseText(left, right), parseText(right, left));
-    DataType type = getComparisonType(operands);
+    DataType type = Coercions.getCommonType(operands);
     if (type.isFloatingPoint()
         && !operands.stream().allMatch(operand -> Coercions.isLossless(operand, type))) {
       return operands.stream()
@@ -110,23 +110,6 @@ public final class Comparisons {
           .toList();
     }
     return operands.stream().map(operand -> widenOperand(operand, type)).toList();
-  }
-
-  /**
-   * In UTC a TIMESTAMP and an instant have the same stored value. Converting a constant instant
-   * instead of a TIMESTAMP column lets a scan use the column's statistics.
-   */
-  private static DataType getComparisonType(List<Expression> operands) {
-    DataType type = Coercions.getCommonType(operands);
-    List<DataType> variableTypes =
-        operands.stream()
-            .filter(
-                operand ->
-                    type.equals(DataType.TIMESTAMP_TZ)
-                        && !Expressions.findColumns(operand).isEmpty())
-            .map(Coercions::getType)
-            .toList();
-    return variableTypes.equals(List.of(DataType.TIMESTAMP)) ? DataType.TIMESTAMP : type;
   }
 
   /** The common type of two DECIMALs lacks integer digits if it would need more than 38 in all. */

@@ -2,6 +2,7 @@ package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlOverlapsOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlSumAggFunction;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlRexConvertlet;
 import org.apache.calcite.sql2rel.SqlRexConvertletTable;
@@ -37,6 +39,12 @@ public final class Convertlets implements SqlRexConvertletTable {
 
   private static final SqlOperator OVERLAPS =
       new SqlSpecialOperator(BuiltInScalar.OVERLAPS.name(), SqlKind.OTHER_FUNCTION);
+
+  private final int sqlVersion;
+
+  public Convertlets(int sqlVersion) {
+    this.sqlVersion = sqlVersion;
+  }
 
   @Override
   public @Nullable SqlRexConvertlet get(SqlCall call) {
@@ -69,7 +77,7 @@ public final class Convertlets implements SqlRexConvertletTable {
     }
     boolean isCast = call.getKind() == SqlKind.CAST || call.getKind() == SqlKind.SAFE_CAST;
     return isCast && call.operandCount() == 2 && !(call.operand(1) instanceof SqlIntervalQualifier)
-        ? Convertlets::convertCast
+        ? this::convertCast
         : StandardConvertletTable.INSTANCE.get(call);
   }
 
@@ -126,7 +134,7 @@ public final class Convertlets implements SqlRexConvertletTable {
         : unit.timeFrameName.toUpperCase(Locale.ROOT);
   }
 
-  private static RexNode convertCast(SqlRexContext context, SqlCall call) {
+  private RexNode convertCast(SqlRexContext context, SqlCall call) {
     RelDataType type = getType(context, call);
     if (SqlUtil.isNullLiteral(call.operand(0), false)) {
       return context.getRexBuilder().makeNullLiteral(type);
@@ -134,6 +142,12 @@ public final class Convertlets implements SqlRexConvertletTable {
     RexNode operand = context.convertExpression(call.operand(0));
     if (operand instanceof RexLiteral && operand.getType().equals(type)) {
       return operand;
+    }
+    // The type of a cast that the validator has added has no position in the query.
+    if (sqlVersion > SqlVersions.INITIAL
+        && call.operand(1).getParserPosition().equals(SqlParserPos.ZERO)) {
+      return ((ExactRexBuilder) context.getRexBuilder())
+          .createImplicitCast(call.getParserPosition(), type, operand);
     }
     return context
         .getRexBuilder()

@@ -47,8 +47,9 @@ public final class LiteralTranslator {
   private static Literal encodeValue(RexLiteral literal, DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> encodeLong(getValue(literal, Boolean.class) ? 1 : 0);
-      case TINYINT, SMALLINT, INTEGER, BIGINT, INTERVAL_MONTH ->
+      case TINYINT, SMALLINT, INTEGER, BIGINT ->
           encodeLong(getUnscaledValue(literal, 0).longValueExact());
+      case INTERVAL_MONTH -> encodeMonths(getUnscaledValue(literal, 0));
       // Calcite counts milliseconds.
       case INTERVAL_DAY -> encodeLong(getUnscaledValue(literal, 3).longValueExact());
       case REAL -> encodeDouble(getValue(literal, Double.class).floatValue());
@@ -100,6 +101,16 @@ public final class LiteralTranslator {
 
   private static <T> T getValue(RexLiteral literal, Class<T> valueClass) {
     return Objects.requireNonNull(literal.getValueAs(valueClass));
+  }
+
+  private static Literal encodeMonths(BigInteger monthCount) {
+    if (monthCount.bitLength() >= Integer.SIZE) {
+      throw new KeelsonException(
+          ErrorCode.NUMERIC_OVERFLOW,
+          "An INTERVAL literal has %d months; expected at most %d"
+              .formatted(monthCount.abs(), Integer.MAX_VALUE));
+    }
+    return encodeLong(monthCount.longValue());
   }
 
   private static Literal encodeDouble(double value) {

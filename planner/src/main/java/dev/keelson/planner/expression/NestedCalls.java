@@ -1,6 +1,7 @@
 package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.Expression;
@@ -9,7 +10,6 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,19 +128,25 @@ final class NestedCalls {
           : Expressions.createCall(
               BuiltInScalar.ITEM, type, arguments.getFirst(), clampSubscript(arguments.getLast()));
     }
-    List<String> names =
-        containerType.fields().stream()
-            .map(field -> field.name().toLowerCase(Locale.ROOT))
-            .toList();
-    long fieldIndex =
-        key.hasLongValue()
-            ? key.getLongValue() - 1
-            : names.indexOf(key.getBytesValue().toStringUtf8().toLowerCase(Locale.ROOT));
-    return Expressions.createCall(
-        BuiltInScalar.FIELD,
-        type,
-        arguments.getFirst(),
-        Expressions.createLiteral(fieldIndex, Expressions.INTEGER));
+    List<String> names = containerType.fields().stream().map(Field::name).toList();
+    String keyText = key.getBytesValue().toStringUtf8();
+    String name =
+        names.contains(keyText)
+            ? keyText
+            : names.stream().filter(keyText::equalsIgnoreCase).findFirst().orElse(keyText);
+    long fieldIndex = key.hasLongValue() ? key.getLongValue() - 1 : names.indexOf(name);
+    // Calcite derives the type from the first field whose name matches in any letter case.
+    TypeDescriptor fieldType =
+        fieldIndex >= 0 && fieldIndex < names.size()
+            ? arguments.getFirst().getType().getFields((int) fieldIndex).getType()
+            : type;
+    return Coercions.castImplicitly(
+        Expressions.createCall(
+            BuiltInScalar.FIELD,
+            fieldType,
+            arguments.getFirst(),
+            Expressions.createLiteral(fieldIndex, Expressions.INTEGER)),
+        type);
   }
 
   /** The kernel counts a negative index from the end, but a negative subscript gives NULL. */

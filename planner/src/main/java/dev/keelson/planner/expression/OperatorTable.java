@@ -4,6 +4,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionDeclaration;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -51,7 +52,25 @@ public final class OperatorTable {
               SqlStdOperatorTable.instance(), SqlOperatorTables.of(LIBRARY_OPERATORS)),
           OperatorTable::isRegistered);
 
+  private static final SqlOperatorTable CURRENT_OPERATORS =
+      new OverridingOperatorTable(
+          SqlOperatorTables.of(createDivision()), BUILT_IN_OPERATORS, _ -> true);
+
   private OperatorTable() {}
+
+  private static SqlOperator createDivision() {
+    SqlBinaryOperator standard = SqlStdOperatorTable.DIVIDE;
+    return new SqlBinaryOperator(
+        standard.getName(),
+        standard.getKind(),
+        standard.getLeftPrec(),
+        true,
+        binding ->
+            SqlTypeSystem.limitQuotientScale(
+                standard.inferReturnType(binding), binding.collectOperandTypes()),
+        standard.getOperandTypeInference(),
+        standard.getOperandTypeChecker());
+  }
 
   private static List<SqlOperator> createOperators() {
     List<SqlOperator> operators = new ArrayList<>(LibraryAggregates.createFunctions());
@@ -129,9 +148,11 @@ public final class OperatorTable {
   }
 
   /** Returns the built-in operators and {@code functions}. */
-  public static SqlOperatorTable addFunctions(Collection<SqlOperator> functions) {
+  public static SqlOperatorTable addFunctions(Collection<SqlOperator> functions, int sqlVersion) {
+    SqlOperatorTable operators =
+        sqlVersion == SqlVersions.INITIAL ? BUILT_IN_OPERATORS : CURRENT_OPERATORS;
     return functions.isEmpty()
-        ? BUILT_IN_OPERATORS
-        : SqlOperatorTables.chain(BUILT_IN_OPERATORS, SqlOperatorTables.of(functions));
+        ? operators
+        : SqlOperatorTables.chain(operators, SqlOperatorTables.of(functions));
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -32,7 +33,7 @@ public final class RexTranslator {
   /** Supplies the values that depend on an expression's position in the query. */
   public interface Scope {
     /** Resolves an input reference, an outer reference, a subquery or a window call. */
-    Expression resolveReference(RexNode reference);
+    Expression resolveReference(RexNode reference, Guard guard);
   }
 
   private static final int MAX_REPEATED_BYTES = 1 << 20;
@@ -48,32 +49,38 @@ public final class RexTranslator {
   private final QueryText query;
   private final CallTranslator callTranslator;
   private final ClassLoader userClassLoader;
+  private final CallVersions versions;
   private boolean mixesTextWithNumbers;
 
-  public RexTranslator(QueryText query, long submissionTimeMicros, ClassLoader userClassLoader) {
+  public RexTranslator(
+      QueryText query, long submissionTimeMicros, ClassLoader userClassLoader, int sqlVersion) {
+    this.versions = new CallVersions(sqlVersion);
     this.query = query;
-    this.callTranslator = new CallTranslator(submissionTimeMicros);
+    this.callTranslator = new CallTranslator(submissionTimeMicros, sqlVersion);
     this.userClassLoader = userClassLoader;
   }
 
   /** Returns an expression that has the type of {@code node}. */
   public Expression translateExpression(RexNode node, Scope scope) {
     List<TranslatedCall> calls = new ArrayList<>();
-    Expression translated = translateNode(node, scope, calls);
+    Expression translated = translateNode(node, scope, Guard.NONE, calls);
     // A table function becomes a call that returns its rows as an ARRAY.
     boolean isTableFunction =
         node instanceof RexCall call && call.getOperator() instanceof SqlTableFunction;
     Expression expression =
         Simplifier.simplifyExpression(
-            isTableFunction
-                ? translated
-                : Expressions.createCast(translated, TypeMapping.toDescriptor(node.getType())));
+            versions.markExpression(
+                isTableFunction
+                    ? translated
+                    : Expressions.createCast(
+                        translated, TypeMapping.toDescriptor(node.getType()))));
     try {
       validateExpression(expression);
     } catch (KeelsonException e) {
       // Arguments precede their call, so this reports the innermost call that fails.
       for (TranslatedCall call : calls) {
-        reportErrors(call.position(), () -> validateExpression(call.expression()));
+        reportErrors(
+            call.position(), () -> validateExpression(versions.markExpression(call.expression())));
       }
       throw e;
     }
@@ -128,24 +135,27 @@ public final class RexTranslator {
     return expression;
   }
 
-  private Expression translateNode(RexNode node, Scope scope, List<TranslatedCall> calls) {
+  private Expression translateNode(
+      RexNode node, Scope scope, Guard guard, List<TranslatedCall> calls) {
     Cancellation.checkInterrupt();
     return switch (node) {
       case RexLiteral literal -> LiteralTranslator.translateLiteral(literal);
-      case RexInputRef _ -> scope.resolveReference(node);
+      case RexInputRef _ -> scope.resolveReference(node, guard);
       case RexCall call when RexNodes.findOperation(call) instanceof Operation.Tag ->
-          translateNode(call.getOperands().getFirst(), scope, calls);
-      case RexCall call when RexNodes.findOperation(call) != null -> scope.resolveReference(node);
+          translateNode(call.getOperands().getFirst(), scope, guard, calls);
+      case RexCall call when RexNodes.findOperation(call) != null ->
+          scope.resolveReference(node, guard);
       case RexFieldAccess access ->
           Expressions.createCall(
               BuiltInScalar.FIELD,
               TypeMapping.toDescriptor(access.getType()),
-              translateNode(access.getReferenceExpr(), scope, calls),
+              translateNode(access.getReferenceExpr(), scope, guard, calls),
               Expressions.createLiteral(access.getField().getIndex(), Expressions.INTEGER));
       case RexCall call when call.getKind() == SqlKind.SEARCH ->
           translateNode(
               RexUtil.expandSearch(new RexBuilder(TypeMapping.TYPE_FACTORY), null, call),
               scope,
+              guard,
               calls);
       case RexCall call -> {
         mixesTextWithNumbers |= SqlTypeUtil.isNumeric(call.getType()) && hasTextBranch(call);
@@ -158,6 +168,7 @@ public final class RexTranslator {
               translateNode(
                   skipsCast ? ((RexCall) operand).getOperands().getFirst() : operand,
                   scope,
+                  guard.enterOperand(call.getKind(), arguments),
                   calls));
         }
         Expression expression =

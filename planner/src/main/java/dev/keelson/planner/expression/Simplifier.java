@@ -1,15 +1,21 @@
 package dev.keelson.planner.expression;
 
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Predicates;
+import dev.keelson.planner.logical.TimeShift;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Folds constants with the kernels themselves, and normalizes disjunctions. */
 final class Simplifier {
@@ -26,10 +32,36 @@ final class Simplifier {
     if (Expressions.getArguments(expression).stream().allMatch(Expression::hasLiteral)) {
       return Expressions.isDeterministic(expression) ? foldConstant(expression) : expression;
     }
+    if (Predicates.isComparison(expression)) {
+      return removeInstantCast(expression);
+    }
     return Expressions.isCall(expression, BuiltInScalar.OR)
             && Expressions.isDeterministic(expression)
         ? factorDisjunction(Expressions.splitOperands(expression, BuiltInScalar.OR))
         : expression;
+  }
+
+  /**
+   * In UTC a TIMESTAMP and an instant have the same stored value. Converting a constant instant
+   * instead of a TIMESTAMP column lets a scan use the column's statistics.
+   */
+  private static Expression removeInstantCast(Expression comparison) {
+    TypeDescriptor timestamp = TypeCodec.encodeType(DataType.TIMESTAMP);
+    Predicate<Expression> isInstantCast =
+        operand ->
+            Expressions.isCall(operand, BuiltInScalar.CAST)
+                && operand.getCall().getSqlVersion() > SqlVersions.INITIAL
+                && TimeShift.isTimestamp(operand)
+                && operand.getCall().getArguments(0).getType().equals(timestamp);
+    return Expressions.getArguments(comparison).stream()
+            .allMatch(isInstantCast.or(Expression::hasLiteral))
+        ? Expressions.mapArguments(
+            comparison,
+            operand ->
+                operand.hasLiteral()
+                    ? operand.toBuilder().setType(timestamp).build()
+                    : operand.getCall().getArguments(0))
+        : comparison;
   }
 
   /** Keeps a call that fails, because its error must occur only if a row reaches it. */

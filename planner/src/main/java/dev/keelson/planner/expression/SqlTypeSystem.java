@@ -2,6 +2,7 @@ package dev.keelson.planner.expression;
 
 import dev.keelson.columnar.DataType;
 import java.math.RoundingMode;
+import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SqlTypeSystem extends RelDataTypeSystemImpl {
   static final int MICROSECOND_PRECISION = 6;
   private static final int MIN_QUOTIENT_SCALE = 16;
+  private static final int MAX_QUOTIENT_SCALE = 20;
   private static final int MIN_AVERAGE_SCALE = 6;
   private static final int MIN_PRODUCT_SCALE = 18;
   private static final int MAX_PRECISION = DataType.MAX_DECIMAL_PRECISION;
@@ -108,6 +110,19 @@ final class SqlTypeSystem extends RelDataTypeSystemImpl {
         Math.max(MIN_QUOTIENT_SCALE, Math.min(exactScale, MAX_PRECISION - integerDigitCount));
     return factory.createSqlType(
         SqlTypeName.DECIMAL, Math.min(MAX_PRECISION, integerDigitCount + scale), scale);
+  }
+
+  /**
+   * Limits a DECIMAL quotient to 20 fractional digits, or those of an operand. A sum or a common
+   * type keeps the scale, and needs the other digits for its integer part.
+   */
+  static RelDataType limitQuotientScale(RelDataType quotient, List<RelDataType> operandTypes) {
+    int maxScale =
+        operandTypes.stream().mapToInt(RelDataType::getScale).reduce(MAX_QUOTIENT_SCALE, Math::max);
+    return SqlTypeUtil.isDecimal(quotient) && quotient.getScale() > maxScale
+        ? TypeMapping.toCalciteType(
+            DataType.ofDecimal(quotient.getPrecision() - quotient.getScale() + maxScale, maxScale))
+        : quotient;
   }
 
   private static RelDataType createType(

@@ -8,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -183,8 +184,18 @@ public final class JobCompiler {
   }
 
   private View compileQuery(QueryText query, String name) {
-    return QueryCompiler.compileQuery(
-        query, name, catalog, request.submissionTimeMicros(), streamFindings);
+    int modifiedStarCount = catalog.getModifiedStarCount();
+    View view =
+        QueryCompiler.compileQuery(
+            query, name, catalog, request.submissionTimeMicros(), streamFindings);
+    if (catalog.getModifiedStarCount() > modifiedStarCount) {
+      new LogicalPlan(List.of(view.node()))
+          .listNodes().stream()
+              .map(scanSources::get)
+              .filter(Objects::nonNull)
+              .forEach(TableSource::requireCompleteSchema);
+    }
+    return view;
   }
 
   /** Compiles the query of a statement that returns or writes rows. */
@@ -272,6 +283,7 @@ public final class JobCompiler {
 
   /** Returns the splits of each scan of a bounded table. */
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
+    new CallVersions(request.sqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
     boolean isBounded =

@@ -1,6 +1,7 @@
 package dev.keelson.planner.logical;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -17,6 +18,8 @@ import java.util.Set;
 public final class AggregateSteps {
   private static final TypeDescriptor WIDE_INTEGER =
       TypeCodec.encodeType(DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, 0));
+
+  private static final int MAX_SUMMED_PRECISION = 26;
 
   private AggregateSteps() {}
 
@@ -60,6 +63,16 @@ public final class AggregateSteps {
             && call.getResultType().equals(Expressions.BIGINT)
         ? call.toBuilder().setResultType(WIDE_INTEGER).build()
         : call;
+  }
+
+  /**
+   * Returns whether the {@linkplain #widenSum widened} SUM of any subset of up to 10^12 rows is
+   * exact and in range.
+   */
+  public static boolean canSumTwice(AggregateCall call) {
+    DataType type = TypeCodec.decodeType(call.getArgumentTypes(0));
+    return call.getResultType().equals(Expressions.BIGINT)
+        || (type.kind() == TypeKind.DECIMAL && type.precision() <= MAX_SUMMED_PRECISION);
   }
 
   /** Returns the distinct argument and filter columns of decomposable {@code calls}. */

@@ -6,6 +6,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -49,7 +50,8 @@ public final class Predicates {
 
   /**
    * Returns whether a query may rely on a join or an earlier condition to keep invalid values from
-   * {@code expression}. An overflow in arithmetic does not count.
+   * {@code expression}. An overflow in arithmetic does not count. Fewer calls count in the initial
+   * SQL version, because the position of a filter determines the columns of stream state.
    */
   public static boolean needsGuard(Expression expression) {
     BuiltInScalar function = BuiltInScalar.getFunction(expression.getCall());
@@ -58,6 +60,8 @@ public final class Predicates {
         || (function.hasProperty(FunctionProperty.DIVISION) && !arguments.getLast().hasLiteral())
         || (function == BuiltInScalar.CAST
             && canCastFail(arguments.getFirst().getType(), expression.getType()))
+        || (expression.getCall().getSqlVersion() > SqlVersions.INITIAL
+            && PartialCalls.canFail(expression))
         || (!isTolerant(expression) && arguments.stream().anyMatch(Predicates::needsGuard));
   }
 
@@ -104,7 +108,7 @@ public final class Predicates {
         || countIntegerDigits(source) > countIntegerDigits(target);
   }
 
-  private static int countIntegerDigits(TypeDescriptor type) {
+  static int countIntegerDigits(TypeDescriptor type) {
     return switch (Expressions.getTypeKind(type)) {
       case TINYINT -> 3;
       case SMALLINT -> 5;

@@ -17,6 +17,7 @@ import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class FilterPushdown {
 
   private final Map<LogicalNode, List<Request>> requests = new HashMap<>();
 
+  private final Set<LogicalNode> subqueryDomains = new HashSet<>();
   private final boolean infersFilters;
 
   private FilterPushdown(boolean infersFilters) {
@@ -58,11 +60,17 @@ final class FilterPushdown {
 
   private void visitNode(LogicalNode node) {
     List<Request> nodeRequests = requests.getOrDefault(node, List.of());
+    List<Request> restrictingRequests =
+        nodeRequests.stream()
+            .filter(request -> !subqueryDomains.contains(request.edge().consumer()))
+            .toList();
     List<Expression> common =
-        nodeRequests.isEmpty()
+        restrictingRequests.isEmpty()
             ? List.of()
             : Predicates.findCommonConjuncts(
-                nodeRequests.stream().map(request -> List.copyOf(request.conjuncts())).toList());
+                restrictingRequests.stream()
+                    .map(request -> List.copyOf(request.conjuncts()))
+                    .toList());
     nodeRequests.forEach(request -> common.forEach(request.conjuncts()::remove));
     List<Expression> inferred =
         infersFilters && nodeRequests.size() > 1 ? inferSharedFilters(nodeRequests) : List.of();
@@ -194,6 +202,9 @@ final class FilterPushdown {
     ProjectNode project = node.getOperator().getProject();
     List<Expression> pushed = new ArrayList<>();
     List<Expression> retained = new ArrayList<>();
+    if (project.getIsSubqueryDomain()) {
+      subqueryDomains.add(node);
+    }
     for (Expression conjunct : Nodes.listConjuncts(project)) {
       boolean isGuarded = !retained.isEmpty() && Predicates.needsGuard(conjunct);
       (Expressions.isDeterministic(conjunct) && !isGuarded ? pushed : retained).add(conjunct);

@@ -1,12 +1,14 @@
 package dev.keelson.planner.optimizer;
 
+import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.function.IntUnaryOperator;
 
 /** Turns the equalities between a join's inputs into hash keys. */
 final class JoinKeys {
-  /** Two deterministic expressions that a conjunct requires to be equal. */
+  /** Two expressions that a conjunct requires to be equal. */
   record Equality(Expression left, Expression right, boolean matchesNulls) {
     static Optional<Equality> parseConjunct(Expression conjunct) {
       boolean isNegated = Expressions.isCall(conjunct, BuiltInScalar.NOT);
@@ -23,7 +25,7 @@ final class JoinKeys {
       List<Expression> operands = Expressions.getArguments(call);
       return Expressions.isCall(
                   call, isNegated ? BuiltInScalar.IS_DISTINCT_FROM : BuiltInScalar.EQUAL)
-              && Expressions.isDeterministic(call)
+              && canEvaluatePerRow(call)
           ? Optional.of(new Equality(operands.getFirst(), operands.getLast(), isNegated))
           : Optional.empty();
     }
@@ -45,19 +47,15 @@ final class JoinKeys {
     JoinNode.Builder join = JoinNode.newBuilder().setType(original.getType());
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : Joins.listConjuncts(node)) {
-      Optional<Equality> parsed = Equality.parseConjunct(conjunct);
-      Optional<Equality> key =
-          parsed
-              .filter(equality -> isKey(equality, probeCount))
-              .or(() -> parsed.map(Equality::swapOperands).filter(pair -> isKey(pair, probeCount)));
+      Optional<Equality> key = findKey(conjunct, probeCount);
       if (key.isEmpty()) {
         residual.add(conjunct);
         continue;
       }
       Expression buildKey =
           Expressions.remapColumns(key.get().right(), column -> column - probeCount);
-      join.addProbeKeyColumns(Nodes.findOrAdd(probeColumns, key.get().left()))
-          .addBuildKeyColumns(Nodes.findOrAdd(buildColumns, buildKey))
+      join.addProbeKeyColumns(Expressions.findOrAddValue(probeColumns, key.get().left()))
+          .addBuildKeyColumns(Expressions.findOrAddValue(buildColumns, buildKey))
           .addNullsMatch(key.get().matchesNulls());
     }
     IntUnaryOperator shift =
@@ -71,6 +69,25 @@ final class JoinKeys {
     }
     node.replaceWith(
         Joins.createJoin(join, probe.addProject(probeColumns), build.addProject(buildColumns)));
+  }
+
+  /** Returns {@code conjunct} as the equality of a probe key and a build key, if it is one. */
+  static Optional<Equality> findKey(Expression conjunct, int probeCount) {
+    Optional<Equality> parsed = Equality.parseConjunct(conjunct);
+    return parsed
+        .filter(equality -> isKey(equality, probeCount))
+        .or(() -> parsed.map(Equality::swapOperands).filter(pair -> isKey(pair, probeCount)));
+  }
+
+  /**
+   * Returns whether {@code value} may be evaluated once per input row instead of once per pair.
+   * That holds for a Java function, but not for RAND, with which a condition samples the pairs.
+   */
+  private static boolean canEvaluatePerRow(Expression value) {
+    Call call = value.getCall();
+    return (FunctionLibrary.isDeterministic(call)
+            || (!call.getClassName().isEmpty() && call.getSqlVersion() > SqlVersions.INITIAL))
+        && call.getArgumentsList().stream().allMatch(JoinKeys::canEvaluatePerRow);
   }
 
   private static boolean isKey(Equality equality, int probeColumnCount) {

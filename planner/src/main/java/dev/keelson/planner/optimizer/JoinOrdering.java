@@ -123,16 +123,22 @@ final class JoinOrdering {
       JoinGraph graph, Tree left, Tree right, List<Expression> conjuncts, String name) {
     BitSet inputs = combineInputs(left, right);
     List<Integer> columns = Nodes.concatenate(left.columns(), right.columns());
-    List<Expression> condition =
-        conjuncts.stream()
-            .filter(term -> JoinGraph.containsAll(inputs, graph.findInputs(term)))
-            // Any of the joins may be what removes the rows for which such a filter fails.
-            .filter(
-                term ->
-                    inputs.cardinality() == graph.getInputs().size()
-                        || graph.findInputs(term).cardinality() > 1
-                        || !Predicates.needsGuard(term))
-            .toList();
+    List<Expression> condition = new ArrayList<>();
+    for (Expression term : conjuncts) {
+      BitSet termInputs = graph.findInputs(term);
+      if (!JoinGraph.containsAll(inputs, termInputs)) {
+        continue;
+      }
+      // Any of the joins may be what removes the rows for which a filter fails, so it stays for the
+      // last one.
+      if (inputs.cardinality() == graph.getInputs().size()
+          || !Predicates.needsGuard(term)
+          || isKey(term, left, right)) {
+        condition.add(term);
+      } else if (termInputs.intersects(left.inputs()) && termInputs.intersects(right.inputs())) {
+        condition.add(Predicates.tolerateFailure(term));
+      }
+    }
     conjuncts.removeAll(condition);
     LogicalNode join =
         Joins.createJoin(
@@ -143,6 +149,14 @@ final class JoinOrdering {
         inputs,
         columns,
         left.cost() + right.cost() + graph.estimateCost(left.inputs(), right.inputs()));
+  }
+
+  private static boolean isKey(Expression term, Tree left, Tree right) {
+    return JoinKeys.findKey(
+            mapColumns(List.of(term), Nodes.concatenate(left.columns(), right.columns()))
+                .getFirst(),
+            left.columns().size())
+        .isPresent();
   }
 
   private static List<Expression> mapColumns(List<Expression> expressions, List<Integer> columns) {

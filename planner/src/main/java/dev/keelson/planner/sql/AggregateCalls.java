@@ -12,6 +12,8 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.SqlVersions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.calcite.rel.type.RelDataType;
@@ -46,31 +48,52 @@ final class AggregateCalls {
           "The aggregate function %s of %s".formatted(sqlName, argumentTypes));
     }
     TypeDescriptor type =
-        isExtremum(function)
+        selectsFirstArgument(function)
             ? argumentColumns.getFirst().getType()
             : TypeMapping.toDescriptor(resultType);
     return Nodes.createAggregateCall(builtIn, type, argumentColumns);
   }
 
   /** Replaces the arguments that {@code function} compares by keys whose bytes have their order. */
-  static List<Expression> encodeArguments(SqlAggFunction function, List<Expression> arguments) {
-    if (isExtremum(function)) {
-      return List.of(Coercions.toReversibleKey(arguments.getFirst()));
+  static List<Expression> encodeArguments(
+      SqlAggFunction function, List<Expression> arguments, int sqlVersion) {
+    List<Expression> encoded = new ArrayList<>(arguments);
+    if (encodesFirstArgument(function, sqlVersion)) {
+      encoded.set(0, Coercions.toReversibleKey(arguments.getFirst()));
     }
     BuiltInAggregate builtIn = BuiltInAggregate.getBySqlName(function.getName());
-    return builtIn == BuiltInAggregate.MIN_BY || builtIn == BuiltInAggregate.MAX_BY
-        ? List.of(arguments.getFirst(), Coercions.toOrderKey(arguments.getLast()))
-        : arguments;
+    if (builtIn == BuiltInAggregate.MIN_BY || builtIn == BuiltInAggregate.MAX_BY) {
+      encoded.set(1, Coercions.toOrderKey(arguments.getLast()));
+    }
+    if (sqlVersion > SqlVersions.INITIAL && AggregateFunctions.isStatistic(builtIn)) {
+      // The accumulator's own conversion of a DECIMAL rounds twice.
+      encoded.replaceAll(argument -> Expressions.createCast(argument, Expressions.DOUBLE));
+    }
+    return encoded;
   }
 
   /** Returns the value of a call from its result on {@linkplain #encodeArguments keys}. */
-  static Expression decodeResult(SqlAggFunction function, RelDataType type, Expression result) {
-    return isExtremum(function)
+  static Expression decodeResult(
+      SqlAggFunction function, RelDataType type, Expression result, int sqlVersion) {
+    return encodesFirstArgument(function, sqlVersion)
         ? Coercions.fromReversibleKey(result, TypeMapping.toDescriptor(type))
         : result;
   }
 
-  private static boolean isExtremum(SqlAggFunction function) {
-    return function.getKind() == SqlKind.MIN || function.getKind() == SqlKind.MAX;
+  private static boolean encodesFirstArgument(SqlAggFunction function, int sqlVersion) {
+    return sqlVersion > SqlVersions.INITIAL
+        ? selectsFirstArgument(function)
+        : function.getKind() == SqlKind.MIN || function.getKind() == SqlKind.MAX;
+  }
+
+  /**
+   * Returns whether {@code function} compares the values of its first argument, and returns one of
+   * them.
+   */
+  private static boolean selectsFirstArgument(SqlAggFunction function) {
+    return switch (BuiltInAggregate.getBySqlName(function.getName())) {
+      case MIN, MAX, ANY_VALUE, MIN_BY, MAX_BY -> true;
+      default -> false;
+    };
   }
 }

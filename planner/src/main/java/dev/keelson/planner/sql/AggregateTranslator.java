@@ -1,5 +1,7 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.aggregation.AggregateFunctions;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.expression.TypeMapping;
@@ -8,6 +10,7 @@ import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.relational.BoundRelation.Aggregate;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -21,8 +24,11 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlAggFunction;
@@ -34,6 +40,15 @@ import org.apache.calcite.util.Optionality;
 final class AggregateTranslator {
   private final Aggregate aggregate;
   private final Domain domain;
+  private final RowScope scope;
+
+  /**
+   * A value that is computed from the operand at {@code operandColumn}. Two random operands can be
+   * equal expressions.
+   */
+  private record DerivedValue(Expression value, int operandColumn) {}
+
+  private final Map<DerivedValue, Integer> derivedColumns = new HashMap<>();
 
   /** The keys, the operands of the calls, and then the order keys of nested values. */
   private final List<Expression> fields;
@@ -46,7 +61,7 @@ final class AggregateTranslator {
   AggregateTranslator(RelTranslator translator, Aggregate aggregate, Domain domain) {
     this.aggregate = aggregate;
     this.domain = domain;
-    RowScope scope = translator.createScope(aggregate.input(), domain);
+    this.scope = translator.createScope(aggregate.input(), domain);
     this.operands = new IndexedList<>(aggregate.keys());
     aggregate
         .calls()
@@ -104,9 +119,15 @@ final class AggregateTranslator {
       argumentColumns.add(columns.getLast());
     }
     List<Expression> values = argumentColumns.stream().map(fields::get).toList();
+    Expression filter =
+        aggregation.hasFilter() ? fields.get(columns.get(argumentCount)) : Expressions.TRUE;
+    if (scope.getSqlVersion() > SqlVersions.INITIAL) {
+      filter = scope.addColumnIfNondeterministic(filter);
+    }
     List<Expression> arguments = new ArrayList<>();
-    for (Expression argument : AggregateCalls.encodeArguments(aggregation.function(), values)) {
-      arguments.add(addField(argument, argumentColumns.get(arguments.size())));
+    for (Expression argument :
+        AggregateCalls.encodeArguments(aggregation.function(), values, scope.getSqlVersion())) {
+      arguments.add(addField(argument, argumentColumns.get(arguments.size()), filter));
     }
     AggregateCall.Builder result =
         AggregateCalls.createCall(aggregation.function(), call.getType(), arguments, false)
@@ -116,24 +137,55 @@ final class AggregateTranslator {
             && !List.of(BuiltInAggregate.MIN, BuiltInAggregate.MAX)
                 .contains(BuiltInAggregate.getFunction(result.build())));
     if (aggregation.hasFilter()) {
-      result.setFilterColumn(columns.get(argumentCount));
+      result.setFilterColumn(
+          addField(filter, columns.get(argumentCount), Expressions.TRUE).getColumnIndex());
     }
-    for (SortOrder order : aggregation.orders()) {
-      int column = columns.get(sortKeyStart + result.getOrderCount());
+    List<Integer> sortColumns = new ArrayList<>(columns.subList(sortKeyStart, columns.size()));
+    boolean sortsRows =
+        !AggregateFunctions.isDecomposable(result.clone().clearIsDistinct().build());
+    if (sortsRows
+        && aggregation.isDistinct()
+        && !values.containsAll(sortColumns.stream().map(fields::get).toList())) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "In %s with DISTINCT, each ORDER BY expression must be an argument"
+              .formatted(result.getFunctionName()));
+    }
+    if (sortsRows && scope.getSqlVersion() > SqlVersions.INITIAL) {
+      // The operator breaks ties by the stored bytes of the arguments, which lack the order of
+      // nested values.
+      boolean hasNestedArgument =
+          arguments.stream().anyMatch(argument -> argument.getType().getFieldsCount() > 0);
+      sortColumns.addAll(hasNestedArgument ? argumentColumns : List.of());
+    }
+    for (int column : sortColumns) {
+      int index = result.getOrderCount();
+      SortOrder order =
+          index < aggregation.orders().size()
+              ? aggregation.orders().get(index)
+              : new SortOrder(false, false);
       result.addOrder(
           order.toSortKey(
-              addField(Coercions.toOrderKey(fields.get(column)), column).getColumnIndex()));
+              addField(Coercions.toOrderKey(fields.get(column)), column, filter).getColumnIndex()));
     }
     return result.build();
   }
 
   /**
    * Returns a column with {@code value}, which is the operand at {@code operandColumn} or its
-   * encoding. Two random operands can be equal expressions, so an operand keeps its own column.
+   * encoding. If it can fail, it is evaluated only in the rows that pass {@code filter}.
    */
-  private Expression addField(Expression value, int operandColumn) {
+  private Expression addField(Expression value, int operandColumn, Expression filter) {
+    Expression masked =
+        scope.getSqlVersion() == SqlVersions.INITIAL || Predicates.isTotalFunction(value)
+            ? value
+            : Expressions.maskValue(value, filter);
     return Expressions.createColumn(
-        value.equals(fields.get(operandColumn)) ? operandColumn : Nodes.findOrAdd(fields, value),
+        masked.equals(fields.get(operandColumn)) && !Expressions.isDeterministic(masked)
+            ? operandColumn
+            : derivedColumns.computeIfAbsent(
+                new DerivedValue(masked, operandColumn),
+                _ -> Expressions.findOrAddValue(fields, masked)),
         value.getType());
   }
 
@@ -228,7 +280,10 @@ final class AggregateTranslator {
                   sets,
                   setIndex)
               : AggregateCalls.decodeResult(
-                  getFunction(call), call.getType(), remainingResults.next()));
+                  getFunction(call),
+                  call.getType(),
+                  remainingResults.next(),
+                  scope.getSqlVersion()));
     }
     return outputs;
   }

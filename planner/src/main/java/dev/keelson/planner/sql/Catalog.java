@@ -24,6 +24,7 @@ public final class Catalog implements Environment {
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
   private long lastRecursionId;
+  private int modifiedStarCount;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
@@ -79,11 +80,20 @@ public final class Catalog implements Environment {
 
   @Override
   public SqlOperatorTable getOperators() {
-    return OperatorTable.addFunctions(functions.values());
+    return OperatorTable.addFunctions(functions.values(), sqlVersion);
   }
 
   @Override
   public int getSqlVersion() {
     return sqlVersion;
+  }
+
+  @Override
+  public void recordModifiedStar() {
+    modifiedStarCount++;
+  }
+
+  public int getModifiedStarCount() {
+    return modifiedStarCount;
   }
 }

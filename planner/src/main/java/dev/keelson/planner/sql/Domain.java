@@ -1,9 +1,14 @@
 package dev.keelson.planner.sql;
 
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The distinct values of a correlated subquery's parameters. The subquery is evaluated for all of
@@ -38,5 +43,36 @@ record Domain(LogicalNode node) {
   /** Returns the indexes of the domain's columns in the output of {@code rows}. */
   List<Integer> listColumnIndexes(LogicalNode rows) {
     return Nodes.listRange(rows.getColumnCount() - getColumnCount(), rows.getColumnCount());
+  }
+
+  /**
+   * Returns whether an expression of {@code subquery} that runs on rows of this domain needs a
+   * guard.
+   */
+  boolean canCauseFailure(LogicalNode subquery) {
+    Set<LogicalNode> readers = new HashSet<>(Set.of(node));
+    for (LogicalNode part : new LogicalPlan(List.of(subquery)).listNodes()) {
+      if (part.getInputs().stream().anyMatch(readers::contains)) {
+        readers.add(part);
+      }
+    }
+    return readers.stream()
+        .map(LogicalNode::getOperator)
+        .anyMatch(
+            operator ->
+                Predicates.needsGuard(operator.getJoin().getResidualCondition())
+                    || Nodes.listExpressions(operator.getProject()).stream()
+                        .anyMatch(Predicates::needsGuard));
+  }
+
+  /**
+   * Takes the values from the projection {@code values}, which later filters of the outer rows
+   * restrict too.
+   */
+  void restrictValues(LogicalNode values) {
+    PlanNode.Builder operator = values.getOperator().toBuilder();
+    operator.getProjectBuilder().setIsSubqueryDomain(true);
+    values.setOperator(operator);
+    node.setInput(0, values);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.planner.expression.Guard;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -94,9 +95,9 @@ final class JoinTranslator {
         RexNodes.findCalls(List.of(join.condition()), Operation.Subquery.class)) {
       List<Integer> fieldIndexes = RexNodes.findFields(List.of(subquery));
       if (fieldIndexes.stream().allMatch(field -> field < leftFields.size())) {
-        leftValues.put(subquery, left.resolveReference(subquery));
+        leftValues.put(subquery, left.resolveReference(subquery, Guard.NONE));
       } else if (fieldIndexes.stream().allMatch(field -> field >= leftFields.size())) {
-        rightValues.put(subquery, right.resolveReference(subquery));
+        rightValues.put(subquery, right.resolveReference(subquery, Guard.NONE));
       } else {
         translator
             .getExpressions()

@@ -42,7 +42,8 @@ public final class QueryCompiler {
       StreamFindings streamFindings) {
     List<SqlCall> currentTimeCalls = new ArrayList<>();
     RexTranslator expressions =
-        new RexTranslator(query, submissionTimeMicros, catalog.getUserClassLoader());
+        new RexTranslator(
+            query, submissionTimeMicros, catalog.getUserClassLoader(), catalog.getSqlVersion());
     RelTranslator translator = new RelTranslator(catalog, expressions);
     try {
       BoundQuery bound =

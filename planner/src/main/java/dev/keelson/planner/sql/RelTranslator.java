@@ -77,6 +77,10 @@ final class RelTranslator {
     }
   }
 
+  int getSqlVersion() {
+    return catalog.getSqlVersion();
+  }
+
   RexTranslator getExpressions() {
     return expressions;
   }

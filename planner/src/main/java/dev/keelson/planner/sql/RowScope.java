@@ -1,6 +1,8 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.planner.expression.Guard;
 import dev.keelson.planner.expression.RexTranslator;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.Operation;
@@ -50,6 +52,10 @@ final class RowScope implements RexTranslator.Scope {
     this.node = node;
   }
 
+  int getSqlVersion() {
+    return translator.getSqlVersion();
+  }
+
   List<Expression> getDomainColumns() {
     return domainColumns;
   }
@@ -71,6 +77,14 @@ final class RowScope implements RexTranslator.Scope {
     return node.getColumn(node.getColumnCount() - 1);
   }
 
+  /**
+   * Returns an expression that has one value of {@code expression} per row, however often it is
+   * evaluated.
+   */
+  Expression addColumnIfNondeterministic(Expression expression) {
+    return Expressions.isDeterministic(expression) ? expression : addColumn(expression);
+  }
+
   void putComputedValue(RexNode expression, Expression value) {
     computedValues.put(expression, value);
   }
@@ -81,7 +95,7 @@ final class RowScope implements RexTranslator.Scope {
   }
 
   @Override
-  public Expression resolveReference(RexNode reference) {
+  public Expression resolveReference(RexNode reference, Guard guard) {
     if (reference instanceof RexInputRef field) {
       return fields.get(field.getIndex());
     }
@@ -90,8 +104,12 @@ final class RowScope implements RexTranslator.Scope {
       return domainColumns.get(index);
     }
     if (operation instanceof Operation.Subquery && !computedValues.containsKey(reference)) {
-      computedValues.put(
-          reference, new SubqueryTranslator(translator, this).translateValue((RexCall) reference));
+      SubqueryTranslator subqueries = new SubqueryTranslator(translator, this, guard.toCondition());
+      Expression value = subqueries.translateValue((RexCall) reference);
+      if (subqueries.hasAppliedGuard()) {
+        return value;
+      }
+      computedValues.put(reference, value);
     }
     return Objects.requireNonNull(computedValues.get(reference));
   }

@@ -9,6 +9,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.BoundRelation.Aggregate;
 import dev.keelson.planner.relational.BoundRelation.Filter;
@@ -20,6 +21,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -74,9 +76,34 @@ final class SubqueryTranslator {
   private final RelTranslator translator;
   private final RowScope scope;
 
+  /** A condition that cannot fail, and holds in each row that needs the subquery's value. */
+  private final Expression guard;
+
+  private boolean hasAppliedGuard;
+
   SubqueryTranslator(RelTranslator translator, RowScope scope) {
+    this(translator, scope, Expressions.TRUE);
+  }
+
+  SubqueryTranslator(RelTranslator translator, RowScope scope, Expression guard) {
     this.translator = translator;
     this.scope = scope;
+    this.guard = guard;
+  }
+
+  /** Guards change the state of a stream job, so the initial SQL version has none. */
+  private boolean usesGuards() {
+    return translator.getSqlVersion() > SqlVersions.INITIAL;
+  }
+
+  /** Returns whether the translated value is valid only in the rows that pass the guard. */
+  boolean hasAppliedGuard() {
+    return hasAppliedGuard;
+  }
+
+  private List<Expression> applyGuard(List<Expression> values) {
+    hasAppliedGuard |= !guard.equals(Expressions.TRUE);
+    return values.stream().map(value -> Expressions.maskValue(value, guard)).toList();
   }
 
   /** Keeps the rows that satisfy {@code conjunct}, with a semi or anti join where possible. */
@@ -126,10 +153,21 @@ final class SubqueryTranslator {
       List<Expression> operands,
       List<RexNode> outputs,
       List<Expression> arguments) {
-    List<RexNode> conjuncts = RexNodes.splitConjuncts(filter.condition());
+
     RowScope innerScope = translator.createScope(filter.input(), Domain.createEmpty());
-    translator.applyConjuncts(
-        innerScope, conjuncts.stream().filter(term -> !isCorrelated(term)).toList());
+    List<RexNode> innerConjuncts = new ArrayList<>();
+    List<RexNode> joinConjuncts = new ArrayList<>();
+    for (RexNode term : RexNodes.splitConjuncts(filter.condition())) {
+      // A correlated conjunct may be what removes the rows for which a later one fails.
+      boolean followsJoin =
+          isCorrelated(term)
+              || (usesGuards()
+                  && !joinConjuncts.isEmpty()
+                  && !RelTranslator.hasSubquery(term)
+                  && Predicates.needsGuard(innerScope.translateExpression(term)));
+      (followsJoin ? joinConjuncts : innerConjuncts).add(term);
+    }
+    translator.applyConjuncts(innerScope, innerConjuncts);
     LogicalNode probe = scope.getNode();
     LogicalNode build = innerScope.getNode();
     List<Expression> columns = Joins.listInputColumns(probe, build);
@@ -138,8 +176,7 @@ final class SubqueryTranslator {
             translator, probe, columns.subList(probe.getColumnCount(), columns.size()), arguments);
     List<Expression> condition =
         Nodes.concatenate(
-            joinScope.translateExpressions(
-                conjuncts.stream().filter(SubqueryTranslator::isCorrelated).toList()),
+            joinScope.translateExpressions(joinConjuncts),
             createEqualities(operands, joinScope.translateExpressions(outputs)));
     scope.setNode(Joins.createJoin(type, probe, build, condition));
   }
@@ -158,6 +195,12 @@ final class SubqueryTranslator {
   Expression translateValue(RexCall expression) {
     SubqueryCall call = SubqueryCall.splitCall(expression);
     List<Expression> operands = scope.translateExpressions(call.comparedValues());
+    if (usesGuards()) {
+      // The joins and the result each evaluate the operands.
+      operands =
+          (operands.stream().anyMatch(Predicates::needsGuard) ? applyGuard(operands) : operands)
+              .stream().map(scope::addColumnIfNondeterministic).toList();
+    }
     Subquery subquery = planSubquery(call.relation(), call.arguments());
     return switch (call.kind()) {
       case SCALAR_QUERY -> translateScalar(subquery, hasAtMostOneRow(call.relation()));
@@ -377,7 +420,13 @@ final class SubqueryTranslator {
         outerValues.isEmpty()
             ? Domain.createEmpty()
             : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
-    return new Subquery(translator.translateRelation(relation, domain), outerValues);
+    LogicalNode rows = translator.translateRelation(relation, domain);
+    if (!usesGuards() || domain.isEmpty() || !domain.canCauseFailure(rows)) {
+      return new Subquery(rows, outerValues);
+    }
+    domain.restrictValues(
+        scope.getNode().addProject(Expressions.splitConjuncts(guard), outerValues));
+    return new Subquery(rows, applyGuard(outerValues));
   }
 
   /** Returns the results of {@code calls}, which may be NULL if the subquery has no rows. */

@@ -114,7 +114,7 @@ final class WindowTranslator {
         scope.putComputedValue(
             over,
             AggregateCalls.decodeResult(
-                getWindowFunction(over).function(), over.getType(), result));
+                getWindowFunction(over).function(), over.getType(), result, scope.getSqlVersion()));
       }
     }
   }
@@ -159,7 +159,8 @@ final class WindowTranslator {
         AggregateCalls.createCall(
             window.function(),
             over.getType(),
-            AggregateCalls.encodeArguments(window.function(), arguments).stream()
+            AggregateCalls.encodeArguments(window.function(), arguments, scope.getSqlVersion())
+                .stream()
                 .map(argument -> addColumn(argument, sources.next()))
                 .toList(),
             true);

@@ -5,7 +5,6 @@ import dev.keelson.planner.logical.AggregateSteps;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
@@ -164,7 +163,7 @@ final class DistinctAggregates {
     return call.getClassName().isEmpty()
         && switch (BuiltInAggregate.getFunction(call)) {
           case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> true;
-          case SUM -> !TypeCodec.decodeType(call.getResultType()).isFloatingPoint();
+          case SUM -> AggregateSteps.canSumTwice(call);
           default -> false;
         };
   }

@@ -63,6 +63,9 @@ public enum BuiltInScalar implements BuiltInFunction {
   TRY_CAST(declareStandard()),
   /** A cast that fails if it would round, truncate or shift the value. */
   EXACT_CAST(declareInternal().setProperties(PARTIAL)),
+  /** A cast of text to TIMESTAMP that fails for an offset other than zero. */
+  LOCAL_TIME_CAST(declareInternal().setProperties(PARTIAL)),
+  /** As {@link #LOCAL_TIME_CAST}, but invalid text gives NULL. */
   TRY_EXACT_CAST(declareInternal()),
   /**
    * A cast to a DECIMAL of larger scale. A value out of range becomes one just outside the range.

@@ -76,7 +76,11 @@ final class ArrayFunctions {
     call.checkArguments("A".repeat(call.getArgumentCount()));
     return FunctionLibrary.bindFunction(
         new CallSignature(
-            BuiltInScalar.CONCAT, call.resultType(), call.argumentTypes(), call.constants()));
+            BuiltInScalar.CONCAT,
+            call.resultType(),
+            call.argumentTypes(),
+            call.constants(),
+            call.sqlVersion()));
   }
 
   private static void writePosition(

@@ -8,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -22,12 +23,22 @@ public record CallSignature(
     BuiltInScalar function,
     DataType resultType,
     List<DataType> argumentTypes,
-    List<@Nullable Column> constants) {
+    List<@Nullable Column> constants,
+    int sqlVersion) {
 
   /** Returns the signature of a call without constant arguments. */
   static CallSignature create(
       BuiltInScalar function, DataType resultType, DataType... argumentTypes) {
-    return new CallSignature(function, resultType, List.of(argumentTypes), List.of());
+    return new CallSignature(
+        function, resultType, List.of(argumentTypes), List.of(), SqlVersions.CURRENT);
+  }
+
+  /**
+   * Returns whether the call must give the results on which the state of an earlier release
+   * depends.
+   */
+  boolean isInitialVersion() {
+    return sqlVersion == SqlVersions.INITIAL;
   }
 
   /** Checks the arguments and binds a function whose result has the LONG layout. */

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,7 @@ final class CastFunctions {
   static @Nullable Kernel bindFunction(CallSignature call) {
     return switch (call.function()) {
       case CAST -> bindCall(call, false);
-      case EXACT_CAST -> bindCall(call, true);
+      case EXACT_CAST, LOCAL_TIME_CAST -> bindCall(call, true);
       case TRY_CAST -> bindTryCast(call, false);
       case TRY_EXACT_CAST -> bindTryCast(call, true);
       case SATURATING_CAST -> ComparisonKeys.bindSaturatingCast(call);
@@ -92,9 +93,36 @@ final class CastFunctions {
     if (constant != null && constant.isNull(0)) {
       return (_, rowCount) -> RowBatches.createNullColumn(call.resultType().getLayout(), rowCount);
     }
-    return isExact
+    if (!isExact) {
+      return bindRoundingCast(call);
+    }
+    if (call.isInitialVersion()) {
+      return ExactCasts.bindInitialCast(call.getType(0), call.resultType());
+    }
+    return call.function() == BuiltInScalar.EXACT_CAST
         ? ExactCasts.bindCast(call.getType(0), call.resultType())
-        : bindCast(call.getType(0), call.resultType());
+        : ExactCasts.bindLocalTimeCast(call.getType(0), call.resultType());
+  }
+
+  /** Binds the explicit cast of the call's argument to its result type. */
+  static Kernel bindRoundingCast(CallSignature call) {
+    return call.isInitialVersion()
+        ? bindCast(call.getType(0), call.resultType())
+        : bindRoundingCast(call.getType(0), call.resultType());
+  }
+
+  /**
+   * Unlike {@link #bindCast}, rounds the text of a time to microseconds, and accepts an offset
+   * without a colon.
+   */
+  static Kernel bindRoundingCast(DataType source, DataType target) {
+    Kernel cast = bindCast(source, target);
+    if (Types.isNested(source) && Types.isNested(target) && !cast.equals(Kernel.IDENTITY)) {
+      return NestedKernels.bindCast(source, target, CastFunctions::bindRoundingCast);
+    }
+    return source.kind() == TypeKind.VARCHAR && Types.isDateTime(target)
+        ? TextCasts.bindDateTimeParser(target)
+        : cast;
   }
 
   private static @Nullable Kernel bindDateTimeCast(DataType source, DataType target) {

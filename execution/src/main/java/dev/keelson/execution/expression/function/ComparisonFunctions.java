@@ -32,7 +32,7 @@ final class ComparisonFunctions {
       case IS_NOT_NULL -> bindNullTest(call, 1);
       case NOT -> (SpeculativeKernel) ComparisonFunctions::negateBooleans;
       case NULLIF -> bindNullIf(call);
-      case OVERLAPS -> new OverlapsKernel();
+      case OVERLAPS -> new OverlapsKernel(call);
       case REQUIRE_MAX_LENGTH -> bindLengthCheck(call);
       case IN -> new InKernel(call);
       case LEAST -> bindExtremum(call, false);

@@ -112,7 +112,8 @@ final class DateTimeArithmetic {
     }
     List<DataType> types = new ArrayList<>(call.argumentTypes());
     types.set(intervalIndex, DataType.BIGINT);
-    CallSignature numericCall = new CallSignature(call.function(), type, types, call.constants());
+    CallSignature numericCall =
+        new CallSignature(call.function(), type, types, call.constants(), call.sqlVersion());
     return RowKernels.chainKernels(
         CastFunctions.castArguments(
             numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),

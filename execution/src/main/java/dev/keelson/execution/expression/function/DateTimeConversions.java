@@ -19,7 +19,10 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that convert timestamps to and from text, numbers and other time zones. */
@@ -38,7 +41,9 @@ final class DateTimeConversions {
       case MONTHNAME_V1 -> bindFixedFormatter(call, "MMMM");
       case TO_DATE, TO_TIMESTAMP -> bindParser(call);
       case MAKE_DATE ->
-          call.bindLongs("iii", (arguments, row) -> getDate(arguments, row).toEpochDay());
+          call.bindLongs(
+              "iii",
+              (arguments, row) -> ColumnValues.encodeLong(DataType.DATE, getDate(arguments, row)));
       case MAKE_TIMESTAMP -> bindMakeTimestamp(call);
       case UNIX_SECONDS -> bindToEpoch(call, TimeUnit.SECOND);
       case UNIX_MILLIS -> bindToEpoch(call, TimeUnit.MILLISECOND);
@@ -103,7 +108,7 @@ final class DateTimeConversions {
     if (call.getArgumentCount() == 1) {
       return Types.isNumeric(call.getType(0)) && Types.isTimestamp(call.resultType())
           ? bindFromEpoch(call, TimeUnit.SECOND)
-          : CastFunctions.bindCast(call.getType(0), call.resultType());
+          : CastFunctions.bindRoundingCast(call);
     }
     ArgumentCache<DateTimeFormatter> formatters =
         new ArgumentCache<>(
@@ -111,14 +116,16 @@ final class DateTimeConversions {
             1,
             call.function() == BuiltInScalar.TO_TIMESTAMP_V0
                 ? DateTimeFormats::compileAsFirstRelease
-                : DateTimeFormats::compileEither);
+                : DateTimeFormats::compileParser);
     TypeKind kind = call.resultType().kind();
     return call.bindLongs(
         "ss",
         (arguments, row) ->
             DateTimeArithmetic.fromMicros(
                 DateTimeFormats.parseTimestamp(
-                    formatters.getValue(arguments, row), RowKernels.getString(arguments[0], row)),
+                    formatters.getValue(arguments, row),
+                    RowKernels.getString(arguments[0], row),
+                    !call.isInitialVersion()),
                 kind));
   }
 
@@ -212,9 +219,17 @@ final class DateTimeConversions {
         (prefersEarlier ? earlier : earlier.withLaterOffsetAtOverlap()).toInstant());
   }
 
+  /** Delays loading the zone names until a call needs one. */
+  private static final class ZoneIds {
+    static final Map<String, String> BY_UPPER_CASE_NAME =
+        ZoneId.getAvailableZoneIds().stream()
+            .collect(Collectors.toUnmodifiableMap(id -> id.toUpperCase(Locale.ROOT), id -> id));
+  }
+
   private static ZoneId parseZone(String name) {
+    String upperCaseName = name.toUpperCase(Locale.ROOT);
     try {
-      return ZoneId.of(name);
+      return ZoneId.of(ZoneIds.BY_UPPER_CASE_NAME.getOrDefault(upperCaseName, upperCaseName));
     } catch (DateTimeException e) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,

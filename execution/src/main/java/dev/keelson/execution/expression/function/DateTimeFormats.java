@@ -52,6 +52,7 @@ public final class DateTimeFormats {
           List.of("Q", "Q"));
 
   private static final Pattern JAVA_MONTH = Pattern.compile("MM|\\bM\\b");
+  private static final Pattern PADDED_NUMBER = Pattern.compile("MM|dd|DDD|HH|hh|mm|ss");
   private static final int MIN_TWO_DIGIT_YEAR = 1970;
 
   private DateTimeFormats() {}
@@ -79,7 +80,8 @@ public final class DateTimeFormats {
   }
 
   /** Compiles a PostgreSQL template. Letters that are no token must be in double quotes. */
-  private static DateTimeFormatter compileTemplate(String template, boolean isFirstRelease) {
+  private static DateTimeFormatter compileTemplate(
+      String template, boolean isFirstRelease, boolean isParser) {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     boolean isQuoted = false;
     int position = 0;
@@ -88,7 +90,12 @@ public final class DateTimeFormats {
       if (!isQuoted && Character.isLetter(character)) {
         List<String> token = findToken(template, position);
         int end = position + token.getFirst().length();
-        if (!isFirstRelease) {
+        if (isParser
+            && PADDED_NUMBER.matcher(token.getLast()).matches()
+            && isSeparator(template, position - 1)
+            && isSeparator(template, end)) {
+          builder.appendPattern(token.getLast().substring(0, 1));
+        } else if (!isFirstRelease) {
           appendToken(builder, token, template.substring(position, end));
         } else if (token.getLast().isEmpty()) {
           builder.appendPattern("ss").appendPattern("ss");
@@ -103,6 +110,13 @@ public final class DateTimeFormats {
       }
     }
     return finishFormatter(builder);
+  }
+
+  /** A position outside {@code template} counts as a separator. */
+  private static boolean isSeparator(String template, int position) {
+    return position < 0
+        || position >= template.length()
+        || !Character.isLetterOrDigit(template.charAt(position));
   }
 
   private static void appendToken(
@@ -140,21 +154,40 @@ public final class DateTimeFormats {
    * template.
    */
   static DateTimeFormatter compileEither(String pattern) {
-    return isJavaPattern(pattern) ? compileJavaPattern(pattern) : compileTemplate(pattern, false);
+    return isJavaPattern(pattern)
+        ? compileJavaPattern(pattern)
+        : compileTemplate(pattern, false, false);
+  }
+
+  /**
+   * As {@link #compileEither}, but a number between separators in a template needs no leading zero.
+   */
+  static DateTimeFormatter compileParser(String pattern) {
+    return isJavaPattern(pattern)
+        ? compileJavaPattern(pattern)
+        : compileTemplate(pattern, false, true);
   }
 
   /**
    * As {@link #compileEither}, with the tokens of f316c2a, on which stored stream state depends.
    */
   static DateTimeFormatter compileAsFirstRelease(String pattern) {
-    return isJavaPattern(pattern) ? compileJavaPattern(pattern) : compileTemplate(pattern, true);
+    return isJavaPattern(pattern)
+        ? compileJavaPattern(pattern)
+        : compileTemplate(pattern, true, false);
   }
 
   /**
    * Returns microseconds, in UTC if the text has an offset. The time of day defaults to midnight.
+   *
+   * @param resolvesOverlap whether an offset or a zone's abbreviation selects one of two equal
+   *     local times
    */
-  static long parseTimestamp(DateTimeFormatter formatter, String text) {
+  static long parseTimestamp(DateTimeFormatter formatter, String text, boolean resolvesOverlap) {
     TemporalAccessor parsed = formatter.parse(text);
+    if (resolvesOverlap && parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
+      return ColumnValues.encodeLong(DataType.TIMESTAMP_TZ, Instant.from(parsed));
+    }
     LocalTime time = parsed.query(TemporalQueries.localTime());
     if (time == null
         && (parsed.isSupported(ChronoField.HOUR_OF_AMPM)

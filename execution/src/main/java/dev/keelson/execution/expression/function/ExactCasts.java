@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -9,6 +10,8 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 
 /** The casts that fail where CAST would round, truncate or shift a value. */
 final class ExactCasts {
@@ -23,12 +26,60 @@ final class ExactCasts {
   }
 
   static Kernel bindCast(DataType source, DataType target) {
-    Kernel cast = CastFunctions.bindCast(source, target);
+    Kernel cast = bindInitialCast(source, target);
     if (cast.equals(Kernel.IDENTITY)) {
       return cast;
     }
     if (Types.isNested(source) && Types.isNested(target)) {
       return NestedKernels.bindCast(source, target, ExactCasts::bindCast);
+    }
+    if (source.kind() == TypeKind.VARCHAR) {
+      Kernel parser =
+          addCheck(
+              CastFunctions.bindRoundingCast(source, target),
+              source,
+              target,
+              createTextCheck(target));
+      return addCheck(parser, source, target, createPrecisionCheck(target));
+    }
+    if (source.isFloatingPoint() && target.kind() == TypeKind.DECIMAL) {
+      return addRoundTripCheck(
+          NumericCasts.bindFloatToDecimal(source, target, true),
+          CastFunctions.bindCast(target, source),
+          source,
+          target);
+    }
+    return source.kind() == TypeKind.DECIMAL && target.kind() == TypeKind.REAL
+        ? addRoundTripCheck(
+            CastFunctions.bindCast(source, target),
+            NumericCasts.bindFloatToDecimal(target, source, true),
+            source,
+            target)
+        : cast;
+  }
+
+  /** Binds an explicit cast in which only text changes its type, to TIMESTAMP. */
+  static Kernel bindLocalTimeCast(DataType source, DataType target) {
+    Kernel cast = CastFunctions.bindRoundingCast(source, target);
+    if (cast.equals(Kernel.IDENTITY)) {
+      return cast;
+    }
+    return Types.isNested(source)
+        ? NestedKernels.bindCast(source, target, ExactCasts::bindLocalTimeCast)
+        : addCheck(cast, source, target, createTextCheck(target));
+  }
+
+  /**
+   * Binds the cast of the initial SQL version. It may round the text of a time or a floating-point
+   * number, and a large floating-point number that becomes a DECIMAL.
+   */
+  static Kernel bindInitialCast(DataType source, DataType target) {
+    Kernel cast = CastFunctions.bindCast(source, target);
+    if (cast.equals(Kernel.IDENTITY)) {
+      return cast;
+    }
+    if (Types.isNested(source) && Types.isNested(target)) {
+      return NestedKernels.bindCast(source, target, ExactCasts::bindInitialCast);
     }
     if (source.kind() == TypeKind.VARCHAR) {
       return addCheck(cast, source, target, createTextCheck(target));
@@ -50,7 +101,11 @@ final class ExactCasts {
                       input, rowIndex, source.scale(), RowKernels.getDouble(result, rowIndex))
                   == 0);
     }
-    Kernel inverse = CastFunctions.bindCast(target, source);
+    return addRoundTripCheck(cast, CastFunctions.bindCast(target, source), source, target);
+  }
+
+  private static Kernel addRoundTripCheck(
+      Kernel cast, Kernel inverse, DataType source, DataType target) {
     return (arguments, rowCount) -> {
       Column result = cast.computeColumn(arguments, rowCount);
       Column restored = inverse.computeColumn(new Column[] {result}, rowCount);
@@ -102,6 +157,53 @@ final class ExactCasts {
     };
   }
 
+  private static RowCheck createPrecisionCheck(DataType target) {
+    Slice text = new Slice();
+    return switch (target.kind()) {
+      case TIME, TIMESTAMP, TIMESTAMP_TZ ->
+          (input, _, rowIndex) -> hasWholeMicroseconds(text.readRow(input, rowIndex));
+      case REAL, DOUBLE ->
+          (input, result, rowIndex) ->
+              keepsDigits(
+                  RowKernels.getString(input, rowIndex).strip(),
+                  RowKernels.getDouble(result, rowIndex),
+                  target);
+      default -> (_, _, _) -> true;
+    };
+  }
+
+  /**
+   * Returns whether {@code value} has all digits of {@code text}, such as those of 0.1 or
+   * 0.10000000000000001.
+   */
+  private static boolean keepsDigits(String text, double value, DataType type) {
+    BigDecimal written;
+    try {
+      written = new BigDecimal(text).stripTrailingZeros();
+    } catch (NumberFormatException _) {
+      // The text is NaN, an infinity or hexadecimal.
+      return true;
+    }
+    BigDecimal shortest =
+        new BigDecimal(
+            type.kind() == TypeKind.REAL ? Float.toString((float) value) : Double.toString(value));
+    return shortest.compareTo(written) == 0
+        || new BigDecimal(value, new MathContext(written.precision(), RoundingMode.HALF_EVEN))
+                .compareTo(written)
+            == 0;
+  }
+
+  private static boolean hasWholeMicroseconds(Slice text) {
+    int digitCount = 0;
+    for (int index = findColon(text); index < text.end; index++) {
+      digitCount = text.data[index] >= '0' && text.data[index] <= '9' ? digitCount + 1 : 0;
+      if (digitCount > 6 && text.data[index] != '0') {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static boolean isMidnight(Slice text) {
     int colonIndex = findColon(text);
     return colonIndex == text.end || areDigitsZero(text, colonIndex - "HH".length());
@@ -150,6 +252,8 @@ final class ExactCasts {
     return new KeelsonException(
         ErrorCode.INVALID_CAST,
         target.kind() == TypeKind.TIMESTAMP
+                && input instanceof BytesColumn
+                && !hasZeroOffset(new Slice().readRow(input, rowIndex))
             ? "'%s' has a time zone offset, which a TIMESTAMP cannot hold; cast it to TIMESTAMP_LTZ"
                 .formatted(value)
             : "The %s value %s is not exactly representable as %s; add a CAST to round it"

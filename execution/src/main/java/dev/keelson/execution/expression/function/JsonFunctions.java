@@ -105,8 +105,9 @@ final class JsonFunctions {
   /** Binds a call with a text and an optional path. */
   private static Kernel bindReader(CallSignature call, ValueWriter writer) {
     call.checkArguments("s[s");
-    ArgumentCache<JsonPath> paths = new ArgumentCache<>(call, 1, JsonPath::new);
-    JsonPath root = new JsonPath("$");
+    ArgumentCache<JsonPath> paths =
+        new ArgumentCache<>(call, 1, path -> new JsonPath(path, call.isInitialVersion()));
+    JsonPath root = new JsonPath("$", false);
     Slice text = new Slice();
     ByteWriter document = new ByteWriter(64);
     return RowKernels.writeRows(

@@ -18,6 +18,7 @@ final class JsonPath {
   private static final Pattern STEP =
       Pattern.compile(
           "\\.([^.\\[\"*\\s]+)|\\.\"([^\"]*)\"|\\['([^']*)']|\\[\"([^\"]*)\"]|\\[(\\d{1,9})]");
+  private static final Pattern OPERATOR = Pattern.compile("[?()<>=]");
   private static final int INDEX_GROUP = 5;
 
   /** A member name, or an array index if {@code name} is null. */
@@ -34,7 +35,8 @@ final class JsonPath {
   private final List<Step> steps = new ArrayList<>();
   private final ByteWriter memberName = new ByteWriter(64);
 
-  JsonPath(String text) {
+  /** Unless {@code acceptsAnyName}, an unquoted name with a filter or a method call is invalid. */
+  JsonPath(String text, boolean acceptsAnyName) {
     Matcher matcher = ROOT.matcher(text);
     int position = matcher.lookingAt() ? matcher.end() : -1;
     matcher.usePattern(STEP);
@@ -42,7 +44,9 @@ final class JsonPath {
       position = matcher.region(position, text.length()).lookingAt() ? matcher.end() : -1;
       for (int group = 1; position >= 0 && group <= INDEX_GROUP; group++) {
         String value = matcher.group(group);
-        if (value != null) {
+        if (value != null && group == 1 && !acceptsAnyName && OPERATOR.matcher(value).find()) {
+          position = -1;
+        } else if (value != null) {
           steps.add(
               group == INDEX_GROUP ? new Step(null, Integer.parseInt(value)) : new Step(value, 0));
         }

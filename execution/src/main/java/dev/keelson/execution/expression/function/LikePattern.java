@@ -19,8 +19,11 @@ final class LikePattern {
   private final byte[][] segments;
   private final boolean hasAnyCharacter;
 
-  /** {@code escape} is one character, or empty for none. */
-  LikePattern(String pattern, String escape) {
+  /**
+   * {@code escape} is one character, or empty for none. With {@code matchesLowerCase}, the literal
+   * characters are converted to lower case.
+   */
+  LikePattern(String pattern, String escape, boolean matchesLowerCase) {
     int escapeCodePoint = getEscapeCodePoint(escape);
     List<byte[]> parsed = new ArrayList<>();
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
@@ -36,7 +39,10 @@ final class LikePattern {
         segment.write(ANY_CHARACTER);
         hasUnderscore = true;
       } else {
-        segment.writeBytes(Character.toString(codePoint).getBytes(UTF_8));
+        String character = Character.toString(codePoint);
+        segment.writeBytes(
+            (matchesLowerCase ? StringFunctions.changeCase(character, false) : character)
+                .getBytes(UTF_8));
         isEscaped = false;
       }
     }

@@ -95,7 +95,9 @@ final class MathFunctions {
     return call.argumentTypes().stream().allMatch(Types::isExactNumeric)
         ? RowKernels.computeLongs((arguments, row) -> findExactBucket(call, arguments, row))
         : CastFunctions.castArguments(
-            call, DataType.DOUBLE, RowKernels.computeLongs(MathFunctions::findBucket));
+            call,
+            DataType.DOUBLE,
+            RowKernels.computeLongs((arguments, row) -> findBucket(call, arguments, row)));
   }
 
   private static long findExactBucket(CallSignature call, Column[] arguments, int row) {
@@ -122,7 +124,7 @@ final class MathFunctions {
   }
 
   /** Takes a value, two bounds and a bucket count. Values outside get 0 and the count plus 1. */
-  private static long findBucket(Column[] arguments, int row) {
+  private static long findBucket(CallSignature call, Column[] arguments, int row) {
     double start = RowKernels.getDouble(arguments[1], row);
     double width = RowKernels.getDouble(arguments[2], row) - start;
     double count = RowKernels.getDouble(arguments[3], row);
@@ -130,7 +132,16 @@ final class MathFunctions {
     if (count < 1 || width == 0 || Double.isNaN(position) || Double.isInfinite(width)) {
       throw createBucketError(count, width);
     }
-    return (long) Math.clamp(Math.floor(position) + 1, 0, count + 1);
+    // The position of a value just before the end may be rounded up to the count.
+    boolean isBeforeEnd =
+        Math.signum(
+                RowKernels.getDouble(arguments[2], row) - RowKernels.getDouble(arguments[0], row))
+            == Math.signum(width);
+    return (long)
+        Math.clamp(
+            Math.floor(position) + 1,
+            0,
+            isBeforeEnd && !call.isInitialVersion() ? count : count + 1);
   }
 
   /** Returns NaN if the power is undefined. Java's special cases differ from PostgreSQL's. */

@@ -27,7 +27,7 @@ final class NumericCasts {
       }
       return Types.isInteger(target)
           ? (arguments, _) -> convertFloatsToIntegers((LongColumn) arguments[0], target)
-          : bindFloatToDecimal(source, target);
+          : bindFloatToDecimal(source, target, false);
     }
     return target.isFloatingPoint()
         ? bindExactToFloat(source, target)
@@ -142,8 +142,11 @@ final class NumericCasts {
     return new LongColumn(values.length, values, column.getNulls());
   }
 
-  /** Rounds the shortest decimal that denotes the number, so 0.285 becomes 0.29. */
-  private static Kernel bindFloatToDecimal(DataType source, DataType target) {
+  /**
+   * Rounds the shortest decimal that denotes the number, so 0.285 becomes 0.29. With {@code
+   * keepsIntegers}, a number without a fraction keeps all its digits.
+   */
+  static Kernel bindFloatToDecimal(DataType source, DataType target, boolean keepsIntegers) {
     return RowKernels.writeRows(
         target,
         (arguments, rowIndex, output) -> {
@@ -155,7 +158,10 @@ final class NumericCasts {
               source.kind() == TypeKind.REAL
                   ? new BigDecimal(Float.toString((float) value))
                   : BigDecimal.valueOf(value);
-          Decimals.appendDecimal(output, target, decimal);
+          Decimals.appendDecimal(
+              output,
+              target,
+              keepsIntegers && value == Math.rint(value) ? new BigDecimal(value) : decimal);
         });
   }
 }

@@ -9,6 +9,13 @@ import dev.keelson.columnar.LongColumnBuilder;
  * unless it is an instant. A period with one NULL end is only known to contain the other end.
  */
 final class OverlapsKernel implements Kernel {
+  /** In the initial SQL version, the one known end of a period is always its start. */
+  private final boolean isKnownEndStart;
+
+  OverlapsKernel(CallSignature call) {
+    this.isKnownEndStart = call.isInitialVersion();
+  }
+
   @Override
   public Column computeColumn(Column[] arguments, int rowCount) {
     LongColumnBuilder output = new LongColumnBuilder(rowCount);
@@ -23,12 +30,14 @@ final class OverlapsKernel implements Kernel {
           || (firstStart <= secondStart && first.countNullEnds(rowIndex) == 1)
           || (secondStart <= firstStart && second.countNullEnds(rowIndex) == 1)) {
         output.appendNull();
+      } else if (firstStart == secondStart
+          || Math.max(firstStart, secondStart) < earlier.getEnd(rowIndex)) {
+        output.appendLong(1);
+      } else if (isKnownEndStart
+          || first.countNullEnds(rowIndex) + second.countNullEnds(rowIndex) == 0) {
+        output.appendLong(0);
       } else {
-        output.appendLong(
-            firstStart == secondStart
-                    || Math.max(firstStart, secondStart) < earlier.getEnd(rowIndex)
-                ? 1
-                : 0);
+        output.appendNull();
       }
     }
     return output.build();

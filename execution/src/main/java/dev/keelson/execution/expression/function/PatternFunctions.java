@@ -15,6 +15,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO, and regular expressions, which have the syntax of {@link Pattern}. */
@@ -50,7 +51,7 @@ final class PatternFunctions {
         yield bindRegex(
             call,
             "ss[s",
-            text -> compileRegex(translateSimilar(text, escape), "s"),
+            text -> compileRegex(translateSimilar(text, escape, call.isInitialVersion()), "s"),
             (matcher, _, _, output) -> appendBoolean(output, matcher.matches()));
       }
       case REGEXP_LIKE -> bindSearch(call);
@@ -59,12 +60,18 @@ final class PatternFunctions {
               call,
               "ss",
               getCompiler(call, 2),
-              (matcher, _, _, output) ->
-                  ((LongColumnBuilder) output).appendLong(matcher.results().count()));
+              (matcher, arguments, row, output) ->
+                  ((LongColumnBuilder) output)
+                      .appendLong(streamMatches(call, matcher, arguments[0], row).count()));
       case REGEXP_EXTRACT, REGEXP_SUBSTR ->
           bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeGroup);
       case REGEXP_EXTRACT_ALL ->
-          bindRegex(call, "ss[i", getCompiler(call, 3), PatternFunctions::writeAllGroups);
+          bindRegex(
+              call,
+              "ss[i",
+              getCompiler(call, 3),
+              (matcher, arguments, row, output) ->
+                  writeAllGroups(call, matcher, arguments, row, output));
       case REGEXP_REPLACE -> bindReplace(call);
       default -> null;
     };
@@ -77,8 +84,9 @@ final class PatternFunctions {
             call,
             1,
             text ->
-                new LikePattern(
-                    ignoresCase ? StringFunctions.changeCase(text, false) : text, escape));
+                ignoresCase && call.isInitialVersion()
+                    ? new LikePattern(StringFunctions.changeCase(text, false), escape, false)
+                    : new LikePattern(text, escape, ignoresCase));
     Slice text = new Slice();
     Kernel kernel =
         call.bindLongs(
@@ -174,7 +182,7 @@ final class PatternFunctions {
 
   /** The default is the first group, if the expression has one. */
   private static void writeAllGroups(
-      Matcher matcher, Column[] arguments, int row, ColumnBuilder output) {
+      CallSignature call, Matcher matcher, Column[] arguments, int row, ColumnBuilder output) {
     long defaultGroup = Math.min(1, matcher.groupCount());
     int group =
         checkGroup(
@@ -182,10 +190,22 @@ final class PatternFunctions {
     ColumnValues.appendObject(
         output,
         DataType.ofArray(DataType.VARCHAR),
-        matcher
-            .results()
+        streamMatches(call, matcher, arguments[0], row)
             .map(match -> Objects.requireNonNullElse(match.group(group), ""))
             .toList());
+  }
+
+  private static Stream<MatchResult> streamMatches(
+      CallSignature call, Matcher matcher, Column texts, int row) {
+    String text = RowKernels.getString(texts, row);
+    return matcher
+        .results()
+        .filter(match -> call.isInitialVersion() || startsAtCodePoint(match, text));
+  }
+
+  /** After an empty match, Matcher advances by one char, which may be half a code point. */
+  private static boolean startsAtCodePoint(MatchResult match, String text) {
+    return match.start() == text.length() || !Character.isLowSurrogate(text.charAt(match.start()));
   }
 
   private static int checkGroup(Matcher matcher, long group) {
@@ -210,9 +230,7 @@ final class PatternFunctions {
           StringBuilder result = new StringBuilder();
           int position = 0;
           for (boolean isFirst = true; (isFirst || isGlobal) && matcher.find(); isFirst = false) {
-            // After an empty match, Matcher advances by one char, which may be half a code point.
-            if (matcher.start() == text.length()
-                || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
+            if (startsAtCodePoint(matcher, text)) {
               appendReplacement(
                   result.append(text, position, matcher.start()), replacement, matcher);
               Slice.checkResultLength(result.length());
@@ -274,7 +292,22 @@ final class PatternFunctions {
     }
   }
 
-  private static String translateSimilar(String pattern, String escape) {
+  /** As in PostgreSQL, an escaped ASCII letter is a character class or a control character. */
+  private static String translateEscape(String character, String pattern) {
+    if ("dDsSwWfnrt".contains(character)) {
+      return "\\" + character;
+    }
+    if (character.matches("[a-zA-Z0-9]")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The SIMILAR TO pattern '%s' has the unsupported escape %s; expected punctuation, or one of dDsSwWfnrt"
+              .formatted(pattern, character));
+    }
+    return Pattern.quote(character);
+  }
+
+  private static String translateSimilar(
+      String pattern, String escape, boolean quotesEscapedLetters) {
     int escapeCodePoint = LikePattern.getEscapeCodePoint(escape);
     StringBuilder regex = new StringBuilder();
     boolean isEscaped = false;
@@ -282,7 +315,10 @@ final class PatternFunctions {
     for (int codePoint : pattern.codePoints().toArray()) {
       String character = Character.toString(codePoint);
       if (isEscaped) {
-        regex.append(Pattern.quote(character));
+        regex.append(
+            quotesEscapedLetters || codePoint == escapeCodePoint
+                ? Pattern.quote(character)
+                : translateEscape(character, pattern));
       } else if (codePoint != escapeCodePoint) {
         regex.append(
             switch (character) {

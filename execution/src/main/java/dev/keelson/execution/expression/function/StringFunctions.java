@@ -6,6 +6,7 @@ import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,10 @@ final class StringFunctions {
               (arguments, row, output) -> functions.writePadded(arguments, row, false, output));
       case REPLACE -> call.bindBytes("sss", functions::writeReplaced);
       case REPEAT -> call.bindBytes("si", functions::writeRepeated);
-      case OVERLAY -> call.bindBytes("ssi[i", functions::writeOverlay);
+      case OVERLAY ->
+          call.bindBytes(
+              "ssi[i",
+              (arguments, row, output) -> functions.writeOverlay(call, arguments, row, output));
       case TRANSLATE3 -> call.bindBytes("sss", StringFunctions::writeTranslated);
       case INITCAP -> bindText(call, StringFunctions::capitalizeWords);
       case REVERSE -> bindText(call, value -> new StringBuilder(value).reverse().toString());
@@ -226,14 +230,23 @@ final class StringFunctions {
     Slice.flushBuffer(buffer, output);
   }
 
-  private void writeOverlay(Column[] arguments, int row, BytesColumnBuilder output) {
+  /** Returns the offset in {@link #text} after {@code count} bytes or code points. */
+  private int skipCharacters(long count, boolean countsBytes) {
+    return countsBytes
+        ? text.start + Math.clamp(count, 0, text.getLength())
+        : Utf8.skipCodePoints(text.data, text.start, text.end, count);
+  }
+
+  private void writeOverlay(
+      CallSignature call, Column[] arguments, int row, BytesColumnBuilder output) {
+    boolean countsBytes = call.getKind(0) == TypeKind.VARBINARY && !call.isInitialVersion();
     text.readRow(arguments[0], row);
     replacement.readRow(arguments[1], row);
     long position = RowKernels.getLong(arguments[2], row);
     long length =
         arguments.length > 3
             ? RowKernels.getLong(arguments[3], row)
-            : replacement.countCodePoints();
+            : countsBytes ? replacement.getLength() : replacement.countCodePoints();
     if (position < 1) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
@@ -241,12 +254,9 @@ final class StringFunctions {
     }
     buffer.setSize(0);
     buffer.writeBytes(
-        text.data,
-        text.start,
-        Utf8.skipCodePoints(text.data, text.start, text.end, position - 1) - text.start);
+        text.data, text.start, skipCharacters(position - 1, countsBytes) - text.start);
     replacement.writeTo(buffer);
-    text.start =
-        Utf8.skipCodePoints(text.data, text.start, text.end, Math.addExact(position - 1, length));
+    text.start = skipCharacters(Math.addExact(position - 1, length), countsBytes);
     text.writeTo(buffer);
     Slice.flushBuffer(buffer, output);
   }

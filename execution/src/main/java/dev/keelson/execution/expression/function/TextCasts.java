@@ -15,7 +15,12 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.FastValueWriter;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * Casts to and from VARCHAR. Any type or spelling without a fast path goes through {@link
@@ -24,9 +29,31 @@ import java.util.Arrays;
 final class TextCasts {
   private static final int MAX_FAST_LENGTH = 32;
 
+  /** The end of a time with an offset such as +0100. */
+  private static final Pattern COMPACT_OFFSET =
+      Pattern.compile("(:[\\d.]++ ?[+-]\\d\\d)(\\d\\d)\\s*$");
+
   private TextCasts() {}
 
   static Kernel bindParser(DataType target) {
+    return bindParser(target, text -> text);
+  }
+
+  static Kernel bindDateTimeParser(DataType target) {
+    // The column drops the digits below a microsecond.
+    return bindParser(
+        target,
+        text -> {
+          Object value =
+              ValueText.parseValue(target, COMPACT_OFFSET.matcher(text).replaceFirst("$1:$2"));
+          return value instanceof LocalDate
+              ? value
+              : ((Temporal) value).plus(500, ChronoUnit.NANOS);
+        });
+  }
+
+  /** {@code convertText} receives each text that has no fast path. */
+  private static Kernel bindParser(DataType target, Function<String, Object> convertText) {
     if (target.kind() == TypeKind.VARBINARY) {
       return Kernel.IDENTITY;
     }
@@ -44,7 +71,8 @@ final class TextCasts {
             value = FastValueParser.parseValue(target, padded, 0, length);
           }
           if (value == FastValueParser.FAILED || Math.abs(value) > maxMagnitude) {
-            ColumnValues.appendObject(output, target, column.getString(rowIndex));
+            ColumnValues.appendObject(
+                output, target, convertText.apply(column.getString(rowIndex)));
           } else if (output instanceof Int128ColumnBuilder wide) {
             wide.appendInt128(value >> 63, value);
           } else {

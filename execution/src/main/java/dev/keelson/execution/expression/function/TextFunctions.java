@@ -39,7 +39,8 @@ final class TextFunctions {
 
   static @Nullable Kernel bindFunction(CallSignature call) {
     return switch (call.function()) {
-      case SUBSTRING_INDEX -> bindRows(call, "ssi", TextFunctions::findDelimitedPart);
+      case SUBSTRING_INDEX ->
+          bindRows(call, "ssi", (arguments, row) -> findDelimitedPart(call, arguments, row));
       case LEVENSHTEIN -> call.bindLongs("ss", TextFunctions::computeEditDistance);
       case STR_TO_MAP -> bindRows(call, "sss", TextFunctions::parseMap);
       case FORMAT_NUMBER ->
@@ -84,12 +85,21 @@ final class TextFunctions {
   }
 
   /** Returns the text before the n-th delimiter, or for a negative n after the n-th last one. */
-  private static String findDelimitedPart(Column[] arguments, int row) {
+  private static String findDelimitedPart(CallSignature call, Column[] arguments, int row) {
     String delimiter = getText(arguments, 1, row);
     if (delimiter.isEmpty()) {
       return "";
     }
-    List<String> parts = splitText(getText(arguments, 0, row), delimiter, -1);
+    String text = getText(arguments, 0, row);
+    if (RowKernels.getLong(arguments[2], row) < 0 && !call.isInitialVersion()) {
+      // Occurrences of the delimiter may overlap, so the search starts at the end.
+      int start = text.length();
+      for (long count = RowKernels.getLong(arguments[2], row); count < 0 && start >= 0; count++) {
+        start = text.lastIndexOf(delimiter, start - delimiter.length());
+      }
+      return start < 0 ? text : text.substring(start + delimiter.length());
+    }
+    List<String> parts = splitText(text, delimiter, -1);
     int count = Math.clamp(RowKernels.getLong(arguments[2], row), -parts.size(), parts.size());
     return String.join(
         delimiter,
