@@ -192,7 +192,7 @@ final class ExpressionBinder {
   }
 
   /** Refuses the modifiers that Calcite drops. A function without a kernel is refused later. */
-  private static void refuseUnsupportedCall(SqlCall call) {
+  private void refuseUnsupportedCall(SqlCall call) {
     if (call.getFunctionQuantifier() != null) {
       throw new BindException(call, "DISTINCT and ALL need an aggregate function");
     }
@@ -204,6 +204,13 @@ final class ExpressionBinder {
       case CAST, SAFE_CAST -> {
         if (call.operandCount() > 2) {
           throw BindException.createUnsupported(call.operand(2), "FORMAT in a cast");
+        }
+        if (call.operand(1) instanceof SqlIntervalQualifier fields
+            && !fields.useDefaultFractionalSecondPrecision()
+            && fields.getFractionalSecondPrecisionPreservingDefault() < 6
+            && scope.context().environment().getSqlVersion() > SqlVersions.INITIAL) {
+          throw BindException.createUnsupported(
+              call, "A cast to an interval type with fewer than 6 fractional digits");
         }
         // The standard drops the smaller fields, which the two interval types always keep.
         if (call.operand(1) instanceof SqlIntervalQualifier fields

@@ -22,6 +22,7 @@ import org.apache.calcite.sql.fun.SqlOverlapsOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlSumAggFunction;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlRexConvertlet;
 import org.apache.calcite.sql2rel.SqlRexConvertletTable;
@@ -144,7 +145,11 @@ public final class Convertlets implements SqlRexConvertletTable {
       return operand;
     }
     // The type of a cast that the validator has added has no position in the query.
+    // Floating-point arithmetic rounds its operands, also those that are text.
+    boolean mayRound =
+        SqlTypeUtil.isCharacter(operand.getType()) && SqlTypeUtil.isApproximateNumeric(type);
     if (sqlVersion > SqlVersions.INITIAL
+        && !mayRound
         && call.operand(1).getParserPosition().equals(SqlParserPos.ZERO)) {
       return ((ExactRexBuilder) context.getRexBuilder())
           .createImplicitCast(call.getParserPosition(), type, operand);

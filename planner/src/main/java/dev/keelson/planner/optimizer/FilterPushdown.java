@@ -182,7 +182,15 @@ final class FilterPushdown {
       }
       case UNNEST -> {
         List<Integer> rowColumns = Nodes.listRange(0, node.getColumnCount() - 2);
-        yield pushOnKeys(node, conjuncts, rowColumns, rowColumns);
+        // UNNEST drops the rows without elements, for which a conjunct must not fail.
+        int unguardedCount =
+            (int)
+                conjuncts.stream()
+                    .takeWhile(conjunct -> !infersFilters || !Predicates.needsGuard(conjunct))
+                    .count();
+        yield Nodes.concatenate(
+            pushOnKeys(node, conjuncts.subList(0, unguardedCount), rowColumns, rowColumns),
+            conjuncts.subList(unguardedCount, conjuncts.size()));
       }
       case TOP_RANK -> {
         List<Integer> keys = operator.getTopRank().getPartitionColumnsList();
