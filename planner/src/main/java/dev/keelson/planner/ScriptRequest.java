@@ -11,6 +11,7 @@ import java.util.Map;
  * @param definitions the client's {@code -D} arguments: job options and values of {@code ${key}}
  * @param baseDirectory the absolute path against which relative paths are resolved
  * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
+ * @param resumedSourceIds the sources that have positions in that checkpoint
  * @param resumesUnchangedScript whether the job resumes one that had the same script
  * @param sqlVersion one of {@link SqlVersions}: that of the resumed job, or the current one
  */
@@ -21,6 +22,7 @@ public record ScriptRequest(
     String baseDirectory,
     long submissionTimeMicros,
     List<String> resumedOperatorIds,
+    List<String> resumedSourceIds,
     boolean resumesUnchangedScript,
     int sqlVersion) {
   /** Creates a request that resumes no job. */
@@ -36,6 +38,7 @@ public record ScriptRequest(
         definitions,
         baseDirectory,
         submissionTimeMicros,
+        List.of(),
         List.of(),
         false,
         SqlVersions.CURRENT);

@@ -135,6 +135,7 @@ final class LocalJobRunner {
             directory.toString(),
             0,
             List.of(),
+            List.of(),
             false,
             SqlVersions.INITIAL),
         createContext(directory));

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -158,6 +159,36 @@ final class StreamSourceTest extends ServiceClusterFixture {
         .singleElement()
         .asString()
         .contains("expiring-0, 2, ", "offsets 2 to 4 were deleted");
+  }
+
+  @Test
+  void resumesWithSpecificOffsetsAfterTopicHasGrown() throws Exception {
+    kafka.createTopic("growing", 1);
+    String sink = defineDelta("grown_ids", "(id BIGINT)");
+    String script =
+        defineTopic(
+                "growing",
+                "id BIGINT",
+                ", 'scan.startup.mode' = 'specific-offsets', 'scan.startup.specific-offsets' = 'partition:0,offset:1'")
+            + sink
+            + "INSERT INTO grown_ids SELECT id FROM growing";
+    sendIds("growing", 0, 2);
+    submitJob(script);
+    waitForEvents(1);
+    try (Admin admin = kafka.createAdmin()) {
+      admin.createPartitions(Map.of("growing", NewPartitions.increaseTo(2))).all().get();
+    }
+    client.stopJob(jobId);
+    assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("growing", 1, null, "{\"id\":2}")).get();
+    }
+
+    jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+
+    waitForEvents(2);
+    assertThat(cluster.getRunner().runQuery(sink + "SELECT id FROM grown_ids ORDER BY 1"))
+        .hasToString("[[1], [2]]");
   }
 
   private String readMetrics() throws IOException, InterruptedException {

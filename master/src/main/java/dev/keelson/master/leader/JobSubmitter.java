@@ -22,6 +22,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.function.SqlVersions;
@@ -182,6 +183,7 @@ public final class JobSubmitter {
             Objects.requireNonNullElse(request.baseDirectory(), "/"),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             StatefulOperator.listIds(checkpoint),
+            checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
             streamAdmission.resumesUnchangedScript(request),
             getSqlVersion(request));
     JobPlan plan =

@@ -330,7 +330,7 @@ public final class JobCompiler {
       StreamPlanner planner =
           new StreamPlanner(
               plan, scanSources, splits, settings.getOptionsMap(), addDeadLetterSink());
-      job.setStream(planner.planStream(request.resumedOperatorIds()));
+      job.setStream(planner.planStream(request.resumedOperatorIds(), request.resumedSourceIds()));
       job.getStreamBuilder()
           .getSettingsBuilder()
           .setMixesTextWithNumbers(streamFindings.mixesTextWithNumbers());

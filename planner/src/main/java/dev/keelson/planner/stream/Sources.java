@@ -176,13 +176,17 @@ final class Sources {
             tables.get(Objects.requireNonNull(scansByTable.get(name)).getFirst()));
   }
 
-  List<SourcePositions> resolveStartPositions() {
+  /** A resumed source starts at its checkpoint, and its start options may no longer be valid. */
+  List<SourcePositions> resolveStartPositions(List<String> resumedSourceIds) {
     return scansByTable.keySet().stream()
         .map(
             name ->
                 SourcePositions.newBuilder()
                     .setSourceId(name)
-                    .putAllPositions(getUnboundedTable(name).resolveStartPositions())
+                    .putAllPositions(
+                        resumedSourceIds.contains(name)
+                            ? Map.of()
+                            : getUnboundedTable(name).resolveStartPositions())
                     .build())
         .toList();
   }

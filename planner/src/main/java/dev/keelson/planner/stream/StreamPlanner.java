@@ -61,11 +61,11 @@ public final class StreamPlanner {
   }
 
   /**
-   * Plans the stages, and asks each source where it starts.
+   * Plans the stages, and asks each source that is not in {@code resumedSourceIds} where it starts.
    *
    * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
    */
-  public StreamPlan planStream(List<String> resumedOperatorIds) {
+  public StreamPlan planStream(List<String> resumedOperatorIds, List<String> resumedSourceIds) {
     // Rows that become final need the effective watermark at the watermark. Otherwise a late event
     // corrects the
     // result, unless a retention has expired the state that it belongs to.
@@ -94,7 +94,7 @@ public final class StreamPlanner {
                 .setMayHaveMergedCounts(
                     plan.listNodes().stream().anyMatch(MergedCounts::mayAffectNode))
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
-                .addAllStartPositions(sources.resolveStartPositions()));
+                .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));
     Sources.checkTimeColumns(result, !resumedOperatorIds.isEmpty());
     return result;
   }
