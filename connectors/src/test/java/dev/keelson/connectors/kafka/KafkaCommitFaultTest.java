@@ -153,6 +153,7 @@ class KafkaCommitFaultTest {
 
   @Test
   void doesNotCommitRecordsThatGotNoAbortMarker() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
     SinkCommit commit = stageCommit(1, false, 0);
     injectBeforeCommit(
         () -> {
