@@ -100,7 +100,10 @@ public final class MasterNode implements AutoCloseable {
                 ConnectionKind.RAFT, _ -> log.getCallHandler(),
                 ConnectionKind.CONTROL, _ -> leadership.getWorkerGateway().createControlHandler(),
                 ConnectionKind.HEARTBEAT,
-                    _ -> leadership.getWorkerGateway().createHeartbeatHandler())));
+                    _ ->
+                        leadership
+                            .getWorkerGateway()
+                            .createHeartbeatHandler(log::recordWorkerHeartbeat))));
     RestServer restServer = addResource(new RestServer(configuration, log, state, leadership));
     restPort = restServer.getPort();
     leadership.setDescriptor(

@@ -2,6 +2,7 @@ package dev.keelson.systemtests;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.api.client.ClientException;
@@ -32,6 +33,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -183,6 +186,37 @@ class MasterRecoveryTest {
       assertThat(cluster.getLeaderId()).isEqualTo(replacement.nodeId());
       assertAcknowledgedJobsSucceed();
     }
+  }
+
+  @Test
+  void replacementThatDoesNotAnswerChangesNothing() {
+    String followerId = listFollowerIds().getFirst();
+    String address = NodeAddress.createLoopback(LoopbackPorts.findFreePort()).toString();
+
+    for (String newId : List.of("master-5", followerId)) {
+      assertThatThrownBy(
+              () -> client.replaceMaster(followerId, new ReplaceMasterRequest(newId, address)))
+          .hasMessageContaining("does not answer");
+    }
+
+    assertThat(client.getCluster().nodes()).map(NodeStatus::id).containsAll(MASTER_IDS);
+  }
+
+  @Test
+  void leaderWithoutAQuorumAnswersNoStatusRequest() throws IOException {
+    List<String> followerIds = listFollowerIds();
+    long epoch = client.getCluster().epoch();
+    cluster.pauseNodes(followerIds);
+    CompletableFuture<Void> resumption =
+        CompletableFuture.runAsync(
+            () -> assertThatCode(() -> cluster.resumeNodes(followerIds)).doesNotThrowAnyException(),
+            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+
+    // The request arrives before the leader has noticed the silence. Only its successor may answer.
+    long answeringEpoch = client.getCluster().epoch();
+
+    resumption.join();
+    assertThat(answeringEpoch).isGreaterThan(epoch);
   }
 
   private static MasterConfiguration createConfiguration(List<RaftMember> members)

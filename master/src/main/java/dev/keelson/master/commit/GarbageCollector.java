@@ -1,6 +1,7 @@
 package dev.keelson.master.commit;
 
 import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -55,6 +57,8 @@ public final class GarbageCollector {
   private final LongPredicate deletionGate;
   private final SweepSchedule garbageSweeps;
   private final SweepSchedule jobSweeps;
+  private final Executor garbageExecutor;
+  private CompletableFuture<Void> archiving = CompletableFuture.completedFuture(null);
   private final SweepSchedule expirySweeps;
   private final Set<String> resweptJobIds = ConcurrentHashMap.newKeySet();
   private long nextScanMillis;
@@ -77,6 +81,7 @@ public final class GarbageCollector {
       long nowMillis) {
     this.stagedDataDeleter = stagedDataDeleter;
     this.deletionGate = deletionGate;
+    this.garbageExecutor = garbageExecutor;
     this.garbageSweeps = new SweepSchedule(garbageExecutor, Integer.MAX_VALUE);
     this.jobSweeps = new SweepSchedule(jobExecutor, MAX_JOB_FAILURE_COUNT);
     this.expirySweeps = new SweepSchedule(jobExecutor, 1);
@@ -93,9 +98,16 @@ public final class GarbageCollector {
 
   /** Starts the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
   public void collectGarbage(long nowMillis) {
+    boolean canArchive = archiving.isDone();
     List<Garbage> garbageEntries = context.state().listGarbage();
     List<JobRecord> finishedJobs =
         context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+    if (canArchive) {
+      // The next pass repeats what an outage has interrupted.
+      archiving =
+          CompletableFuture.runAsync(
+              () -> finishedJobs.forEach(this::archiveLargeCommits), garbageExecutor);
+    }
     if (!deletionGate.test(nowMillis)) {
       return;
     }
@@ -146,6 +158,25 @@ public final class GarbageCollector {
         finishedJobs.stream().filter(job -> !JobRecords.isResumable(job)).toList());
     if (!sweep.build().equals(Sweep.getDefaultInstance())) {
       context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
+    }
+  }
+
+  /**
+   * A running job's checkpoint may be large and inline, but a history of them would fill the heap.
+   */
+  private void archiveLargeCommits(JobRecord job) {
+    for (Commit commit : JobRecords.listRetainedCommits(job)) {
+      if (commit.getContent().getContent().size() > BlobStore.MAX_RETAINED_INLINE_BYTES) {
+        context
+            .log()
+            .appendRecord(
+                LogRecord.newBuilder()
+                    .setJobId(job.getJobId())
+                    .setArchivedCommit(
+                        commit.toBuilder()
+                            .setContent(
+                                context.blobs().archiveBlob(job.getJobId(), commit.getContent()))));
+      }
     }
   }
 
@@ -236,14 +267,18 @@ public final class GarbageCollector {
       }
       objectStore.deleteDirectory(jobDirectory, retainedUris);
     }
-    objectStore.deleteDirectory(
-        context.blobs().getDirectory(job.getJobId()),
+    Set<String> blobUris =
         resolveUris(
             Stream.concat(
                     Stream.of(job.getSubmission().getPlan()),
                     JobRecords.listRetainedCommits(job).stream().map(Commit::getContent))
                 .map(Blob::getUri)
-                .toList()));
+                .toList());
+    // A commit can be archived after this sweep has read the job's record.
+    String archivePrefix = context.blobs().getArchiveDirectory(job.getJobId()) + "/";
+    objectStore.deleteDirectory(
+        context.blobs().getDirectory(job.getJobId()),
+        uri -> blobUris.contains(uri) || uri.startsWith(archivePrefix));
     if (hasStagedData(job)) {
       stagedDataDeleter.accept(job);
     }

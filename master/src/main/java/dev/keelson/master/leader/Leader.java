@@ -180,6 +180,11 @@ public final class Leader {
     return new WorkerGateway.Receiver(getEpoch(), loop, core);
   }
 
+  /** Blocks until a quorum has confirmed that no later leader preceded this call. */
+  public void confirmLeadership() {
+    context.log().confirmLeadership();
+  }
+
   public long getEpoch() {
     return context.epoch();
   }

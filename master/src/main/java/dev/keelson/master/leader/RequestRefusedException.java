@@ -14,7 +14,9 @@ public final class RequestRefusedException extends RuntimeException {
     REQUEST_TOO_LARGE(413),
     NOT_LEADER(421),
     TOO_MANY_JOBS(429),
-    NO_QUORUM(503);
+    NO_QUORUM(503),
+    /** The one exception: the request may have had a part of its effect. */
+    OUTCOME_UNKNOWN(504);
 
     private final int httpStatus;
 

@@ -83,8 +83,9 @@ public final class WorkerGateway {
     return new ControlHandler();
   }
 
-  public FrameHandler<WorkerMessage> createHeartbeatHandler() {
-    return new HeartbeatHandler();
+  /** {@code heartbeatListener} runs for each heartbeat, whether or not this master leads. */
+  public FrameHandler<WorkerMessage> createHeartbeatHandler(Runnable heartbeatListener) {
+    return new HeartbeatHandler(heartbeatListener);
   }
 
   /** Belongs to the epoch in which its connection opened. */
@@ -131,6 +132,11 @@ public final class WorkerGateway {
    * leader.
    */
   private final class HeartbeatHandler implements FrameHandler<WorkerMessage> {
+    private final Runnable heartbeatListener;
+
+    HeartbeatHandler(Runnable heartbeatListener) {
+      this.heartbeatListener = heartbeatListener;
+    }
 
     @Override
     public Parser<WorkerMessage> getHeaderParser() {
@@ -144,6 +150,7 @@ public final class WorkerGateway {
 
     @Override
     public void handleFrame(Connection connection, WorkerMessage message, ByteBuf payload) {
+      heartbeatListener.run();
       Receiver current = receiver;
       sendReply(connection, current, message.getHeartbeat());
       if (current != null) {

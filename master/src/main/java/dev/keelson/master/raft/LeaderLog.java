@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -27,6 +28,7 @@ public final class LeaderLog {
   private final Function<RecordBatch, CompletableFuture<Boolean>> replicator;
   private final Queue<PendingRecord> queuedRecords = new ArrayDeque<>();
   private List<PendingRecord> recordsInFlight = List.of();
+  private long batchStartNanos;
   private boolean closed;
 
   /** {@code replicator} completes with whether the batch was committed and applied. */
@@ -82,6 +84,7 @@ public final class LeaderLog {
         }
       }
       recordsInFlight = records;
+      batchStartNanos = System.nanoTime();
     }
     var _ =
         replicator
@@ -99,6 +102,13 @@ public final class LeaderLog {
       recordsInFlight = List.of();
     }
     sendNextBatch();
+  }
+
+  /** Returns for how long the current batch has been in flight, or 0. */
+  synchronized long getBatchAgeMillis() {
+    return recordsInFlight.isEmpty()
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batchStartNanos);
   }
 
   synchronized boolean isClosed() {

@@ -4,6 +4,7 @@ import com.google.protobuf.Parser;
 import dev.keelson.protocol.raft.RaftCall;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.FrameHandler;
+import dev.keelson.protocol.transport.NodeAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RaftCallHandler implements FrameHandler<RaftCall> {
   private final RatisMember member;
   private final VoteGateDriver gate;
+  private final WorkerReachability reachability;
   private final Executor executor;
   private final Consumer<String> disconnectListener;
 
@@ -27,10 +29,12 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
   RaftCallHandler(
       RatisMember member,
       VoteGateDriver gate,
+      WorkerReachability reachability,
       Executor executor,
       Consumer<String> disconnectListener) {
     this.member = member;
     this.gate = gate;
+    this.reachability = reachability;
     this.executor = executor;
     this.disconnectListener = disconnectListener;
   }
@@ -43,6 +47,10 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
   @Override
   public void handleFrame(Connection connection, RaftCall header, ByteBuf payload) {
     byte[] request = ByteBufUtil.getBytes(payload);
+    if (!header.getCallerAddress().isEmpty()) {
+      gate.addCaller(
+          new RaftMember(connection.getPeerId(), NodeAddress.parse(header.getCallerAddress())));
+    }
     executor.execute(
         () -> {
           try {
@@ -56,7 +64,11 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
 
   private byte[] executeCall(RaftCall.Method method, byte[] content) throws IOException {
     return switch (method) {
-      case GET_POSITION -> member.createPositionReport().toByteArray();
+      case GET_POSITION ->
+          member.createPositionReport().toBuilder()
+              .setHearsWorkers(reachability.hearsWorkers())
+              .build()
+              .toByteArray();
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
         gate.checkVote(request);

@@ -26,10 +26,12 @@ final class RaftPeerClient implements AutoCloseable {
 
   private final Transport transport;
   private final RaftMember member;
+  private final String callerAddress;
   private final AtomicLong lastCallId = new AtomicLong();
   private @Nullable Channel channel;
 
-  RaftPeerClient(Transport transport, RaftMember member) {
+  RaftPeerClient(Transport transport, RaftMember member, String callerAddress) {
+    this.callerAddress = callerAddress;
     this.transport = transport;
     this.member = member;
   }
@@ -37,7 +39,11 @@ final class RaftPeerClient implements AutoCloseable {
   /** Returns the reply's payload. A timeout drops the connection, whose path may be broken. */
   CompletableFuture<byte[]> call(RaftCall.Method method, byte[] request) {
     RaftCall header =
-        RaftCall.newBuilder().setCallId(lastCallId.incrementAndGet()).setMethod(method).build();
+        RaftCall.newBuilder()
+            .setCallId(lastCallId.incrementAndGet())
+            .setMethod(method)
+            .setCallerAddress(callerAddress)
+            .build();
     Channel target = getChannel();
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     target.pendingReplies.put(header.getCallId(), reply);

@@ -13,21 +13,32 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The clients of the other masters. Thread-safe. */
 final class RaftPeers implements AutoCloseable {
   private final Transport transport;
+  private final String ownAddress;
   private final List<RaftMember> configuredMembers;
   private final Map<RaftMember, RaftPeerClient> clients = new ConcurrentHashMap<>();
 
   /** The addresses in {@code configuredMembers} take precedence over those in the log. */
-  RaftPeers(Transport transport, List<RaftMember> configuredMembers) {
+  RaftPeers(Transport transport, String nodeId, List<RaftMember> configuredMembers) {
+    this.ownAddress =
+        configuredMembers.stream()
+            .filter(member -> member.nodeId().equals(nodeId))
+            .map(member -> member.address().toString())
+            .findFirst()
+            .orElse("");
     this.transport = transport;
     this.configuredMembers = configuredMembers;
   }
 
   RaftPeerClient getClient(RaftMember member) {
     return clients.computeIfAbsent(
-        member, _ -> new RaftPeerClient(transport, resolveMember(member)));
+        member, _ -> new RaftPeerClient(transport, resolveMember(member), ownAddress));
   }
 
-  private RaftMember resolveMember(RaftMember member) {
+  List<RaftMember> getConfiguredMembers() {
+    return configuredMembers;
+  }
+
+  RaftMember resolveMember(RaftMember member) {
     return configuredMembers.stream()
         .filter(configured -> configured.nodeId().equals(member.nodeId()))
         .findFirst()

@@ -54,6 +54,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private final VoteConfirmation voteConfirmation = new VoteConfirmation();
   private volatile @Nullable RaftServer localServer;
+  private volatile long mutedTerm;
 
   RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
@@ -84,6 +85,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    if (request.getLeaderTerm() <= mutedTerm) {
+      throw new IOException("this master has given up term " + mutedTerm);
+    }
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             call(request.getServerRequest(), Method.APPEND_ENTRIES, request));
@@ -146,6 +150,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
       failure.setStackTrace(new StackTraceElement[0]);
       throw failure;
     }
+  }
+
+  /** Sends no more heartbeats in {@code term}. Unlike a step-down, this does not need the disk. */
+  void muteTerm(long term) {
+    mutedTerm = term;
   }
 
   /** During a change, counts the members of both configurations. */

@@ -1,5 +1,6 @@
 package dev.keelson.master.raft;
 
+import com.google.common.base.Throwables;
 import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.Transport;
@@ -21,12 +22,15 @@ public final class ReplicatedLog implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   // A longer gap between two polls means that this process did not run.
   private static final long MIN_PAUSE_MILLIS = 400;
+  private static final long MAX_APPEND_MILLIS = 15_000;
 
   // Bounds the log of a stream job whose checkpoints are large records.
   static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 64 << 20;
 
   private final RaftPeers peers;
   private final RatisRpc rpc;
+  private final WorkerReachability reachability;
+  private final String nodeId;
   private final RatisStateMachine stateMachine;
   private final VoteGateDriver gate;
   private final RatisMember member;
@@ -52,7 +56,9 @@ public final class ReplicatedLog implements AutoCloseable {
   public ReplicatedLog(
       RaftConfiguration configuration, Transport transport, LogApplication application)
       throws IOException {
-    peers = new RaftPeers(transport, configuration.initialMembers());
+    nodeId = configuration.nodeId();
+    peers = new RaftPeers(transport, nodeId, configuration.initialMembers());
+    reachability = new WorkerReachability(peers);
     gate =
         new VoteGateDriver(
             configuration.nodeId(),
@@ -67,6 +73,7 @@ public final class ReplicatedLog implements AutoCloseable {
         new RaftCallHandler(
             member,
             gate,
+            reachability,
             this::executeCall,
             peerId -> executeCall(() -> earlyElection.handleDisconnect(peerId)));
   }
@@ -131,6 +138,25 @@ public final class ReplicatedLog implements AutoCloseable {
     member.setMembers(members);
   }
 
+  public void recordWorkerHeartbeat() {
+    reachability.recordHeartbeat();
+  }
+
+  /** Returns why this master cannot call {@code other} at its address, if that is so. Blocks. */
+  public Optional<String> findUnreachableCause(RaftMember other) {
+    RaftMember configured = peers.resolveMember(other);
+    if (!configured.equals(other)) {
+      return Optional.of(
+          "the leader's --masters has %s; give the new master another id".formatted(configured));
+    }
+    return peers
+        .requestPosition(other)
+        .handle(
+            (_, error) ->
+                Optional.ofNullable(error).map(cause -> Throwables.getRootCause(cause).toString()))
+        .join();
+  }
+
   private void executeCall(Runnable call) {
     synchronized (callExecutor) {
       if (!callExecutor.isShutdown()) {
@@ -180,6 +206,21 @@ public final class ReplicatedLog implements AutoCloseable {
     if (leaderLog != null
         && 2 * (getResponsiveFollowerIds(timeoutMillis).size() + 1) <= getMembers().size()) {
       leaderLog.close();
+    } else if (leaderLog != null
+        && getMembers().size() > 1
+        && Math.min(
+                leaderLog.getBatchAgeMillis(),
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPauseEndNanos))
+            > MAX_APPEND_MILLIS) {
+      logger.error(
+          "Resigning, because an append has taken over {} ms; check this master's disk",
+          MAX_APPEND_MILLIS);
+      rpc.muteTerm(leaderLog.getEpoch());
+      leaderLog.close();
+    } else if (leaderLog != null) {
+      reachability.checkLeader(
+          leaderLog,
+          getMembers().stream().filter(other -> !other.nodeId().equals(nodeId)).toList());
     } else if (report.getLeaderSilenceMillis() >= timeoutMillis) {
       member.getLeaderId().ifPresent(earlyElection::handleSilence);
     }

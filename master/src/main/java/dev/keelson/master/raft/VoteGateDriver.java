@@ -23,6 +23,7 @@ final class VoteGateDriver {
   private final RaftPeers peers;
   private final Map<String, PositionReport> reports = new ConcurrentHashMap<>();
   private final Set<String> queriedMemberIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, RaftMember> callers = new ConcurrentHashMap<>();
   private final CountDownLatch firstReports = new CountDownLatch(1);
   private volatile VoteGate gate;
   private volatile Set<String> missingMemberIds = Set.of();
@@ -69,6 +70,14 @@ final class VoteGateDriver {
         .forEach(
             (memberId, address) ->
                 queryMember(new RaftMember(memberId, NodeAddress.parse(address))));
+    // All other members of an old log may have been replaced. A further report only raises the
+    // bounds.
+    peers.getConfiguredMembers().forEach(this::queryMember);
+    callers.values().forEach(this::queryMember);
+  }
+
+  void addCaller(RaftMember caller) {
+    callers.put(caller.nodeId(), caller);
   }
 
   private void queryMember(RaftMember member) {

@@ -7,6 +7,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.ReplicatedState;
@@ -29,19 +30,30 @@ record MasterGroup(
     LeadershipManager leadership) {
   private static final long MAX_FOLLOWER_SILENCE_MILLIS = 2000;
 
-  /** Returns this master's leader, or refuses the request. */
+  /**
+   * Returns this master's leader, or refuses the request. A leader that was paused may be deposed
+   * without knowing it, and must not answer from its state.
+   */
   Leader getLeader() {
-    return leadership
-        .findLeader()
-        .orElseThrow(
-            () ->
-                log.getWaitCause()
-                    .map(cause -> new RequestRefusedException(Reason.NO_QUORUM, cause))
-                    .orElseGet(
-                        () ->
-                            new RequestRefusedException(
-                                Reason.NOT_LEADER,
-                                "Master %s is not the leader".formatted(nodeId))));
+    Leader leader =
+        leadership
+            .findLeader()
+            .orElseThrow(
+                () ->
+                    log.getWaitCause()
+                        .map(cause -> new RequestRefusedException(Reason.NO_QUORUM, cause))
+                        .orElseGet(
+                            () ->
+                                new RequestRefusedException(
+                                    Reason.NOT_LEADER,
+                                    "Master %s is not the leader".formatted(nodeId))));
+    try {
+      leader.confirmLeadership();
+    } catch (LeadershipLostException _) {
+      throw new RequestRefusedException(
+          Reason.NO_QUORUM, "Master %s has lost its leadership".formatted(nodeId));
+    }
+    return leader;
   }
 
   /** Returns the REST URL of the leader, if it is another master and known. */
@@ -97,7 +109,16 @@ record MasterGroup(
                 ? parseAddress(request.newAddress())
                 : oldMember.orElseThrow().address());
     if (members.contains(newMember) && (oldMember.isEmpty() || oldMember.get().equals(newMember))) {
-      return getClusterStatus(); // A member with an empty disk catches up by itself.
+      // A member with an empty disk catches up by itself.
+      if (!newMember.nodeId().equals(nodeId)
+          && !log.getResponsiveFollowerIds(MAX_FOLLOWER_SILENCE_MILLIS)
+              .contains(newMember.nodeId())) {
+        throw new RequestRefusedException(
+            Reason.INVALID_STATE,
+            "Master %s is in the group, but does not follow the leader; its /ready states why"
+                .formatted(newMember.nodeId()));
+      }
+      return getClusterStatus();
     }
     List<RaftMember> remainingMembers =
         members.stream().filter(member -> !member.nodeId().equals(oldNodeId)).toList();
@@ -121,13 +142,20 @@ record MasterGroup(
           "All masters except %s must be running; only %s answer"
               .formatted(oldNodeId, responsiveIds));
     }
+    log.findUnreachableCause(newMember)
+        .ifPresent(
+            cause -> {
+              throw new RequestRefusedException(
+                  Reason.INVALID_STATE,
+                  "The new master %s does not answer: %s".formatted(newMember, cause));
+            });
     leader.getCommands().announceReplacement(oldNodeId, newMember);
     try {
       log.setMembers(remainingMembers);
       log.setMembers(Stream.concat(remainingMembers.stream(), Stream.of(newMember)).toList());
     } catch (IOException e) {
       throw new RequestRefusedException(
-          Reason.INVALID_STATE,
+          Reason.OUTCOME_UNKNOWN,
           "The group is now %s, and %s has not joined it. Check that it is running and repeat the request. Cause: %s"
               .formatted(log.getMembers(), newMember, e.getMessage()));
     }

@@ -124,7 +124,22 @@ public final class BlobStore {
     if (content.length <= maxInlineBytes) {
       return Blob.newBuilder().setContent(UnsafeByteOperations.unsafeWrap(content));
     }
-    String uri = getDirectory(jobId) + "/" + UUID.randomUUID();
+    return writeObject(getDirectory(jobId) + "/" + UUID.randomUUID(), content);
+  }
+
+  /** Returns the directory of the blobs that stay until the job leaves the history. */
+  public String getArchiveDirectory(String jobId) {
+    return getDirectory(jobId) + "/archive";
+  }
+
+  /** Returns a copy in the job's archive directory of an inline blob that is not encrypted. */
+  public Blob archiveBlob(String jobId, Blob blob) {
+    return writeObject(
+            getArchiveDirectory(jobId) + "/" + UUID.randomUUID(), blob.getContent().toByteArray())
+        .build();
+  }
+
+  private Blob.Builder writeObject(String uri, byte[] content) {
     objectStore.writeObject(uri, content);
     return Blob.newBuilder().setUri(uri).setCrc32C(computeChecksum(content));
   }

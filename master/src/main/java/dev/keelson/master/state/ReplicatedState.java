@@ -178,6 +178,9 @@ public final class ReplicatedState implements LogApplication {
       case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
       case LARGE_PLANNING -> largePlannings.add(record.getLargePlanning());
+      case ARCHIVED_COMMIT ->
+          findJob(record.getJobId())
+              .ifPresent(job -> archiveCommit(job, record.getArchivedCommit()));
       case STORAGE -> updateStorage(record.getStorage());
       case LEADER -> {
         leader = record.getLeader();
@@ -189,6 +192,16 @@ public final class ReplicatedState implements LogApplication {
       default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
     }
     notifyAll();
+  }
+
+  private void archiveCommit(JobRecord job, Commit archived) {
+    JobRecord.Builder next = job.toBuilder();
+    Stream.concat(
+            Stream.of(next.getLastCommitBuilder()),
+            next.getUnpublishedCommitsBuilderList().stream())
+        .filter(commit -> commit.getCheckpointId() == archived.getCheckpointId())
+        .forEach(commit -> commit.setContent(archived.getContent()));
+    putJob(next.build());
   }
 
   private void updateStorage(StorageIdentity next) {

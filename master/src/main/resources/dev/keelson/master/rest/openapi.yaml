@@ -136,7 +136,7 @@ paths:
       responses: { "200": { description: It answers. } }
   /ready:
     get:
-      summary: Check that this master votes and knows the leader.
+      summary: Check that this master votes, knows the leader and has caught up with its log.
       x-role: ANONYMOUS
       security: []
       responses: { "200": { description: It does. }, "503": { description: The body states the cause. } }

@@ -14,6 +14,7 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
@@ -316,6 +317,40 @@ class GarbageCollectorTest {
     sweep(4);
     assertThat(fixture.getJob(jobId).getIsSwept()).isTrue();
     assertThat(listFiles("jobs")).containsExactly(liveUri);
+  }
+
+  @Test
+  void movesTheLargeCheckpointOfAFinishedJobOutOfTheHeap() {
+    fixture.submitJob("stream", true, "a");
+    StreamCheckpoint checkpoint =
+        StreamCheckpoint.newBuilder().setOwnerId("x".repeat(1 << 20)).build();
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setCheckpointId(1)
+            .setContent(fixture.context.blobs().writeBlob("stream", checkpoint, 2 << 20));
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId("stream")
+                .setCommitDecision(CommitDecision.newBuilder().setCommit(commit)));
+    fixture
+        .context
+        .log()
+        .appendJobEnd(
+            "stream",
+            JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setAbandonsPublication(true));
+
+    sweep(4);
+
+    assertThat(fixture.context.state().createSnapshot().size()).isLessThan(10_000);
+    JobRecord job = fixture.getJob("stream");
+    assertThat(List.of(job.getLastCommit(), job.getUnpublishedCommits(0)))
+        .map(
+            stored ->
+                fixture.context.blobs().readBlob(stored.getContent(), StreamCheckpoint.parser()))
+        .containsOnly(checkpoint);
   }
 
   @Test

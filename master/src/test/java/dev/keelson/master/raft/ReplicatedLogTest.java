@@ -38,6 +38,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -359,7 +360,7 @@ class ReplicatedLogTest {
 
     try (Transport transport =
             new Transport(new ClusterCredentials("cluster", "token"), "former", "former", 1);
-        RaftPeers peers = new RaftPeers(transport, group)) {
+        RaftPeers peers = new RaftPeers(transport, "test", group)) {
       peers
           .getClient(follower)
           .call(RaftCall.Method.INSTALL_SNAPSHOT, chunk.build().toByteArray())
@@ -367,6 +368,65 @@ class ReplicatedLogTest {
     }
 
     assertThat(running.get(follower).log.getMembers()).isEqualTo(group);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberRejoinsAfterAllThatItKnowsHaveBeenReplaced(boolean hasOldDisk) throws Exception {
+    appendRecords(5);
+    assertConverged();
+    TestMember survivor = waitForLeader();
+    Path backup = copyDirectory(directories.get(survivor.identity));
+    List<RaftMember> newGroup = new ArrayList<>(group);
+    for (RaftMember removed : listFollowers()) {
+      stopMember(removed);
+      newGroup.remove(removed);
+      survivor.log.setMembers(newGroup);
+      newGroup.add(createMember(removed.nodeId() + "2"));
+      TestMember added = startMember(newGroup.getLast(), List.copyOf(newGroup), false);
+      survivor.log.setMembers(newGroup);
+      waitUntilReady(added);
+    }
+    stopMember(survivor.identity);
+    damageDisk(survivor.identity, hasOldDisk ? DiskFault.ROLLED_BACK : DiskFault.EMPTIED, backup);
+
+    waitUntilReady(startMember(survivor.identity, hasOldDisk ? newGroup : group, false));
+
+    appendRecords(5);
+    assertConverged();
+  }
+
+  @Test
+  void leaderWhoseAppendHangsIsReplaced() throws Exception {
+    appendRecords(1);
+    TestMember leader = waitForLeader();
+    leader.applyPermission = new CompletableFuture<>();
+    try {
+      var _ = leader.leaderLog.orElseThrow().append(ByteString.copyFromUtf8("blocked"));
+
+      waitUntil(
+          () ->
+              running.values().stream()
+                  .anyMatch(other -> !other.equals(leader) && other.leaderLog.isPresent()));
+
+      assertThat(leader.leaderLog).isEmpty();
+    } finally {
+      leader.applyPermission.complete(null);
+    }
+  }
+
+  @Test
+  void leaderResignsIfWorkersReachOnlyItsFollowers() throws Exception {
+    TestMember leader = waitForLeader();
+    List<TestMember> followers = listFollowers().stream().map(running::get).toList();
+
+    waitUntil(
+        () -> {
+          followers.forEach(follower -> follower.log.recordWorkerHeartbeat());
+          return followers.stream().anyMatch(follower -> follower.leaderLog.isPresent());
+        });
+
+    assertThat(leader.failure).isEmpty();
   }
 
   private static void waitUntilReady(TestMember member) throws InterruptedException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A running member whose replicated state is the list of its records, as text. */
@@ -19,6 +20,7 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
   final List<String> records = new CopyOnWriteArrayList<>();
   volatile Optional<LeaderLog> leaderLog = Optional.empty();
   volatile Optional<Throwable> failure = Optional.empty();
+  volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
   private final Transport transport;
 
   TestMember(
@@ -51,6 +53,7 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
 
   @Override
   public void applyRecord(ByteString record) {
+    applyPermission.join();
     records.add(record.toStringUtf8());
   }
 
