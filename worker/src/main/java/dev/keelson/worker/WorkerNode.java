@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
@@ -269,7 +270,20 @@ public final class WorkerNode implements AutoCloseable {
   /** Stops the tasks and closes all connections. The outputs stay on disk. */
   @Override
   public synchronized void close() {
+    if (!resources.isEmpty() && !isExitRequestedByCode()) {
+      session.announceStop();
+    }
     closeResources(resources);
+  }
+
+  /** A signal does not call {@link Runtime#exit}. A call by user code is a crash of its task. */
+  private static boolean isExitRequestedByCode() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Runtime.class.getName())
+                    && frame.getMethodName().equals("exit"));
   }
 
   private static void closeResources(Deque<AutoCloseable> resources) {

@@ -188,4 +188,18 @@ class WorkerNodeTest {
           .isEqualTo("LOCAL_DISK_FAILURE");
     }
   }
+
+  @Test
+  void deletesStreamStateThatAppearsAfterItsJobHasEnded() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 1)) {
+      Path jobDirectory =
+          Files.createDirectories(directory.resolve("worker-0/temporary/stream/ended-job"));
+
+      for (int count = 1; count < 120 && Files.exists(jobDirectory); count++) {
+        workers.leader.waitForHeartbeats(count);
+      }
+
+      assertThat(jobDirectory).doesNotExist();
+    }
+  }
 }

@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "node", description = "Lists, drains and replaces the nodes of a cluster.")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  // A new leader lists a worker only after its registration. This is the default lost timeout.
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(35);
 
   @Spec
   @SuppressWarnings("NullAway.Init")
@@ -64,19 +67,34 @@ public final class NodeCommand {
       @Parameters(paramLabel = "NODE_ID") String nodeId, @Mixin ConnectionOptions connection)
       throws IOException {
     try (KeelsonClient client = connection.createClient()) {
-      String state = findState(client.drainWorker(nodeId), nodeId);
-      while (!state.equals("DRAINED")) {
-        if (state.equals("LOST") || state.equals("REMOVED")) {
-          throw CommandException.createFailure(nodeId + " was lost before it was drained");
-        }
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        state = findState(client.getCluster(), nodeId);
-        if (state.equals(NodeStatus.ALIVE_STATE)) {
-          // A new leader does not know of the request.
-          state = findState(client.drainWorker(nodeId), nodeId);
-        }
-      }
+      waitUntilDrained(
+          nodeId,
+          () -> findState(client.drainWorker(nodeId), nodeId),
+          () -> {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            return findState(client.getCluster(), nodeId);
+          });
       getOutput().println(nodeId + " is drained and can be stopped.");
+    }
+  }
+
+  /** Both suppliers return the worker's state; {@code poll} first waits for the poll interval. */
+  static void waitUntilDrained(
+      String nodeId, Supplier<String> drainRequest, Supplier<String> poll) {
+    String state = drainRequest.get();
+    long unlistedPollCount = 0;
+    while (!state.equals("DRAINED")) {
+      unlistedPollCount = state.equals("UNKNOWN") ? unlistedPollCount + 1 : 0;
+      if (state.equals("LOST")
+          || state.equals("REMOVED")
+          || unlistedPollCount > REGISTRATION_TIMEOUT.dividedBy(POLL_INTERVAL)) {
+        throw CommandException.createFailure(nodeId + " was lost before it was drained");
+      }
+      state = poll.get();
+      if (state.equals(NodeStatus.ALIVE_STATE)) {
+        // A restart of the worker has ended the drain.
+        state = drainRequest.get();
+      }
     }
   }
 

@@ -96,6 +96,9 @@ public final class WorkerManager {
     WorkerSessions.Session session = sessions.findSession(connection);
     if (session == null) {
       connection.close();
+    } else if (message.getIsStopping()) {
+      scheduler.markWorkerStopping(session.workerIndex);
+      coordinator.handleWorkerStop(connection.getPeerId(), loop.getNowMillis());
     } else if (message.hasTableCopyReport()) {
       tableCopies.handleReport(message.getTableCopyReport());
     } else if (message.hasBatchReport()) {

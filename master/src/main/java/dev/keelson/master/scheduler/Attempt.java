@@ -59,11 +59,12 @@ final class Attempt {
 
   /**
    * Returns whether the attempt can be the cause of its worker's failure. It cannot if it is
-   * blocked, or if the worker was already silent at its assignment.
+   * blocked, or if the worker was stopped, or already silent at its assignment.
    */
   boolean mayHaveStoppedWorker() {
     return kind == Assignment.Kind.COMPUTE
         && blockedStatus == null
+        && !worker.isStopping
         && (worker.isAlive()
             || assignmentMillis - worker.member.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
   }

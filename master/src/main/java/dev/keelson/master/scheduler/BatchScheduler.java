@@ -195,6 +195,15 @@ public final class BatchScheduler {
     }
   }
 
+  /** Records the announcement of an orderly shutdown, which counts as no task's crash. */
+  public void markWorkerStopping(int workerIndex) {
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    if (worker != null) {
+      worker.isStopping = true;
+      workers.recordChange();
+    }
+  }
+
   /** Names the workers that host stream tasks; see {@link WorkerPool#reserveWorkers}. */
   public void setStreamWorkers(Set<String> workerIds) {
     workers.setStreamWorkers(workerIds);
@@ -238,6 +247,10 @@ public final class BatchScheduler {
         return outbox.drainCommands();
       }
       isRecovering = false;
+      jobs.values().stream()
+          .filter(job -> job.isRecovered)
+          .flatMap(job -> job.stages.stream())
+          .forEach(InheritedJobs::markLostTasks);
     }
     boolean isMaintenanceDue = nowMillis >= nextMaintenanceMillis;
     if (isMaintenanceDue) {
@@ -392,6 +405,7 @@ public final class BatchScheduler {
     }
     BitSet undrainedWorkers = new BitSet();
     jobs.values().forEach(job -> copier.evacuateOutputs(job, undrainedWorkers, nowMillis));
+    jobs.values().forEach(job -> checkpointer.logDrainingSinkResults(job, undrainedWorkers));
     for (ScheduledWorker worker : drainingWorkers) {
       drainedWorkers.set(
           worker.index, worker.attempts.isEmpty() && !undrainedWorkers.get(worker.index));

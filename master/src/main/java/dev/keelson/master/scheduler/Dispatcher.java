@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * leader; a worker that runs dry takes over tasks that are still queued elsewhere.
  */
 final class Dispatcher {
-  // The share of all slots that reruns and backups may use while another job has ready tasks.
+  // The share of all slots that reruns and backups may use while another job has waiting tasks.
   private static final double RECOVERY_SLOT_SHARE = 0.25;
 
   // A stage of at most this estimated cost does not wait behind other tasks.
@@ -52,6 +53,8 @@ final class Dispatcher {
   // The state of one call of dispatchTasks.
   private final List<ScheduledJob> readyJobs = new ArrayList<>();
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
+  // The jobs with first runs in the workers' queues; null until it is needed.
+  private @Nullable Set<ScheduledJob> queuedJobs;
   private long nowMillis;
 
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
@@ -68,6 +71,7 @@ final class Dispatcher {
     this.nowMillis = nowMillis;
     readyJobs.clear();
     queueDepths.clear();
+    queuedJobs = jobs.size() > 1 ? null : Set.of();
     int totalWeight = 0;
     for (ScheduledJob job : jobs) {
       if (!job.readyTasks.isEmpty()) {
@@ -107,7 +111,18 @@ final class Dispatcher {
         return true;
       }
     }
-    return false;
+    if (queuedJobs == null) {
+      queuedJobs = findQueuedJobs();
+    }
+    return queuedJobs.stream().anyMatch(other -> !other.equals(job));
+  }
+
+  private Set<ScheduledJob> findQueuedJobs() {
+    return workers.getUsableWorkers().stream()
+        .flatMap(worker -> worker.slotAttempts.stream().skip(worker.getSlotCount()))
+        .filter(attempt -> attempt.reason == AttemptReason.FIRST_RUN && !isTiny(attempt.task.stage))
+        .map(attempt -> attempt.task.stage.job)
+        .collect(Collectors.toSet());
   }
 
   /** Moves attempts that wait in a long queue to workers with idle slots. */

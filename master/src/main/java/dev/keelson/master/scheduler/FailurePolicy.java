@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.WorkerState;
@@ -24,8 +25,7 @@ final class FailurePolicy {
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
   // A longer attempt may have worked for most of its time, between two separate outages.
   private static final long MAX_OUTAGE_MILLIS_PER_ATTEMPT = 60_000;
-  // The share of the workers that may lack a mount or a credential without failing a job.
-  private static final double MAX_MISCONFIGURED_SHARE = 0.1;
+
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5_000;
   private static final long COPY_RETRY_DELAY_MILLIS = 1_000;
@@ -91,11 +91,11 @@ final class FailurePolicy {
   }
 
   private int getMaxErrorCount(ErrorCode code) {
-    if (code == ErrorCode.PATH_NOT_FOUND || code == ErrorCode.ACCESS_DENIED) {
-      return MAX_DATA_ERROR_COUNT + (int) (MAX_MISCONFIGURED_SHARE * workers.getWorkers().size());
-    }
+
     return switch (code.getCategory()) {
-      case DATA, REQUEST -> MAX_DATA_ERROR_COUNT;
+      case DATA, REQUEST ->
+          MAX_DATA_ERROR_COUNT
+              + WorkerSpecificErrors.countExtraAttempts(code, workers.getWorkers().size());
       case RESOURCE, EXTERNAL, INTERNAL -> MAX_ERROR_COUNT;
     };
   }

@@ -93,6 +93,27 @@ final class InheritedJobs {
     return jobIds.isEmpty();
   }
 
+  /**
+   * Marks the tasks whose results were probably lost with a worker, so that their reruns count
+   * toward the recovery budget. The log does not list finished tasks, but all except large ones
+   * start roughly in order, so a few gaps among the reported tasks are losses.
+   */
+  static void markLostTasks(ScheduledStage stage) {
+    List<ScheduledTask> missingTasks = new ArrayList<>();
+    int gapCount = 0;
+    for (ScheduledTask task : stage.tasks) {
+      if (task.exchangeRowCounts == null && task.attempts.isEmpty()) {
+        missingTasks.add(task);
+      } else if (task.exchangeRowCounts != null && !ReadyTasks.startsEarly(task)) {
+        gapCount = missingTasks.size();
+      }
+    }
+    if (gapCount <= stage.statistics.getFinishedTaskCount()) {
+      int lostCount = missingTasks.size() <= 2 * gapCount ? missingTasks.size() : gapCount;
+      missingTasks.subList(0, lostCount).forEach(task -> task.hasFinishedEarlier = true);
+    }
+  }
+
   private static BatchReport.Builder filterReport(
       BatchReport report, Predicate<StageKey> condition) {
     return report.toBuilder()

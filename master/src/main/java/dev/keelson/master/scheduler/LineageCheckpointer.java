@@ -52,6 +52,7 @@ final class LineageCheckpointer {
     chooseCheckpoints(job, nowMillis);
     for (ScheduledStage stage : job.stages) {
       if (stage.hasSinks
+          && !stage.isDiscarded()
           && stage.missingSinkResultCount == 0
           && !stage.hasSinkCheckpoint
           && isWorthLoggingSinks(job)) {
@@ -124,14 +125,20 @@ final class LineageCheckpointer {
   /** Applies a decision that is in the log. */
   static void applySinkCheckpoint(ScheduledJob job, SinkCheckpoint checkpoint) {
     ScheduledStage stage = job.findStage(checkpoint.getStage());
-    if (stage != null && !stage.hasSinkCheckpoint) {
-      for (ScheduledTask task : stage.tasks) {
-        task.sinkResult = checkpoint.getResults(task.index);
-      }
-      stage.missingSinkResultCount = 0;
-      stage.hasSinkCheckpoint = true;
-      job.isLineageStale = true;
+    if (stage == null) {
+      return;
     }
+    boolean isWholeStage = checkpoint.getTaskIndexesCount() == 0;
+    for (int index = 0; index < checkpoint.getResultsCount(); index++) {
+      ScheduledTask task = stage.tasks[isWholeStage ? index : checkpoint.getTaskIndexes(index)];
+      if (task.needsSinks()) {
+        task.sinkResult = checkpoint.getResults(index);
+        stage.missingSinkResultCount--;
+        job.isLineageStale = true;
+      }
+      task.sinkWorker = null;
+    }
+    stage.hasSinkCheckpoint |= isWholeStage;
   }
 
   static void recordUploads(ScheduledStage stage, List<StoredOutput> outputs) {
@@ -189,13 +196,43 @@ final class LineageCheckpointer {
     stage.hasSinkCheckpoint = true;
     SinkCheckpoint.Builder checkpoint = SinkCheckpoint.newBuilder().setStage(stage.key);
     for (ScheduledTask task : stage.tasks) {
-      AttemptResult result = Objects.requireNonNull(task.sinkResult);
-      checkpoint
-          .addResultsBuilder()
-          .addAllSinkOutputs(result.getSinkOutputsList())
-          .addAllResultOutputs(result.getResultOutputsList());
+      addSinkResult(task, checkpoint);
     }
     logDecision(stage.job, SchedulerDecision.newBuilder().setSinkCheckpoint(checkpoint));
+  }
+
+  /**
+   * Logs the sink results of draining workers, which a new leader could not get from them.
+   *
+   * @param undrainedWorkers receives the indexes of the workers whose results the log still lacks
+   */
+  void logDrainingSinkResults(ScheduledJob job, BitSet undrainedWorkers) {
+    for (ScheduledStage stage : job.stages) {
+      if (!stage.hasSinks || stage.isDiscarded()) {
+        continue;
+      }
+      SinkCheckpoint.Builder checkpoint = SinkCheckpoint.newBuilder().setStage(stage.key);
+      for (ScheduledTask task : stage.tasks) {
+        if (task.sinkWorker != null && task.sinkWorker.isDraining) {
+          undrainedWorkers.set(task.sinkWorker.index);
+          if (!task.isLoggingSinkResult) {
+            addSinkResult(task, checkpoint.addTaskIndexes(task.index));
+          }
+        }
+      }
+      if (checkpoint.getResultsCount() > 0) {
+        logDecision(job, SchedulerDecision.newBuilder().setSinkCheckpoint(checkpoint));
+      }
+    }
+  }
+
+  private static void addSinkResult(ScheduledTask task, SinkCheckpoint.Builder checkpoint) {
+    AttemptResult result = Objects.requireNonNull(task.sinkResult);
+    task.isLoggingSinkResult = true;
+    checkpoint
+        .addResultsBuilder()
+        .addAllSinkOutputs(result.getSinkOutputsList())
+        .addAllResultOutputs(result.getResultOutputsList());
   }
 
   private void logDecision(ScheduledJob job, SchedulerDecision.Builder decision) {

@@ -30,20 +30,27 @@ final class OutputCopier {
   }
 
   /**
-   * Starts copying the outputs that only draining workers hold.
+   * Starts copying the outputs that only draining workers hold. It omits those that only a recovery
+   * would read, if their target would evict them.
    *
    * @param undrainedWorkers receives the indexes of the workers that still hold such an output
    */
   void evacuateOutputs(ScheduledJob job, BitSet undrainedWorkers, long nowMillis) {
+    Predicate<ScheduledTask> isLive = Lineage.findLiveOutputs(job);
+    boolean hasSpace =
+        workers.getUsableWorkers().stream().anyMatch(worker -> !worker.disk.isUnderPressure());
     for (ScheduledStage stage : job.stages) {
       if (!stage.mayBeNeeded) {
         continue;
       }
       for (ScheduledTask task : stage.tasks) {
         OutputCopy copy = task.findReachableCopy();
-        if (copy != null && !hasCopyOn(task, worker -> !worker.isDraining)) {
+        if (copy != null
+            && (isLive.test(task) || (hasSpace && !stage.hasEvictedOutputs))
+            && !hasCopyOn(task, worker -> !worker.isDraining)) {
           task.copies.forEach(other -> undrainedWorkers.set(other.worker().index));
-          startReplication(task, copy, _ -> true, nowMillis);
+          startReplication(
+              task, copy, worker -> !hasSpace || !worker.disk.isUnderPressure(), nowMillis);
         }
       }
     }

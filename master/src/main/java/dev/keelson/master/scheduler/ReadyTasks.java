@@ -54,7 +54,11 @@ final class ReadyTasks {
         .addTask(
             task,
             isDownload || task.stage.placement.isLimited() ? null : findInputHolder(task),
-            task.stage.getRelativeSize(task) > LARGE_TASK_FACTOR);
+            startsEarly(task));
+  }
+
+  static boolean startsEarly(ScheduledTask task) {
+    return task.stage.getRelativeSize(task) > LARGE_TASK_FACTOR;
   }
 
   /** Reconsiders the tasks that watched {@code input}, whose output is now available. */

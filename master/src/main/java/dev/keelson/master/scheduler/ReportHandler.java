@@ -50,6 +50,7 @@ final class ReportHandler {
     if (hasRestarted) {
       endAttempts(worker, failurePolicy::recordCrash);
       worker.isDraining = false;
+      worker.isStopping = false;
       worker.exclusionMillis = 0;
       workers.readmitWorker(worker);
     }

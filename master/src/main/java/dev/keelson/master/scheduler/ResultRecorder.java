@@ -141,6 +141,7 @@ final class ResultRecorder {
     boolean wasOutstanding = task.isOutstanding();
     if (task.needsSinks() && result.getHasRunSinks()) {
       task.sinkResult = result;
+      task.sinkWorker = reported.copy().worker();
       stage.missingSinkResultCount--;
     }
     // A run without its sinks also waits for all its broadcasts.
@@ -242,6 +243,10 @@ final class ResultRecorder {
         ScheduledStage replacement =
             new ScheduledStage(job, stage.definition, generations.getGeneration());
         replacement.statistics.recordDiscardedGeneration(stage.statistics);
+        for (ScheduledTask task : stage.tasks) {
+          replacement.tasks[task.index].hasFinishedEarlier =
+              task.exchangeRowCounts != null || task.hasFinishedEarlier;
+        }
         job.stages.set(stage.id, replacement);
       }
     }

@@ -24,6 +24,11 @@ final class ScheduledTask {
   long @Nullable [] exchangeRowCounts;
   // The result whose sink and result outputs the job commits.
   @Nullable AttemptResult sinkResult;
+  // The worker that would report `sinkResult` to a new leader; null once the log has that result.
+  @Nullable ScheduledWorker sinkWorker;
+  boolean isLoggingSinkResult;
+  // Whether the task probably finished under an earlier leader, or did in an earlier generation.
+  boolean hasFinishedEarlier;
   // Whether an unfinished task or a later plan step reads the output.
   boolean isOutputNeeded;
   // Whether the task is in its job's ready tasks, runnable or watching an input.
@@ -72,7 +77,9 @@ final class ScheduledTask {
   int countPossibleCrashes() {
     int crashCount = countCrashes();
     for (Attempt attempt : attempts) {
-      if (attempt.kind == Assignment.Kind.COMPUTE && !attempt.worker.isAlive()) {
+      if (attempt.kind == Assignment.Kind.COMPUTE
+          && !attempt.worker.isAlive()
+          && !attempt.worker.isStopping) {
         crashCount++;
       }
     }
@@ -140,7 +147,7 @@ final class ScheduledTask {
         || attempts.stream().anyMatch(Attempt::isProducer)) {
       return AttemptReason.BACKUP;
     }
-    return exchangeRowCounts == null && storedOutput == null
+    return exchangeRowCounts == null && storedOutput == null && !hasFinishedEarlier
         ? AttemptReason.FIRST_RUN
         : AttemptReason.RECOVERY;
   }

@@ -39,6 +39,8 @@ final class ScheduledWorker {
   boolean isAvoidedForDiskSpace;
 
   boolean isDraining;
+  // Whether this incarnation has announced its orderly shutdown.
+  boolean isStopping;
 
   // Whether the worker is left to the stream tasks that it hosts.
   boolean isReserved;
@@ -74,7 +76,7 @@ final class ScheduledWorker {
   }
 
   boolean canRunTasks() {
-    return isAlive() && !isDraining && !isReserved && exclusionReason == null;
+    return isAlive() && !isDraining && !isStopping && !isReserved && exclusionReason == null;
   }
 
   boolean acceptsTasks() {

@@ -94,6 +94,11 @@ final class CheckpointCoordinator {
     return schedule.isBarrierDue(nowMillis);
   }
 
+  /** Returns for how long the checkpoint in progress has been waiting for snapshots, or 0. */
+  long getCollectionMillis(long nowMillis) {
+    return state instanceof Collecting ? schedule.getTimeSinceBarrierMillis(nowMillis) : 0;
+  }
+
   /** Unlimited intake during a slow checkpoint would make the next checkpoint slower still. */
   boolean isCheckpointSlow(long nowMillis) {
     return (!isIdle() || isSinkBehind())

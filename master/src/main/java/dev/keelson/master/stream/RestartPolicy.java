@@ -1,15 +1,19 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.plan.Failure;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides whether and when a stream job restarts. Data errors, other task errors and worker crashes
- * have separate limits. An unreachable server or a silent worker never fails the job.
+ * have separate limits. An unreachable server never fails the job, and a silent worker counts only
+ * once it is LOST.
  *
  * <p>A crash counts only if the job could have shown progress. An execution that starts while the
  * sinks are behind can take no checkpoint and reads no input, so its crashes are not recorded.
@@ -21,6 +25,14 @@ final class RestartPolicy {
   private static final int MAX_DATA_ERROR_COUNT = 2;
 
   private static final int MAX_TASK_ERROR_COUNT = 10;
+
+  /** An execution may complete a few checkpoints before it needs the storage or more disk space. */
+  private static final long MIN_STABLE_MILLIS = 30_000;
+
+  private static final int MIN_STABLE_CHECKPOINT_COUNT = 3;
+
+  /** It exceeds the pauses that a job tolerates, and doubles while moves do not help. */
+  private static final long MIN_STORAGE_TIMEOUT_MILLIS = 30_000;
 
   /** Of worker crashes with no progress between them. */
   private static final int MAX_CRASH_COUNT = 5;
@@ -40,17 +52,38 @@ final class RestartPolicy {
 
   private final Deque<Long> dataErrorTimes = new ArrayDeque<>();
   private final Deque<Long> taskErrorTimes = new ArrayDeque<>();
+  // The silent workers that the job has left since its last progress.
+  private final Set<String> silencedWorkerIds = new LinkedHashSet<>();
   private int relocationCountSinceProgress;
   private int crashCount;
   private long outageStartMillis = Long.MAX_VALUE;
   private int restartCountSinceProgress;
+  private long diskFailureStartMillis = Long.MAX_VALUE;
+  private long lastRestartMillis = Long.MIN_VALUE / 2;
+  private int progressCountSinceRestart;
+  // Since the last stable execution.
+  private int outageRestartCount;
+  private int storageTimeoutCount;
+  private boolean isOutageRestart;
 
   /** Returns the job's failure if {@code failure} exceeds its limit. */
-  Optional<Failure> recordTaskFailure(Failure failure, long nowMillis) {
+  Optional<Failure> recordTaskFailure(Failure failure, int workerCount, long nowMillis) {
+    ErrorCode code = FailureCodec.getErrorCode(failure);
+    if (code == ErrorCode.LOCAL_DISK_FAILURE) {
+      // Another job may hold the space for a while.
+      diskFailureStartMillis = Math.min(diskFailureStartMillis, nowMillis);
+      isOutageRestart = true;
+      return nowMillis - diskFailureStartMillis >= WINDOW_MILLIS
+          ? Optional.of(failure)
+          : Optional.empty();
+    }
     boolean isExhausted =
-        switch (FailureCodec.getErrorCode(failure).getCategory()) {
+        switch (code.getCategory()) {
           case EXTERNAL -> false;
-          case REQUEST, DATA -> recordEvent(dataErrorTimes, nowMillis) >= MAX_DATA_ERROR_COUNT;
+          case REQUEST, DATA ->
+              recordEvent(dataErrorTimes, nowMillis)
+                  >= MAX_DATA_ERROR_COUNT
+                      + WorkerSpecificErrors.countExtraAttempts(code, workerCount);
           case RESOURCE, INTERNAL -> recordEvent(taskErrorTimes, nowMillis) >= MAX_TASK_ERROR_COUNT;
         };
     return isExhausted ? Optional.of(failure) : Optional.empty();
@@ -71,28 +104,62 @@ final class RestartPolicy {
   /**
    * Records that an outage of a server, not a crash, has kept an execution from making progress.
    * Returns whether it has lasted long enough to try another worker.
+   *
+   * @param stallMillis for how long the execution had been waiting for its checkpoint
    */
-  boolean recordOutage(long nowMillis) {
+  boolean recordOutage(long stallMillis, long nowMillis) {
     crashCount = 0;
-    outageStartMillis = Math.min(outageStartMillis, nowMillis);
+    isOutageRestart = true;
+    outageStartMillis = Math.min(outageStartMillis, nowMillis - stallMillis);
     return nowMillis - outageStartMillis >= ReaderRelocationPolicy.ISOLATED_READER_DELAY_MILLIS;
   }
 
-  void recordRelocation() {
-    relocationCountSinceProgress++;
+  /** Returns how long a worker's request to the storage may be unanswered before the job moves. */
+  long getStorageTimeoutMillis() {
+    return computeBackoff(MIN_STORAGE_TIMEOUT_MILLIS, WINDOW_MILLIS, storageTimeoutCount);
   }
 
-  void recordProgress() {
-    outageStartMillis = Long.MAX_VALUE;
+  void recordStorageTimeout() {
+    storageTimeoutCount++;
+  }
+
+  void recordRelocation(String workerId, boolean mayBeCrash) {
+    relocationCountSinceProgress++;
+    if (mayBeCrash) {
+      silencedWorkerIds.add(workerId);
+    }
+  }
+
+  /** Returns the job's failure if its tasks appear to silence the workers. */
+  Optional<Failure> recordLoss(String workerId) {
+    return silencedWorkerIds.remove(workerId) ? recordCrash(workerId) : Optional.empty();
+  }
+
+  /** Returns whether the execution is stable, which ends an outage. */
+  boolean recordProgress(long nowMillis) {
+    silencedWorkerIds.clear();
     crashCount = 0;
     restartCountSinceProgress = 0;
     relocationCountSinceProgress = 0;
+    if (++progressCountSinceRestart < MIN_STABLE_CHECKPOINT_COUNT
+        || nowMillis - lastRestartMillis < MIN_STABLE_MILLIS) {
+      return false;
+    }
+    outageStartMillis = Long.MAX_VALUE;
+    diskFailureStartMillis = Long.MAX_VALUE;
+    outageRestartCount = 0;
+    storageTimeoutCount = 0;
+    return true;
   }
 
   /** Counts a restart and returns its delay. */
-  long recordRestart() {
-    return computeBackoff(
-        MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, restartCountSinceProgress++);
+  long recordRestart(long nowMillis) {
+    lastRestartMillis = nowMillis;
+    progressCountSinceRestart = 0;
+    int doublingCount =
+        Math.max(restartCountSinceProgress++, isOutageRestart ? outageRestartCount++ : 0);
+    isOutageRestart = false;
+    return computeBackoff(MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, doublingCount);
   }
 
   /**

@@ -76,6 +76,14 @@ public final class StreamCoordinator {
 
   public synchronized void handleWorkerState(String workerId, WorkerState state, long nowMillis) {
     workers.setWorkerState(workerId, state, nowMillis);
+    if (state == WorkerState.LOST) {
+      jobs.values().forEach(job -> job.handleWorkerLoss(workerId));
+    }
+  }
+
+  /** Handles a worker's announcement of its orderly shutdown. */
+  public synchronized void handleWorkerStop(String workerId, long nowMillis) {
+    workers.stopWorker(workerId, nowMillis);
   }
 
   /** Moves stream tasks off a worker and places no more there, or ends that. */

@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
 import dev.keelson.master.stream.WorkerPool.Health;
@@ -44,6 +45,9 @@ final class StreamJob {
   /** How long a worker whose control connection ended has to register again. */
   private static final long RECONNECTION_TIMEOUT_MILLIS = 200;
 
+  /** After this time a drain gives up the checkpoint that its worker may be blocking. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 30_000;
+
   /** After this time a stop gives up its last checkpoint. */
   private static final long STOP_TIMEOUT_MILLIS = 30_000;
 
@@ -77,6 +81,7 @@ final class StreamJob {
   private final RestartPolicy restartPolicy = new RestartPolicy();
   private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
   private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
+  private final RebalancePolicy rebalancePolicy = new RebalancePolicy();
   private final SpareWarmer spareWarmer;
   private final long adoptionDeadlineMillis;
 
@@ -87,7 +92,7 @@ final class StreamJob {
 
   private StreamPlacement lastPlacement = StreamPlacement.getDefaultInstance();
 
-  // The workers that had a full disk or an unreachable server since the job last made progress.
+  // The workers that had a problem with a disk, mount or server since the last stable execution.
   private final Set<String> avoidedWorkerIds = new HashSet<>();
 
   private long executionCount;
@@ -203,8 +208,8 @@ final class StreamJob {
     execution.addReport(report);
     if (report.hasFailure()) {
       ErrorCode code = FailureCodec.getErrorCode(report.getFailure());
-      if (code == ErrorCode.LOCAL_DISK_FAILURE) {
-        avoidedWorkerIds.add(workerId);
+      if (code == ErrorCode.LOCAL_DISK_FAILURE || WorkerSpecificErrors.includesCode(code)) {
+        avoidWorker(workerId);
       } else if (!report.getUnreachableWorkerId().isEmpty()) {
         brokenPathPolicy.recordBrokenPath(
             workerId,
@@ -212,23 +217,42 @@ final class StreamJob {
             lastPlacement.getSlotsCount(),
             workers,
             nowMillis);
-      } else if (code == ErrorCode.SERVICE_UNAVAILABLE && restartPolicy.recordOutage(nowMillis)) {
+      } else if (code == ErrorCode.SERVICE_UNAVAILABLE
+          && restartPolicy.recordOutage(checkpoints.getCollectionMillis(nowMillis), nowMillis)) {
         // The server may be unreachable from this worker only.
-        avoidedWorkerIds.add(workerId);
-        if (!workers.hasUsableWorkerOutside(avoidedWorkerIds)) {
-          avoidedWorkerIds.retainAll(Set.of(workerId));
-        }
+        avoidWorker(workerId);
       }
-      failure = restartPolicy.recordTaskFailure(report.getFailure(), nowMillis).orElse(null);
+      failure =
+          restartPolicy
+              .recordTaskFailure(report.getFailure(), workers.getWorkerCount(), nowMillis)
+              .orElse(null);
       restartExecution(
           "a task on worker %s failed: %s".formatted(workerId, report.getFailure().getMessage()),
           nowMillis);
+    } else if (Math.min(
+                report.getStorageSilenceMillis(), checkpoints.getCollectionMillis(nowMillis))
+            >= restartPolicy.getStorageTimeoutMillis()
+        && workers.hasUsableWorkerOutside(Set.of(workerId))) {
+      restartPolicy.recordStorageTimeout();
+      avoidWorker(workerId);
+      restartExecution("the storage does not answer worker " + workerId, nowMillis);
     }
   }
 
+  private void avoidWorker(String workerId) {
+    avoidedWorkerIds.add(workerId);
+    if (!workers.hasUsableWorkerOutside(avoidedWorkerIds)) {
+      avoidedWorkerIds.retainAll(Set.of(workerId));
+    }
+  }
+
+  void handleWorkerLoss(String workerId) {
+    restartPolicy.recordLoss(workerId).ifPresent(cause -> failure = cause);
+  }
+
   void handleDecision(long checkpointId, long nowMillis) {
-    if (checkpoints.handleDecision(checkpointId, nowMillis)) {
-      restartPolicy.recordProgress();
+    if (checkpoints.handleDecision(checkpointId, nowMillis)
+        && restartPolicy.recordProgress(nowMillis)) {
       avoidedWorkerIds.clear();
     }
   }
@@ -296,15 +320,16 @@ final class StreamJob {
     int slotCount = parallelismPolicy.chooseSlotCount(usableSlotCount);
     StreamPlacement placement =
         workers.choosePlacement(
-            slotCount,
-            lastPlacement,
-            List.of(
-                avoidedWorkerIds,
-                readerRelocationPolicy.getAvoidedWorkerIds(),
-                brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis)),
-            spareWarmer::isWarm);
+            slotCount, lastPlacement, listAvoidedWorkerIdSets(nowMillis), spareWarmer::isWarm);
     StreamCommand.Builder command = createDeploymentCommand(placement);
     broadcastCommand(setExecution(command.getExecution(), placement), command);
+  }
+
+  private List<Set<String>> listAvoidedWorkerIdSets(long nowMillis) {
+    return List.of(
+        avoidedWorkerIds,
+        readerRelocationPolicy.getAvoidedWorkerIds(),
+        brokenPathPolicy.listAvoidedWorkerIds(workers, nowMillis));
   }
 
   private StreamCommand.Builder createDeploymentCommand(StreamPlacement placement) {
@@ -336,7 +361,7 @@ final class StreamJob {
     cancelExecution();
     restartCount++;
     lastRestartCause = cause;
-    startTimeMillis = nowMillis + restartPolicy.recordRestart();
+    startTimeMillis = nowMillis + restartPolicy.recordRestart(nowMillis);
   }
 
   /** Ends the execution if one of its workers has been unusable for too long. */
@@ -347,9 +372,8 @@ final class StreamJob {
         continue;
       }
       if (health == Health.SUSPECT) {
-        restartPolicy.recordRelocation();
-      } else if (state == State.RUNNING
-          && !checkpoints.isSinkBehind()
+        restartPolicy.recordRelocation(slot.getWorkerId(), !checkpoints.isSinkBehind());
+      } else if (!checkpoints.isSinkBehind()
           && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
         failure = restartPolicy.recordCrash(slot.getWorkerId()).orElse(null);
       }
@@ -362,13 +386,16 @@ final class StreamJob {
     long durationMillis = nowMillis - workers.getUnhealthySinceMillis(slot);
     return switch (health) {
       case HEALTHY -> false;
-      case RESTARTED -> true;
+      case RESTARTED, STOPPED -> true;
       case UNREGISTERED -> nowMillis >= adoptionDeadlineMillis;
       case DISCONNECTED -> durationMillis >= RECONNECTION_TIMEOUT_MILLIS;
       case SUSPECT ->
           durationMillis >= restartPolicy.getRelocationDelayMillis()
               && workers.getUsableSlotCount() > 0;
-      case DRAINING -> checkpoints.isIdle() && workers.getUsableSlotCount() > 0;
+      case DRAINING ->
+          (checkpoints.isIdle()
+                  || checkpoints.getCollectionMillis(nowMillis) >= DRAIN_TIMEOUT_MILLIS)
+              && workers.getUsableSlotCount() > 0;
     };
   }
 
@@ -412,9 +439,19 @@ final class StreamJob {
         readerRelocationPolicy.checkReaders(current, workers, nowMillis);
     if (relocationCause.isPresent()) {
       restartExecution(relocationCause.get(), nowMillis);
-    } else if (parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)) {
+    } else if (parallelismPolicy.sampleLoad(current, workers.getUsableSlotCount(), nowMillis)
+        || rebalancePolicy.sampleBalance(
+            isImbalanced(current.getPlacement(), nowMillis), nowMillis)) {
       cancelExecution();
     }
+  }
+
+  /** Returns whether the job lacks slots that other workers have free. */
+  private boolean isImbalanced(StreamPlacement placement, long nowMillis) {
+    return (workers.isOvercommitted(placement)
+            || placement.getSlotsCount()
+                < parallelismPolicy.chooseSlotCount(workers.getUsableSlotCount()))
+        && workers.hasFreeSlotOutside(listAvoidedWorkerIdSets(nowMillis));
   }
 
   private StreamCommand.Builder createBarrierCommand() {

@@ -24,6 +24,8 @@ final class WorkerPool {
     UNREGISTERED,
     SUSPECT,
     DISCONNECTED,
+    /** The worker has announced an orderly shutdown. */
+    STOPPED,
     RESTARTED,
     DRAINING
   }
@@ -51,6 +53,10 @@ final class WorkerPool {
     setHealth(workerId, Health.DISCONNECTED, nowMillis);
   }
 
+  void stopWorker(String workerId, long nowMillis) {
+    setHealth(workerId, Health.STOPPED, nowMillis);
+  }
+
   void setWorkerState(String workerId, WorkerState state, long nowMillis) {
     setHealth(workerId, state == WorkerState.ALIVE ? Health.HEALTHY : Health.SUSPECT, nowMillis);
   }
@@ -65,8 +71,11 @@ final class WorkerPool {
 
   private void setHealth(String workerId, Health health, long nowMillis) {
     Worker worker = workers.get(workerId);
-    // Only a registration ends DISCONNECTED.
-    if (worker != null && worker.health != Health.DISCONNECTED && worker.health != health) {
+    // Only a registration ends DISCONNECTED and STOPPED.
+    if (worker != null
+        && worker.health != Health.DISCONNECTED
+        && worker.health != Health.STOPPED
+        && worker.health != health) {
       worker.health = health;
       worker.unhealthySinceMillis = nowMillis;
     }
@@ -98,6 +107,28 @@ final class WorkerPool {
   boolean hasUsableWorkerOutside(Set<String> workerIds) {
     return listUsableWorkers().stream()
         .anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
+  }
+
+  int getWorkerCount() {
+    return workers.size();
+  }
+
+  boolean hasFreeSlotOutside(List<Set<String>> workerIdSets) {
+    return listUsableWorkers().stream()
+        .filter(worker -> getReservedSlotCount(worker.getWorkerId()) < worker.getSlotCount())
+        .anyMatch(
+            worker -> workerIdSets.stream().noneMatch(ids -> ids.contains(worker.getWorkerId())));
+  }
+
+  /** Returns whether a worker of {@code placement} has more reserved slots than it has slots. */
+  boolean isOvercommitted(StreamPlacement placement) {
+    return placement.getSlotsList().stream()
+        .anyMatch(
+            slot -> {
+              Worker worker = workers.get(slot.getWorkerId());
+              return worker != null
+                  && getReservedSlotCount(slot.getWorkerId()) > worker.descriptor.getSlotCount();
+            });
   }
 
   Set<String> getReservedWorkerIds() {

@@ -55,6 +55,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   long sinkUnavailableUntilMillis;
   long maxLagMillis;
 
+  private final JobPlan plan;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequenceNumber));
@@ -68,7 +69,15 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   private long epoch = 1;
 
   SimulatedStreamCluster(long seed, int workerCount) {
+    this(seed, workerCount, 0);
+  }
+
+  /** A {@code parallelism} of 0 is chosen automatically. */
+  SimulatedStreamCluster(long seed, int workerCount, int parallelism) {
     super(seed);
+    JobPlan.Builder builder = PLAN.toBuilder();
+    builder.getStreamBuilder().getSettingsBuilder().setParallelism(parallelism);
+    plan = builder.build();
     coordinator = new StreamCoordinator(epoch);
     for (int index = 0; index < workerCount; index++) {
       workers.add(new SimulatedStreamWorker(this, "worker-" + index));
@@ -160,7 +169,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
     StreamCoordinator restored = new StreamCoordinator(epoch + 1);
     restored.addJob(
         new StreamJobDefinition(
-            JOB_ID, PLAN, "jobs/job", log.get(checkpointId), checkpointId, true),
+            JOB_ID, plan, "jobs/job", log.get(checkpointId), checkpointId, true),
         timeMillis);
     workers.stream()
         .filter(worker -> getStatus().workerIds().contains(worker.workerId))
@@ -207,7 +216,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   private void addJob(boolean isRecovered) {
     coordinator.addJob(
         new StreamJobDefinition(
-            JOB_ID, PLAN, "jobs/job", log.getLast(), publishedCheckpointId, isRecovered),
+            JOB_ID, plan, "jobs/job", log.getLast(), publishedCheckpointId, isRecovered),
         timeMillis);
   }
 

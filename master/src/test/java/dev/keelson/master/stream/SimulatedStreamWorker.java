@@ -127,6 +127,7 @@ public final class SimulatedStreamWorker {
   String rack = "";
   long incarnation = 1;
   long snapshotDelayMillis = 20;
+  long restoreDelayMillis = 30;
   long pausedUntilMillis;
   long sourceOutageStartMillis = Long.MAX_VALUE;
   boolean isAlive = true;
@@ -188,7 +189,7 @@ public final class SimulatedStreamWorker {
       execution = started;
       runLater(
           started,
-          30,
+          restoreDelayMillis,
           () -> {
             started.isRestored = true;
             cluster.sendReport(this, started.createStatusReport().build());

@@ -1,5 +1,6 @@
 package dev.keelson.worker.control;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Parser;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.Heartbeat;
@@ -17,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class LeaderSession implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderSession.class);
   private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration STOP_ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(12);
   // The silence of the control connection is counted in replies on the heartbeat connection, two
   // per
@@ -116,6 +119,25 @@ public final class LeaderSession implements AutoCloseable {
     if (link != null && link.connection != null) {
       link.connection.send(message);
     }
+  }
+
+  /**
+   * Tells the leader that no task causes the coming shutdown. It blocks, outside the event loop.
+   */
+  public void announceStop() {
+    CountDownLatch sent = new CountDownLatch(1);
+    loop.execute(
+        () -> {
+          if (link == null || link.connection == null) {
+            sent.countDown();
+          } else {
+            var _ =
+                link.connection
+                    .sendTracked(WorkerMessage.newBuilder().setIsStopping(true).build(), List.of())
+                    .addListener(_ -> sent.countDown());
+          }
+        });
+    var _ = Uninterruptibles.awaitUninterruptibly(sent, STOP_ANNOUNCEMENT_TIMEOUT);
   }
 
   private void handleLeader(NodeAddress address, long epoch) {

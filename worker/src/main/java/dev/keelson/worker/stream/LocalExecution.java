@@ -26,6 +26,7 @@ final class LocalExecution implements StreamTask.Listener {
 
   private final ExecutionContext context;
   private final Consumer<StreamReport> reports;
+  private final StorageProbe storageProbe;
   private final List<StreamTask> tasks = new ArrayList<>();
   private final Map<StreamTaskId, TaskSnapshot> snapshots = new LinkedHashMap<>();
   private @Nullable StreamReport failureReport;
@@ -34,6 +35,7 @@ final class LocalExecution implements StreamTask.Listener {
   LocalExecution(ExecutionContext context, Consumer<StreamReport> reports) {
     this.context = context;
     this.reports = reports;
+    this.storageProbe = new StorageProbe(context);
   }
 
   ExecutionContext getContext() {
@@ -65,7 +67,11 @@ final class LocalExecution implements StreamTask.Listener {
     if (isStopped) {
       return;
     }
-    reports.accept(createStatusReport(tasks).build());
+    reports.accept(
+        createStatusReport(tasks)
+            .setStorageSilenceMillis(
+                context.sourceControl().isThrottled() ? storageProbe.measureSilenceMillis() : 0)
+            .build());
     long maxSilentCheckCount =
         context.services().workers().getPeerTimeout().dividedBy(StreamRuntime.STATUS_INTERVAL);
     for (var connection : context.network().getConnectionsByWorker().entrySet()) {

@@ -17,14 +17,15 @@ import dev.keelson.worker.runtime.WorkerServices;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -35,6 +36,7 @@ import java.util.stream.Collectors;
 public final class StreamRuntime implements AutoCloseable {
   private static final int MAX_REPORT_BYTES = Transport.MAX_FRAME_BYTES / 4 * 3;
   static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 
   private final WorkerServices services;
   private final Consumer<StreamReport> reports;
@@ -45,7 +47,8 @@ public final class StreamRuntime implements AutoCloseable {
   /** By job id. I/O threads read it. */
   private final Map<String, LocalExecution> executions = new ConcurrentHashMap<>();
 
-  private final Set<String> localStateJobIds = new HashSet<>();
+  private final LocalStateDirectories directories;
+  private Future<?> sweep = CompletableFuture.completedFuture(true);
 
   /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
   public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
@@ -55,6 +58,9 @@ public final class StreamRuntime implements AutoCloseable {
         .eventLoop()
         .scheduleRepeatedly(
             STATUS_INTERVAL, () -> executions.values().forEach(LocalExecution::reportStatus));
+    // Local copies are not synced to disk, so they must not outlive the process.
+    directories = new LocalStateDirectories(services.temporaryDirectory().resolve("stream"));
+    services.eventLoop().scheduleRepeatedly(SWEEP_INTERVAL, this::startSweep);
   }
 
   /** Replaces an oversized report by a failure, because its frame would close the connection. */
@@ -89,14 +95,15 @@ public final class StreamRuntime implements AutoCloseable {
 
   /** Returns the jobs whose local state {@link #removeJob} has yet to delete. */
   public Set<String> getLocalStateJobIds() {
-    return Set.copyOf(localStateJobIds);
+    return directories.getJobIds();
   }
 
   public void handleCommand(StreamCommand command) {
     ExecutionId id = command.getExecution();
     LocalExecution execution = findExecution(id).orElse(null);
     if (execution == null) {
-      if (command.hasDeployment()) {
+      // Another thread of the leader sends the end of a job, which can overtake a deployment.
+      if (command.hasDeployment() && !directories.hasRecentlyEnded(id.getJobId())) {
         deployExecution(id, command.getDeployment());
       }
       return;
@@ -116,15 +123,21 @@ public final class StreamRuntime implements AutoCloseable {
   /** Stops the tasks of an ended job and deletes its local state. */
   public void removeJob(String jobId) {
     cancelExecution(jobId);
-    localStateJobIds.remove(jobId);
-    stateExecutor.execute(() -> LocalDisk.deleteRecursively(getLocalDirectory(jobId)));
+    directories.removeJob(jobId);
+    startSweep();
+  }
+
+  private void startSweep() {
+    if (sweep.isDone()) {
+      sweep = stateExecutor.submit(directories::deleteUnusedDirectories);
+    }
   }
 
   private void deployExecution(ExecutionId id, StreamDeployment deployment) {
     cancelExecution(id.getJobId());
     StreamTopology topology = new StreamTopology(deployment.getPlan(), deployment.getPlacement());
-    localStateJobIds.add(id.getJobId());
-    Path localDirectory = getLocalDirectory(id.getJobId());
+
+    Path localDirectory = directories.addJob(id.getJobId());
     ExecutionContext context =
         new ExecutionContext(
             id,
@@ -170,11 +183,6 @@ public final class StreamRuntime implements AutoCloseable {
   private Optional<LocalExecution> findExecution(ExecutionId id) {
     return Optional.ofNullable(executions.get(id.getJobId()))
         .filter(execution -> execution.getContext().id().equals(id));
-  }
-
-  /** Local copies are not synced to disk, so they must not outlive the process. */
-  private Path getLocalDirectory(String jobId) {
-    return services.temporaryDirectory().resolve("stream").resolve(jobId);
   }
 
   /** Stops all tasks. The event loop has ended. */

@@ -1,0 +1,47 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.control.AttemptId;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reruns use a quarter of the slots while another job waits. All durations are simulated. */
+class RecoveryBudgetSimulationTest {
+  @ParameterizedTest
+  @CsvSource({"1000, false", "1000, true", "16, false"})
+  void limitsReruns(int otherTaskCount, boolean killsLeader) {
+    SimulatedCluster cluster = new SimulatedCluster(11, 10, 1, 1);
+    JobShape shape = new JobShape();
+    int maps = shape.addStage(300, 30_000, 1_000);
+    int slow = shape.addStage(1, 5_000_000, 1_000);
+    shape.addStage(4, 100, 0, JobShape.shuffle(maps), JobShape.shuffle(slow));
+    SimulatedJob job =
+        cluster.submitJob(
+            shape, Map.of("job.weight", "10", "batch.lineage-checkpoint.mode", "off"));
+    cluster.waitUntil(() -> job.finishedRunCounts.size() == 300);
+    cluster.submitJob(JobShape.createChain(1, otherTaskCount, 60_000));
+    cluster.advanceTime(1_000);
+    Set<Integer> rerunIndexes = new HashSet<>();
+    cluster.assignmentListener =
+        assignment -> {
+          AttemptId id = assignment.getAttempt();
+          if (id.getStage().getJobId().equals(job.id) && id.getStage().getStageId() == maps) {
+            rerunIndexes.add(id.getTaskIndex());
+          }
+        };
+
+    if (killsLeader) {
+      cluster.killLeader();
+    }
+    cluster.destroyWorker(
+        cluster.hosts.stream().filter(host -> !host.outputs.isEmpty()).findFirst().orElseThrow(),
+        false);
+    cluster.advanceTime(20_000);
+
+    assertThat(rerunIndexes).hasSizeBetween(1, 3);
+  }
+}

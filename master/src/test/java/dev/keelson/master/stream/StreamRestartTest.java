@@ -1,0 +1,168 @@
+package dev.keelson.master.stream;
+
+import static dev.keelson.master.stream.SimulatedStreamCluster.INTERVAL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.protocol.control.WorkerState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a stream job leaves a worker, and when it fails. */
+final class StreamRestartTest {
+  private SimulatedStreamCluster cluster = new SimulatedStreamCluster(1, 8);
+
+  @BeforeEach
+  void reachSteadyState() {
+    cluster.runFor(40_000);
+  }
+
+  @Test
+  void leavesWorkerWithoutStorageAlthoughCheckpointsComplete() {
+    SimulatedStreamWorker worker = cluster.findBusyWorker();
+
+    for (int count = 0; count < 5; count++) {
+      worker.failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
+      cluster.runFor(4_000);
+    }
+
+    assertThat(cluster.getStatus().workerIds()).isNotEmpty().doesNotContain(worker.workerId);
+  }
+
+  @Test
+  void leavesWorkerAtTheFirstFailureAfterAStall() {
+    SimulatedStreamWorker worker = cluster.findBusyWorker();
+    worker.snapshotDelayMillis = 600_000;
+    cluster.runFor(20_000);
+
+    worker.failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
+
+    assertRecovery();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACCESS_DENIED", "PATH_NOT_FOUND"})
+  void leavesWorkerWithABrokenMount(ErrorCode code) {
+    failRepeatedly(List.of(cluster.findBusyWorker()), code, 5_000);
+
+    assertRecovery();
+  }
+
+  @Test
+  void waitsForDiskSpaceForTenMinutes() {
+    failRepeatedly(cluster.workers, ErrorCode.LOCAL_DISK_FAILURE, 500_000);
+    assertRecovery();
+    failRepeatedly(cluster.workers, ErrorCode.LOCAL_DISK_FAILURE, 500_000);
+    assertThat(cluster.endAction).isNull();
+
+    failRepeatedly(cluster.workers, ErrorCode.LOCAL_DISK_FAILURE, 110_000);
+
+    assertFailure("LOCAL_DISK_FAILURE");
+  }
+
+  @Test
+  void leavesDrainingWorkerThatBlocksTheCheckpoint() {
+    SimulatedStreamWorker worker = cluster.findBusyWorker();
+    worker.snapshotDelayMillis = 600_000;
+    cluster.runFor(2_000);
+
+    cluster.coordinator.setWorkerDraining(worker.workerId, true);
+
+    assertRecovery();
+  }
+
+  @Test
+  void failsJobThatCrashesWorkersDuringItsRestore() {
+    cluster.workers.forEach(worker -> worker.restoreDelayMillis = 600_000);
+
+    for (int count = 0; count < 5; count++) {
+      cluster.killWorker(cluster.findBusyWorker(), 1_000);
+      cluster.runFor(5_000);
+    }
+
+    assertFailure("WORKER_CRASHED");
+  }
+
+  @Test
+  void failsJobThatSilencesItsWorkers() {
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
+    cluster.runFor(2_000);
+
+    for (int count = 0; count < 5; count++) {
+      String workerId = cluster.getStatus().workerIds().getFirst();
+      cluster.coordinator.handleWorkerState(workerId, WorkerState.SUSPECT, cluster.getTimeMillis());
+      cluster.runFor(32_000);
+      cluster.coordinator.handleWorkerState(workerId, WorkerState.LOST, cluster.getTimeMillis());
+    }
+    cluster.runFor(1_000);
+
+    assertFailure("WORKER_CRASHED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void spreadsTasksAgainAfterAPauseOfAllWorkers(int parallelism) {
+    cluster = new SimulatedStreamCluster(1, 4, parallelism);
+    reachSteadyState();
+    for (int index = 0; index < cluster.workers.size(); index++) {
+      cluster.pauseWorker(cluster.workers.get(index), 10_000 + 300L * index);
+    }
+
+    assertRecovery();
+
+    assertThat(cluster.workers)
+        .allMatch(worker -> cluster.coordinator.getReservedSlotCount(worker.workerId) <= 2);
+    assertThat(cluster.getStatus().parallelism()).isEqualTo(ParallelismPolicy.INITIAL_SLOT_COUNT);
+  }
+
+  @Test
+  void countsNoOrderlyStopAsACrash() {
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
+
+    for (int count = 0; count < 10; count++) {
+      SimulatedStreamWorker worker = cluster.findBusyWorker();
+      cluster.coordinator.handleWorkerStop(worker.workerId, cluster.getTimeMillis());
+      cluster.killWorker(worker, 1_000);
+      cluster.runFor(5_000);
+    }
+
+    assertThat(cluster.endAction).isNull();
+  }
+
+  @Test
+  void leavesWorkerThatTheStorageDoesNotAnswer() {
+    SimulatedStreamWorker worker = cluster.findBusyWorker();
+    worker.snapshotDelayMillis = 600_000;
+    cluster.runFor(35_000);
+
+    cluster.sendReport(
+        worker, worker.getState().getFirst().toBuilder().setStorageSilenceMillis(30_000).build());
+
+    assertRecovery();
+  }
+
+  private void failRepeatedly(
+      List<SimulatedStreamWorker> workers, ErrorCode code, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 20) {
+      workers.forEach(worker -> worker.failTasks(code, ""));
+      cluster.runFor(20);
+    }
+  }
+
+  private void assertRecovery() {
+    cluster.runFor(50_000);
+    assertThat(cluster.endAction).isNull();
+    assertThat(cluster.getLagMillis()).isLessThan(INTERVAL_MILLIS);
+  }
+
+  private void assertFailure(String code) {
+    assertThat(cluster.endAction)
+        .isInstanceOfSatisfying(
+            StreamAction.FailJob.class,
+            action -> assertThat(action.failure().getCode()).isEqualTo(code));
+  }
+}
