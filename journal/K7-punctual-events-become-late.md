@@ -16,5 +16,5 @@ local times, and a keyed sink without a retention has no late events.
 Two related cases are fixed: [records that a failed follower hides](billing-1-unwritable-partition-idle.md), and a stored watermark in the
 future that stopped one partition from holding the others back.
 
-**Test.** `WatermarkTrackerTest.keepsWindowOpenAfterWrongTimeInThePast`, which is expected to fail, and
+**Test.** `system-tests/known-issues/run K7`, which is expected to fail, and
 `WatermarksTest.discardsStoredPartitionWatermarkInTheFuture`.

@@ -30,9 +30,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -138,6 +140,33 @@ class KafkaCommitFaultTest {
 
     ids.addAll(readIds());
     assertThat(ids.stream().sorted().toList()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void resendsThePartitionThatAnOperatorHasAborted() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingCommit(commit);
+    TopicPartition partition = new TopicPartition(topic, 1);
+    ProducerState producer =
+        admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .getFirst();
+    admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                partition,
+                producer.producerId(),
+                (short) producer.producerEpoch(),
+                producer.coordinatorEpoch().orElse(0)))
+        .all()
+        .get();
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class SourceFilter implements MalformedRecordHandler {
     this.fragment = fragment;
     this.expiredTimes = fragment.findExpiredTimes();
     this.hasExpiredTimes = !expiredTimes.isEmpty();
-    this.watermarks = new WatermarkTracker(source, InstantSource.system());
+    this.watermarks = new WatermarkTracker(source, InstantSource.system(), System::nanoTime);
     this.sourceIndex = sourceIndex;
     this.deadLetterIndex = deadLetterIndex;
   }

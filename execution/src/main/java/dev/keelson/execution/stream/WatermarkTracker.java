@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Tracks the watermark and the idleness of each partition of one reader. The leader combines the
@@ -37,6 +38,8 @@ public final class WatermarkTracker {
 
   /** An idle partition's reader looks at least this often whether it is still writable. */
   private static final long IDLE_DISCOVERY_INTERVAL_MILLIS = 1000;
+
+  private static final long MIN_CLOCK_STEP_MILLIS = 500;
 
   private static final class Partition {
     /** The latest event time that is not ahead of the clock. */
@@ -99,17 +102,44 @@ public final class WatermarkTracker {
 
   private final SourceNode source;
   private final InstantSource clock;
+  private final LongSupplier monotonicNanos;
   private final Map<String, Partition> partitions = new TreeMap<>();
   private Map<String, PendingEventTimes> restoredTimes = Map.of();
   private boolean isIdlenessOutdated;
+  private long clockOffsetMillis;
   private int tablePartitionCount;
   private long sampleTimeMillis = NO_TIME;
   private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private long recoveryTimeMillis = NO_TIME;
 
-  WatermarkTracker(SourceNode source, InstantSource clock) {
+  WatermarkTracker(SourceNode source, InstantSource clock, LongSupplier monotonicNanos) {
     this.source = source;
     this.clock = clock;
+    this.monotonicNanos = monotonicNanos;
+    clockOffsetMillis = computeClockOffset(clock.millis());
+  }
+
+  private long computeClockOffset(long nowMillis) {
+    return nowMillis - TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong());
+  }
+
+  /** Restarts the timers after a step of the wall clock, which would lengthen or shorten them. */
+  private void handleClockStep(long nowMillis) {
+    long previousOffsetMillis = clockOffsetMillis;
+    clockOffsetMillis = computeClockOffset(nowMillis);
+    if (Math.abs(clockOffsetMillis - previousOffsetMillis) < MIN_CLOCK_STEP_MILLIS) {
+      return;
+    }
+    if (sampleTimeMillis != NO_TIME) {
+      sampleTimeMillis = nowMillis;
+    }
+    if (recoveryTimeMillis != NO_TIME) {
+      recoveryTimeMillis += clockOffsetMillis - previousOffsetMillis;
+    }
+    for (Partition partition : partitions.values()) {
+      partition.activeTimeMillis = nowMillis;
+      partition.emptyTimeMillis = NO_TIME;
+    }
   }
 
   /** Takes over the pending times of the restored checkpoint, before any event or status. */
@@ -141,6 +171,7 @@ public final class WatermarkTracker {
   /** Advances the watermarks as far as {@code status} allows. */
   public void recordStatus(ReaderStatus status) {
     long nowMillis = clock.millis();
+    handleClockStep(nowMillis);
     tablePartitionCount = status.tablePartitionCount();
     if (!status.isReachable() || status.partitions().containsValue(PartitionState.UNWRITABLE)) {
       recoveryTimeMillis = nowMillis + RECOVERY_DELAY_MILLIS;

@@ -23,6 +23,7 @@ final class WatermarkTrackerTest {
   private static final String PARTITION = "events-0";
 
   private long nowSeconds = 1000;
+  private long clockStepSeconds;
   private WatermarkTracker tracker = createTracker(0);
 
   @ParameterizedTest
@@ -159,6 +160,21 @@ final class WatermarkTrackerTest {
     assertThat(getWatermarkSeconds()).isEqualTo(898);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-600, 600})
+  void measuresTimeoutsAcrossClockStep(long stepSeconds) {
+    addEvents(100);
+    recordStatus(PartitionState.BEHIND, 999, false);
+    clockStepSeconds = stepSeconds;
+    nowSeconds += stepSeconds + 10;
+
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isFalse();
+    assertThat(getWatermarkSeconds()).isEqualTo(98);
+    assertThat(tracker.getProgress().hasMaxWatermarkMicros()).isTrue();
+    nowSeconds += 60;
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isTrue();
+  }
+
   @Test
   void waitsForProducersAfterOutage() {
     recordStatus(PartitionState.BEHIND, nowSeconds, false);
@@ -176,7 +192,8 @@ final class WatermarkTrackerTest {
             .setWatermarkDelayMicros(2_000_000)
             .setMaxClockSkewMillis(skewSeconds * 1000)
             .build(),
-        () -> Instant.ofEpochSecond(nowSeconds));
+        () -> Instant.ofEpochSecond(nowSeconds),
+        () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
   }
 
   private void addEvents(long... timesSeconds) {

@@ -185,7 +185,7 @@ record HangingTransactions(
     TopicLayout layout = table.readLayout(admin);
     if (!layout.leaderlessPartitions().isEmpty()) {
       throw createOutageError(
-          "partition %d has no leader"
+          "partition %d is offline, because no broker leads it"
               .formatted(layout.leaderlessPartitions().getFirst().partition()));
     }
     return layout;

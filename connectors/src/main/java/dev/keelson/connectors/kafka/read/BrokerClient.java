@@ -26,7 +26,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
@@ -44,6 +43,7 @@ public final class BrokerClient implements AutoCloseable {
    */
   private static final long MAX_BATCH_BYTES = 100 << 20;
 
+  private final MonotonicTime time = new MonotonicTime();
   private final Metrics metrics = new Metrics();
   private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
@@ -62,7 +62,7 @@ public final class BrokerClient implements AutoCloseable {
             new ClusterResourceListeners()) {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            metadataRequestTimeMillis = System.currentTimeMillis();
+            metadataRequestTimeMillis = time.milliseconds();
             return MetadataRequest.Builder.forTopicNames(List.of(topic), false);
           }
 
@@ -85,11 +85,11 @@ public final class BrokerClient implements AutoCloseable {
                 configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG) + MAX_BATCH_BYTES),
             configuration.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
             metrics,
-            Time.SYSTEM,
+            time,
             "keelson",
             Map.of(),
             false,
-            ClientUtils.createChannelBuilder(configuration, Time.SYSTEM, logContext),
+            ClientUtils.createChannelBuilder(configuration, time, logContext),
             logContext);
     client =
         new NetworkClient(
@@ -104,7 +104,7 @@ public final class BrokerClient implements AutoCloseable {
             configuration.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
             configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
             configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
-            Time.SYSTEM,
+            time,
             true,
             apiVersions,
             logContext,
@@ -118,7 +118,9 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Returns when the current metadata was requested. */
   long getDiscoveryTimeMillis() {
-    return discoveryTimeMillis;
+    return discoveryTimeMillis == ReaderStatus.UNKNOWN_TIME
+        ? ReaderStatus.UNKNOWN_TIME
+        : time.toWallClockMillis(discoveryTimeMillis);
   }
 
   Metadata getMetadata() {
@@ -128,7 +130,7 @@ public final class BrokerClient implements AutoCloseable {
   /** Returns whether a request can be sent now, and otherwise starts to connect. */
   boolean prepareConnection(Node broker) {
     NetworkClientUtils.maybeThrowAuthFailure(client, broker);
-    return client.ready(broker, Time.SYSTEM.milliseconds());
+    return client.ready(broker, time.milliseconds());
   }
 
   /** Requires a connection to {@code broker} that is ready. */
@@ -142,7 +144,7 @@ public final class BrokerClient implements AutoCloseable {
       AbstractRequest.Builder<?> request,
       Consumer<ClientResponse> callback,
       int timeoutMillis) {
-    long nowMillis = Time.SYSTEM.milliseconds();
+    long nowMillis = time.milliseconds();
     client.send(
         client.newClientRequest(
             broker.idString(), request, nowMillis, true, timeoutMillis, callback::accept),
@@ -172,7 +174,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   void pollNetwork(long timeoutMillis) {
-    client.poll(timeoutMillis, Time.SYSTEM.milliseconds());
+    client.poll(timeoutMillis, time.milliseconds());
     metadata.maybeThrowAnyException();
   }
 
