@@ -3,6 +3,7 @@ package dev.keelson.worker;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.formats.io.BufferPool;
+import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
@@ -315,7 +316,7 @@ public final class WorkerNode implements AutoCloseable {
     @Override
     public void handleMessage(MasterMessage message) {
       switch (message.getKindCase()) {
-        case DIRECTORY_UPDATE -> services.workers().applyUpdate(message.getDirectoryUpdate());
+        case DIRECTORY_UPDATE -> updateDirectory(message.getDirectoryUpdate());
         case TABLE_COPY_COMMAND -> copyRuntime.handleCommand(message.getTableCopyCommand());
         case BATCH_COMMAND -> batchRuntime.handleCommand(message.getBatchCommand());
         case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
@@ -324,6 +325,17 @@ public final class WorkerNode implements AutoCloseable {
         case JOB_RETENTION ->
             removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
+      }
+    }
+
+    private void updateDirectory(DirectoryUpdate update) {
+      WorkerDirectory workers = services.workers();
+      boolean followsRegistration = workers.getWorkerCount() == 0;
+      workers.applyUpdate(update);
+      if (followsRegistration) {
+        services
+            .eventLoop()
+            .scheduleOnce(workers.getPeerTimeout(), workers::suspectUnlistedWorkers);
       }
     }
 

@@ -20,6 +20,8 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -150,6 +152,10 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
                 .filter(registration -> registration.getWorker().getIncarnation() == incarnation));
   }
 
+  synchronized int getHeartbeatCount() {
+    return heartbeatCount;
+  }
+
   void waitForHeartbeats(int count) {
     waitUntil(() -> Optional.of(heartbeatCount).filter(actualCount -> actualCount >= count));
   }
@@ -178,6 +184,11 @@ final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
                 .filter(status -> status.getAttempt().equals(id))
                 .filter(status -> status.getState() == AttemptStatus.State.BLOCKED)
                 .findFirst());
+  }
+
+  /** Checks {@code path} after each heartbeat. */
+  void waitUntilDeleted(Path path) {
+    waitUntil(() -> Optional.of(path).filter(Files::notExists));
   }
 
   void waitUntilLost(AttemptId id) {

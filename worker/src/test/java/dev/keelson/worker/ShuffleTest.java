@@ -590,6 +590,22 @@ class ShuffleTest {
   }
 
   @Test
+  void deletesAnEvictedBroadcastAndFetchesItAgainForARerun() throws Exception {
+    TestStages job = new TestStages(1, 500_000, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.runMap(0, job, 0);
+      workers.sendSources(1, 0);
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      Path cachedFile = workers.listFiles("worker-1/temporary").getFirst();
+
+      workers.sendCommand(1, BatchCommand.newBuilder().addBroadcastEvictions(TestStages.MAP_STAGE));
+
+      assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
+      workers.leader.waitUntilDeleted(cachedFile);
+    }
+  }
+
+  @Test
   void fetchesAllPiecesAgainIfOneIsDamaged() throws Exception {
     TestStages job = new TestStages(3, 100_000, 1, true);
     try (TestWorkers workers = new TestWorkers(directory, 2)) {

@@ -195,11 +195,34 @@ class WorkerNodeTest {
       Path jobDirectory =
           Files.createDirectories(directory.resolve("worker-0/temporary/stream/ended-job"));
 
-      for (int count = 1; count < 120 && Files.exists(jobDirectory); count++) {
-        workers.leader.waitForHeartbeats(count);
-      }
+      workers.leader.waitUntilDeleted(jobDirectory);
 
       assertThat(jobDirectory).doesNotExist();
+    }
+  }
+
+  @Test
+  void forgetsWorkersThatDoNotRegisterWithTheNewLeader() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      workers.runMap(0, JOB, 0);
+      workers.stopWorker(1);
+      workers.leader.changeEpoch(0);
+      workers.follower.changeEpoch(2);
+      assertThat(workers.waitForRegistration(workers.follower, 0).getKnownWorkerCount())
+          .isEqualTo(2);
+      MasterMessage.Builder message = MasterMessage.newBuilder();
+      message
+          .getDirectoryUpdateBuilder()
+          .addEntriesBuilder()
+          .setWorker(workers.getWorker(0).getDescriptor());
+
+      workers.follower.sendMessage("worker-0", message);
+      // These take longer than the peer timeout.
+      workers.follower.waitForHeartbeats(workers.follower.getHeartbeatCount() + 18);
+      workers.follower.changeEpoch(3);
+
+      assertThat(workers.waitForRegistration(workers.follower, 0).getKnownWorkerCount())
+          .isEqualTo(1);
     }
   }
 }

@@ -233,6 +233,10 @@ public final class WorkerManager {
       nextTickMillis = nowMillis + Membership.TICK_INTERVAL_MILLIS / 2;
       membership.advanceTime(nowMillis).forEach(this::applyChange);
       updateSilentWorkers();
+      sessions.setSuspectTimeout(membership.getSuspectTimeoutMillis());
+      for (Member member : membership.getMembers()) {
+        sessions.setWorkerExcluded(member, scheduler.isWorkerExcluded(member.index()));
+      }
     }
     sessions.broadcastDirectoryChanges(nowMillis);
   }

@@ -38,13 +38,15 @@ final class WorkerSessions {
   }
 
   private final long epoch;
-  private final long suspectTimeoutMillis;
+  private final BitSet excludedWorkerIndexes = new BitSet();
   private final Map<String, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
   // The workers that got a stage of each batch job that started in this epoch.
   private final Map<String, BitSet> workerIndexesByJobId = new HashMap<>();
   private long nextBroadcastMillis;
+  private long suspectTimeoutMillis;
+  private boolean hasTimeoutChanged;
 
   WorkerSessions(long epoch, long suspectTimeoutMillis) {
     this.suspectTimeoutMillis = suspectTimeoutMillis;
@@ -55,7 +57,7 @@ final class WorkerSessions {
   void openSession(Member member, WorkerChannel connection, List<Member> members) {
     closeSession(member.getWorkerId());
     Session session = new Session(member.index(), connection, directoryChanges.size());
-    sendDirectory(session, members.stream().map(Member::toDirectoryEntry).toList());
+    sendDirectory(session, members.stream().map(this::createEntry).toList());
     sessionsByWorkerId.put(member.getWorkerId(), session);
     sessionsByIndex.put(member.index(), session);
   }
@@ -84,7 +86,28 @@ final class WorkerSessions {
   }
 
   void addDirectoryChange(Member member) {
-    directoryChanges.add(member.toDirectoryEntry());
+    directoryChanges.add(createEntry(member));
+  }
+
+  void setWorkerExcluded(Member member, boolean isExcluded) {
+    if (excludedWorkerIndexes.get(member.index()) != isExcluded) {
+      excludedWorkerIndexes.set(member.index(), isExcluded);
+      addDirectoryChange(member);
+    }
+  }
+
+  private DirectoryUpdate.Entry createEntry(Member member) {
+    return DirectoryUpdate.Entry.newBuilder()
+        .setWorkerIndex(member.index())
+        .setWorker(member.descriptor())
+        .setState(member.state())
+        .setIsExcluded(excludedWorkerIndexes.get(member.index()))
+        .build();
+  }
+
+  void setSuspectTimeout(long timeoutMillis) {
+    hasTimeoutChanged |= timeoutMillis != suspectTimeoutMillis;
+    suspectTimeoutMillis = timeoutMillis;
   }
 
   /** Sends {@code message}, which needs no directory, if the worker has a session. Thread-safe. */
@@ -136,15 +159,19 @@ final class WorkerSessions {
   }
 
   void broadcastDirectoryChanges(long nowMillis) {
-    if (directoryChanges.isEmpty() || nowMillis < nextBroadcastMillis) {
+    if ((directoryChanges.isEmpty() && !hasTimeoutChanged) || nowMillis < nextBroadcastMillis) {
       return;
     }
     nextBroadcastMillis =
         nowMillis + 1000L * sessionsByIndex.size() / MAX_DIRECTORY_MESSAGES_PER_SECOND;
     for (Session session : sessionsByIndex.values()) {
+      if (hasTimeoutChanged && session.sentChangeCount == directoryChanges.size()) {
+        sendDirectory(session, List.of());
+      }
       sendDirectoryChanges(session);
       session.sentChangeCount = 0;
     }
+    hasTimeoutChanged = false;
     directoryChanges.clear();
   }
 

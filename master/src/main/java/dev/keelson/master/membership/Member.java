@@ -1,6 +1,5 @@
 package dev.keelson.master.membership;
 
-import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerState;
 
@@ -21,13 +20,5 @@ public record Member(
     long lastContactMillis) {
   public String getWorkerId() {
     return descriptor.getWorkerId();
-  }
-
-  public DirectoryUpdate.Entry toDirectoryEntry() {
-    return DirectoryUpdate.Entry.newBuilder()
-        .setWorkerIndex(index)
-        .setWorker(descriptor)
-        .setState(state)
-        .build();
   }
 }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -17,7 +16,6 @@ import java.util.Optional;
  * <pre>
  * registration           any      -> ALIVE
  * silence, disconnection ALIVE    -> SUSPECT
- * correlated silence     ALIVE    -> SUSPECT, sooner
  * heartbeat              SUSPECT  -> ALIVE, if its control connection is still open
  * long silence           SUSPECT  -> LOST
  * refused connection     SUSPECT, exited -> LOST after the restart grace period
@@ -54,16 +52,16 @@ public final class Membership {
   }
 
   private final MembershipSettings settings;
+  private final SuspectTimeout suspectTimeout;
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Map<String, Long> lastLossMillisByRack = new HashMap<>();
   private long lastCallMillis;
   // Elapsed time without the leader's own pauses, during which it could not have heard anybody.
   private long runningMillis;
-  // In running time: when the latest exit of a worker was detected.
-  private long lastExitMillis = Long.MIN_VALUE / 2;
 
   public Membership(MembershipSettings settings, long nowMillis) {
     this.settings = settings;
+    this.suspectTimeout = new SuspectTimeout(settings);
     this.lastCallMillis = nowMillis;
   }
 
@@ -93,6 +91,8 @@ public final class Membership {
         .filter(entry -> entry.isConnected)
         .flatMap(
             entry -> {
+              suspectTimeout.recordHeartbeat(
+                  workerId, runningMillis - entry.lastContactMillis, runningMillis);
               entry.lastContactMillis = runningMillis;
               return entry.member.state() == WorkerState.SUSPECT
                   ? Optional.of(changeState(entry, WorkerState.ALIVE, false, nowMillis))
@@ -122,7 +122,7 @@ public final class Membership {
         .map(
             entry -> {
               entry.lastContactMillis = runningMillis;
-              lastExitMillis = runningMillis;
+
               return changeState(entry, WorkerState.SUSPECT, true, nowMillis);
             });
   }
@@ -134,7 +134,7 @@ public final class Membership {
     for (Entry entry : entries.values()) {
       long silenceMillis = runningMillis - entry.lastContactMillis;
       WorkerState state = entry.member.state();
-      if (state == WorkerState.ALIVE && silenceMillis > settings.suspectTimeoutMillis()) {
+      if (state == WorkerState.ALIVE && silenceMillis > getSuspectTimeoutMillis()) {
         changes.add(changeState(entry, WorkerState.SUSPECT, false, nowMillis));
       } else if (state == WorkerState.SUSPECT && entry.member.hasExited()) {
         if (silenceMillis > settings.restartGraceMillis()) {
@@ -144,9 +144,7 @@ public final class Membership {
         overdueEntries.add(entry);
       }
     }
-    for (Entry entry : listCorrelatedSilences()) {
-      changes.add(changeState(entry, WorkerState.SUSPECT, false, nowMillis));
-    }
+
     if (!overdueEntries.isEmpty()) {
       Map<String, Rack> racks = summarizeRacks();
       for (Entry entry : overdueEntries) {
@@ -164,12 +162,19 @@ public final class Membership {
     return entries.values().stream().map(entry -> entry.member).toList();
   }
 
-  /** Returns the ALIVE workers that have been silent for longer than the relocation timeout. */
+  /** Returns the configured suspect timeout, or a longer one while the cluster is overloaded. */
+  public long getSuspectTimeoutMillis() {
+    return suspectTimeout.getTimeoutMillis(runningMillis);
+  }
+
+  /**
+   * Returns the ALIVE workers that stream tasks and publishers leave. They do so before the suspect
+   * timeout, because one silent worker stops a whole stream job, and a move discards little.
+   */
   public List<String> listSilentWorkerIds() {
+    long relocationTimeoutMillis = getSuspectTimeoutMillis() * 2 / 3;
     return entries.values().stream()
-        .filter(
-            entry ->
-                runningMillis - entry.lastContactMillis > settings.getRelocationTimeoutMillis())
+        .filter(entry -> runningMillis - entry.lastContactMillis > relocationTimeoutMillis)
         .filter(entry -> entry.member.state() == WorkerState.ALIVE)
         .map(entry -> entry.member.getWorkerId())
         .toList();
@@ -177,40 +182,6 @@ public final class Membership {
 
   public Optional<Member> findMember(String workerId) {
     return Optional.ofNullable(entries.get(workerId)).map(entry -> entry.member);
-  }
-
-  /**
-   * Returns the ALIVE workers that went silent together with half of their rack, or when another
-   * worker exited. If most workers are silent, the leader's own network is the likelier cause.
-   */
-  private List<Entry> listCorrelatedSilences() {
-    List<Entry> silentEntries = new ArrayList<>();
-    int aliveCount = 0;
-    for (Entry entry : entries.values()) {
-      if (entry.member.state() == WorkerState.ALIVE) {
-        aliveCount++;
-        if (isSilent(entry)) {
-          silentEntries.add(entry);
-        }
-      }
-    }
-    if (silentEntries.isEmpty() || 2 * silentEntries.size() > aliveCount) {
-      return List.of();
-    }
-    Map<String, Rack> racks = summarizeRacks();
-    silentEntries.removeIf(
-        entry -> {
-          Rack rack = Objects.requireNonNull(racks.get(entry.member.descriptor().getRack()));
-          return !rack.isSilenceCorrelated()
-              && Math.abs(lastExitMillis - entry.lastContactMillis)
-                  > settings.suspectTimeoutMillis();
-        });
-    return silentEntries;
-  }
-
-  private boolean isSilent(Entry entry) {
-    return entry.member.state() != WorkerState.ALIVE
-        || runningMillis - entry.lastContactMillis > settings.getCorrelatedTimeoutMillis();
   }
 
   private boolean tryClaimRackLoss(Entry entry) {
@@ -230,7 +201,7 @@ public final class Membership {
       if (!entry.member.hasExited()) {
         Rack rack = racks.computeIfAbsent(entry.member.descriptor().getRack(), _ -> new Rack());
         rack.workerCount++;
-        rack.silentCount += isSilent(entry) ? 1 : 0;
+        rack.silentCount += entry.member.state() == WorkerState.ALIVE ? 0 : 1;
       }
     }
     return racks;

@@ -76,6 +76,8 @@ final class RatisMember implements AutoCloseable {
         Files.createDirectories(configuration.directory()),
         PosixFilePermissions.fromString("rwx------"));
     checkDirectory(configuration, groupId);
+    CopiedLog.claimDirectory(
+        configuration.directory(), groupId.getUuid().toString(), configuration.nodeId());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(configuration.nodeId()))

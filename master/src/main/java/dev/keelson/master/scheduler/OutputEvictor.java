@@ -4,14 +4,17 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Frees disk space by deleting the outputs that only a recovery could read again. It evicts on the
- * workers that are short of space, and on all workers once a task has failed for lack of space.
- * {@link Lineage} treats an evicted output as a lost one. See journal/disk-pressure.md.
+ * Frees disk space by deleting the outputs and cached broadcasts that only a recovery could read
+ * again. It evicts on the workers that are short of space, and on all workers once a task has
+ * failed for lack of space. {@link Lineage} treats an evicted output as a lost one. See
+ * journal/disk-pressure.md.
  */
 final class OutputEvictor {
   private final WorkerPool workers;
@@ -42,6 +45,7 @@ final class OutputEvictor {
           worker.isAlive() && (isFullEvictionRequested || worker.disk.isUnderPressure()));
     }
     if (!workerIndexes.isEmpty()) {
+      jobs.forEach(job -> evictBroadcasts(job, workerIndexes, nowMillis));
       evictStages(jobs, workerIndexes, nowMillis);
     }
     isFullEvictionRequested = false;
@@ -70,6 +74,24 @@ final class OutputEvictor {
       }
     }
     return root.hasEvictedDescendants;
+  }
+
+  private void evictBroadcasts(ScheduledJob job, BitSet workerIndexes, long nowMillis) {
+    Set<ScheduledStage> producers = new LinkedHashSet<>();
+    job.stages.forEach(stage -> producers.addAll(stage.broadcastProducers));
+    job.stages.stream()
+        .filter(stage -> stage.outstandingTaskCount > 0)
+        .forEach(stage -> stage.broadcastProducers.forEach(producers::remove));
+    for (ScheduledStage producer : producers) {
+      workerIndexes.stream()
+          .filter(index -> !producer.broadcastEvictionRecipients.get(index))
+          .forEach(
+              index -> {
+                outbox.getWorkerCommand(index).addBroadcastEvictions(producer.key);
+                lastEvictionMillis = nowMillis;
+              });
+      producer.broadcastEvictionRecipients.or(workerIndexes);
+    }
   }
 
   /** Evicts first what is cheapest to recompute, and no further stage once a worker has space. */

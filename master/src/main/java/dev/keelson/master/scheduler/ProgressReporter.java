@@ -73,7 +73,13 @@ final class ProgressReporter {
                       .collect(Collectors.joining(", "))));
     }
     for (ScheduledStage stage : job.stages) {
-      if (stage.hasReruns()) {
+      if (stage.hasDivergentRerun
+          && stage.suspectSourceCount > 0
+          && stage.outstandingTaskCount > 0) {
+        causes.add(
+            "Stage %d gives other rows in each run, so the job waits until the suspect workers with its outputs are back or LOST"
+                .formatted(stage.id));
+      } else if (stage.hasReruns()) {
         causes.add(
             "Recovering %d outputs of stage %d%s"
                 .formatted(

@@ -63,6 +63,7 @@ final class ReportHandler {
       for (ScheduledStage stage : job.stages) {
         stage.definitionRecipients.clear(worker.index);
         stage.sourceRecipients.clear(worker.index);
+        stage.broadcastEvictionRecipients.clear(worker.index);
       }
     }
     Set<Attempt> unreportedAttempts = new LinkedHashSet<>(worker.attempts.values());

@@ -47,6 +47,8 @@ final class ScheduledStage {
   final BitSet definitionRecipients = new BitSet();
   // The workers that may have data of the stage, which a release must reach.
   final BitSet involvedWorkers = new BitSet();
+  // The workers that were told to delete their cached broadcasts of this stage since its last use.
+  final BitSet broadcastEvictionRecipients = new BitSet();
   // Results of nondeterministic tasks that wait for a decision in the log.
   final Map<ScheduledTask, List<ReportedResult>> undecidedResults = new LinkedHashMap<>();
   // The run times of first results by worker, until the stage has finished.

@@ -30,24 +30,38 @@ class MembershipTest {
   }
 
   @Test
-  void suspectsASilentRackEarlyAndOtherWorkersAfterTheFullTimeout() {
-    advanceTime(1_100, Set.of(0, 1, 2, 3, 4));
-    assertThat(listSuspectIndexes()).containsExactly(0, 1, 2, 3);
+  void suspectsASilentRackAfterTheFullTimeoutAlsoIfAnotherWorkerHasExited() {
+    membership.recordDisconnection("worker-8", 0, nowMillis);
+    membership.recordRefusedConnection("worker-8", 0, nowMillis);
 
-    advanceTime(2_000, Set.of(4));
-    assertThat(listSuspectIndexes()).containsExactly(4);
+    advanceTime(3_000, Set.of(0, 1, 2, 3, 4));
+    assertThat(listSuspectIndexes()).containsExactly(8);
+
+    advanceTime(100, Set.of(0, 1, 2, 3, 4));
+    assertThat(listSuspectIndexes()).containsExactly(0, 1, 2, 3, 4, 8);
   }
 
   @Test
-  void suspectsEarlyOnlyTheWorkersThatWentSilentWhenAnotherExited() {
-    membership.recordDisconnection("worker-0", 0, nowMillis);
-    membership.recordRefusedConnection("worker-0", 0, nowMillis);
-    advanceTime(1_500, Set.of(4));
-    assertThat(listSuspectIndexes()).containsExactly(0, 4);
+  void lengthensTheTimeoutWhileManyWorkersAreLateAtDifferentTimes() {
+    IntStream.range(0, 6).forEach(index -> advanceTime(4_000, Set.of(index)));
 
-    advanceTime(2_000, Set.of(4));
-    advanceTime(1_400, Set.of(4, 8));
-    assertThat(listSuspectIndexes()).containsExactly(0, 4);
+    advanceTime(7_000, Set.of(7));
+    assertThat(listSuspectIndexes()).isEmpty();
+
+    advanceTime(120_000, Set.of());
+    advanceTime(3_100, Set.of(7));
+    assertThat(listSuspectIndexes()).containsExactly(7);
+  }
+
+  @Test
+  void keepsTheTimeoutAfterOnePauseOfManyWorkersOrManyPausesOfOne() {
+    advanceTime(20_000, Set.of(0, 1, 2, 3, 4, 5, 6, 7));
+    for (int count = 0; count < 10; count++) {
+      advanceTime(100, Set.of());
+      advanceTime(3_100, Set.of(9));
+
+      assertThat(listSuspectIndexes()).containsExactly(9);
+    }
   }
 
   @Test

@@ -128,6 +128,32 @@ class ReplicatedLogTest {
     assertConverged();
   }
 
+  @Test
+  void continuesAboveAllEarlierEpochsAfterARecoveryFromALaggingSurvivor() throws Exception {
+    appendRecords(1);
+    assertConverged();
+    RaftMember survivor = listFollowers().getFirst();
+    // The other members may hold further elections after the survivor has stopped.
+    long missedEpoch = waitForLeader().leaderLog.orElseThrow().getEpoch() + 10_000;
+    for (RaftMember member : group) {
+      stopMember(member);
+    }
+    for (RaftMember member : group) {
+      if (!member.equals(survivor)) {
+        directories.put(
+            member,
+            Files.move(
+                copyDirectory(directories.get(survivor)), root.resolve("copy-" + member.nodeId())));
+      }
+    }
+
+    startGroup();
+
+    assertThat(waitForLeader().leaderLog.orElseThrow().getEpoch()).isGreaterThan(missedEpoch);
+    appendRecords(1);
+    assertConverged();
+  }
+
   /** Without the gate, a rolled-back or torn member elects the lagging one, which lacks records. */
   @ParameterizedTest
   @EnumSource

@@ -92,6 +92,22 @@ class DiskPressureSimulationTest {
     smallJobs.forEach(cluster::waitForSuccess);
   }
 
+  @Test
+  void evictsCachedBroadcastsThatNoTaskReads() {
+    setDiskSize(cluster.hosts, 4);
+    JobShape shape = JobShape.createChain(1, 80, 3_000);
+    for (int stageId = 0; stageId < 11; stageId++) {
+      shape.addStage(80, 3_000, 100_000_000, JobShape.broadcast(stageId));
+    }
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
+
+    cluster.waitForProgress(job, 10.5 / 12);
+
+    assertThat(cluster.hosts).allMatch(host -> host.worker.getBroadcastCount() <= 3);
+    cluster.waitForSuccess(job);
+    assertThat(job.rerunMillis).isZero();
+  }
+
   private static void setDiskSize(List<SimulatedHost> hosts, double stageCount) {
     hosts.forEach(host -> host.diskBytes = (long) (stageCount * STAGE_BYTES_PER_WORKER));
   }

@@ -122,6 +122,10 @@ final class SimulatedWorker extends SimulatedProcess {
     broadcasts.clear();
   }
 
+  int getBroadcastCount() {
+    return broadcasts.size();
+  }
+
   int getRunCount() {
     return runs.size();
   }
@@ -163,6 +167,7 @@ final class SimulatedWorker extends SimulatedProcess {
           .forEach(output -> output.isApproved |= output.result.getAttempt().equals(id));
     }
     command.getRejectionsList().forEach(host::deleteOutput);
+    command.getBroadcastEvictionsList().forEach(broadcasts::remove);
     for (StageKey stage : command.getReleasesList()) {
       host.outputs.remove(stage);
       stages.remove(stage);

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,7 @@ public final class BatchRuntime implements AutoCloseable {
     diskMonitor =
         new DiskMonitor(
             services.directory(),
-            outputs::getStoredBytes,
+            () -> outputs.getStoredBytes() + broadcasts.getFileBytes(),
             deletionLoop,
             usage ->
                 services
@@ -136,6 +137,7 @@ public final class BatchRuntime implements AutoCloseable {
   /** Returns the complete state, for a registration. */
   public BatchReport createState() {
     diskMonitor.requestReport();
+    stages.values().forEach(stage -> stage.setExpectsCompletion(false));
     prefetchedInputs.removeStages(_ -> true);
     return reporter.createState(attempts.values(), outputs.listResults());
   }
@@ -176,8 +178,10 @@ public final class BatchRuntime implements AutoCloseable {
 
   public void handleCommand(BatchCommand command) {
     for (StageDefinition definition : command.getStagesList()) {
-      stages.computeIfAbsent(
-          definition.getStage(), _ -> new StageRuntime(definition, services.memoryManager()));
+      stages
+          .computeIfAbsent(
+              definition.getStage(), _ -> new StageRuntime(definition, services.memoryManager()))
+          .setExpectsCompletion(true);
       if (definition.getTaskCount() >= services.workers().getWorkerCount()) {
         fetcher.connectToAll();
       }
@@ -200,7 +204,18 @@ public final class BatchRuntime implements AutoCloseable {
         prefetchedInputs.startPrefetch(stage, prefetch);
       }
     }
+    if (command.getBroadcastEvictionsCount() > 0) {
+      evictBroadcasts(command.getBroadcastEvictionsList());
+    }
     dispatchAttempts();
+  }
+
+  private void evictBroadcasts(List<StageKey> producers) {
+    Set<StageKey> unusedProducers = new HashSet<>(producers);
+    for (Attempt attempt : attempts.values()) {
+      attempt.broadcastInputs.values().forEach(input -> unusedProducers.remove(input.getStage()));
+    }
+    broadcasts.removeStages(unusedProducers::contains);
   }
 
   /** Stops the tasks of ended jobs and deletes all their local data. */
@@ -289,6 +304,7 @@ public final class BatchRuntime implements AutoCloseable {
     StageRuntime stage = attempt.stage;
     if (stage != null && --stage.unfinishedTaskCount == 0) {
       outputs.closePack(attempt.getId().getStage());
+      stage.closeUnusedBuilds();
       reporter.reportHistograms(stage.takeHistograms());
     }
   }

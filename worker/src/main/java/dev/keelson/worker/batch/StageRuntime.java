@@ -27,6 +27,7 @@ final class StageRuntime {
   private @Nullable SharedJoinBuilds sharedBuilds;
   private int userCount;
   private boolean isFinished;
+  private boolean expectsCompletion = true;
 
   /** The input size of the last task that started, to estimate that of the next. */
   long lastInputBytes;
@@ -84,8 +85,16 @@ final class StageRuntime {
     closeUnusedBuilds();
   }
 
-  private void closeUnusedBuilds() {
-    if (isFinished && userCount == 0 && sharedBuilds != null) {
+  /** A leader announces the completion only of the stages that it has defined on this worker. */
+  void setExpectsCompletion(boolean expectsCompletion) {
+    this.expectsCompletion = expectsCompletion;
+    closeUnusedBuilds();
+  }
+
+  void closeUnusedBuilds() {
+    if ((isFinished || (!expectsCompletion && unfinishedTaskCount == 0))
+        && userCount == 0
+        && sharedBuilds != null) {
       sharedBuilds.close();
       sharedBuilds = null;
     }

@@ -36,6 +36,24 @@ public final class WorkerDirectory {
     }
   }
 
+  /**
+   * Marks the workers SUSPECT that the current leader has not listed. It never mentions one that
+   * failed together with its predecessor.
+   */
+  public void suspectUnlistedWorkers() {
+    if (!idsByIndex.isEmpty()) {
+      entriesById.replaceAll(
+          (workerId, entry) ->
+              isAlive(workerId) && !isListed(entry)
+                  ? entry.toBuilder().setState(WorkerState.SUSPECT).build()
+                  : entry);
+    }
+  }
+
+  private boolean isListed(DirectoryUpdate.Entry entry) {
+    return entry.getWorker().getWorkerId().equals(idsByIndex.get(entry.getWorkerIndex()));
+  }
+
   public DirectoryUpdate.@Nullable Entry findEntry(String workerId) {
     return entriesById.get(workerId);
   }
@@ -72,7 +90,7 @@ public final class WorkerDirectory {
     List<Integer> indexes = new ArrayList<>();
     for (String workerId : workerIds) {
       DirectoryUpdate.Entry entry = entriesById.get(workerId);
-      if (entry != null && workerId.equals(idsByIndex.get(entry.getWorkerIndex()))) {
+      if (entry != null && isListed(entry)) {
         indexes.add(entry.getWorkerIndex());
       }
     }
@@ -82,5 +100,12 @@ public final class WorkerDirectory {
   /** Returns the ALIVE workers in an order that all workers with the same directory share. */
   public List<String> listAliveWorkers() {
     return entriesById.keySet().stream().filter(this::isAlive).sorted().toList();
+  }
+
+  /** Returns the ALIVE workers that are not excluded, for example because of a broken path. */
+  public List<String> listRelayWorkers() {
+    return listAliveWorkers().stream()
+        .filter(workerId -> !Objects.requireNonNull(entriesById.get(workerId)).getIsExcluded())
+        .toList();
   }
 }

@@ -11,16 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches each broadcast once per worker, and keeps it until the stage that wrote it is released. A
- * broadcast is divided into <em>pieces</em>, which are ranges of its maps. On a large cluster only
- * the root of a piece's {@link RelayTree} asks the sources, and every other worker asks its parent.
- * Belongs to the event loop.
+ * Fetches each broadcast once per worker, and keeps it until the stage that wrote it is released,
+ * or the leader evicts it. A broadcast is divided into <em>pieces</em>, which are ranges of its
+ * maps. On a large cluster only the root of a piece's {@link RelayTree} asks the sources, and every
+ * other worker asks its parent. Belongs to the event loop.
  */
 public final class BroadcastCache {
   /** Below this many readers, one request to each source is faster than the tree's hops. */
@@ -53,7 +54,7 @@ public final class BroadcastCache {
   private final WorkerServices services;
   private final ShuffleFetcher fetcher;
   private final Map<Key, ExchangeInput> broadcasts = new HashMap<>();
-  private final Map<Key, ExchangeInput> pieces = new HashMap<>();
+  private final Map<Key, ExchangeInput> pieces = new ConcurrentHashMap<>();
   // Has an entry for each piece that only other workers have read.
   private final Map<Key, Integer> idleTickCounts = new HashMap<>();
   private @Nullable RelayTree currentTree;
@@ -118,13 +119,18 @@ public final class BroadcastCache {
     RelayTree tree = currentTree;
     if (tree == null) {
       // The pieces that one event opens share the sorted workers.
-      tree = new RelayTree(services.workers().listAliveWorkers());
+      tree = new RelayTree(services.workers().listRelayWorkers());
       currentTree = tree;
       services.eventLoop().execute(() -> currentTree = null);
     }
     return tree.getWorkerCount() < MIN_RELAY_READER_COUNT
         ? List.of()
         : tree.listAncestors(services.workerId(), read);
+  }
+
+  /** Returns the size of the pieces on the local disk. Any thread may call it. */
+  public long getFileBytes() {
+    return pieces.values().stream().mapToLong(piece -> piece.chunkStore.getFileBytes()).sum();
   }
 
   public void removeStages(Predicate<StageKey> condition) {

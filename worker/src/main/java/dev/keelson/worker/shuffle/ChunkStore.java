@@ -61,6 +61,10 @@ final class ChunkStore {
     return new Chunk.InFile(overflowFile, position, length);
   }
 
+  synchronized long getFileBytes() {
+    return isClosed ? 0 : fileBytes;
+  }
+
   synchronized void closeStore(Executor deletionExecutor) {
     isClosed = true;
     availableMemoryBytes.addAndGet(memoryBytes);

@@ -28,8 +28,8 @@ final class PeerPool {
 
   private static final int MAX_ACTIVE_TRANSFER_COUNT = 32;
 
-  /** A peer that is silent for this long no longer counts toward the active transfers. */
-  private static final int INACTIVE_TICKS = 10;
+  /** A peer that is silent for this fraction of its timeout is no longer an active transfer. */
+  private static final int INACTIVE_TIMEOUT_DIVISOR = 5;
 
   private static final int MIN_PAYLOAD_BYTES = 16 << 10;
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
@@ -133,7 +133,7 @@ final class PeerPool {
 
   private boolean isSending(Peer peer) {
     return peer.hasPendingReads()
-        && peer.getSilentTickCount() < INACTIVE_TICKS
+        && peer.getSilentTickCount() < computeUnresponsiveTicks() / INACTIVE_TIMEOUT_DIVISOR
         && services.workers().isAlive(peer.getWorker().getWorkerId());
   }
 

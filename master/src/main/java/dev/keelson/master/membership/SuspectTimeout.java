@@ -1,0 +1,55 @@
+package dev.keelson.master.membership;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Lengthens the suspect timeout while the cluster is overloaded, because each false suspicion adds
+ * work. The sign of overload is that different workers are late at different times. One pause of a
+ * rack, or many pauses of one worker, therefore change nothing.
+ */
+final class SuspectTimeout {
+  private static final long WINDOW_MILLIS = 30_000;
+  private static final long MIN_SAMPLE_INTERVAL_MILLIS = 700;
+  private static final int MIN_SAMPLE_COUNT = 6;
+  private static final long HOLD_MILLIS = 60_000;
+  private static final int SILENCE_FACTOR = 2;
+
+  private record Sample(String workerId, long silenceMillis, long timeMillis) {}
+
+  private final MembershipSettings settings;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long overloadTimeoutMillis;
+  private long overloadEndMillis = Long.MIN_VALUE;
+
+  SuspectTimeout(MembershipSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Records a heartbeat that ends a silence of {@code silenceMillis}. */
+  void recordHeartbeat(String workerId, long silenceMillis, long nowMillis) {
+    if (2 * silenceMillis <= settings.suspectTimeoutMillis()) {
+      return;
+    }
+    samples.removeIf(
+        sample ->
+            nowMillis - sample.timeMillis() > WINDOW_MILLIS || sample.workerId().equals(workerId));
+    if (samples.isEmpty()
+        || nowMillis - samples.getLast().timeMillis() >= MIN_SAMPLE_INTERVAL_MILLIS) {
+      samples.addLast(new Sample(workerId, silenceMillis, nowMillis));
+    }
+    if (samples.size() >= MIN_SAMPLE_COUNT) {
+      long maxSilenceMillis =
+          samples.stream().mapToLong(Sample::silenceMillis).reduce(silenceMillis, Math::max);
+      overloadTimeoutMillis =
+          Math.max(
+              getTimeoutMillis(nowMillis),
+              Math.min(SILENCE_FACTOR * maxSilenceMillis, settings.lostTimeoutMillis() / 2));
+      overloadEndMillis = nowMillis + HOLD_MILLIS;
+    }
+  }
+
+  long getTimeoutMillis(long nowMillis) {
+    return nowMillis < overloadEndMillis ? overloadTimeoutMillis : settings.suspectTimeoutMillis();
+  }
+}

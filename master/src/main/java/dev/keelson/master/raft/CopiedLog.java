@@ -1,0 +1,55 @@
+package dev.keelson.master.raft;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.keelson.storage.LocalFiles;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the term of a log that an operator has copied from another master. That master may have
+ * missed elections, and workers and sinks reject every epoch below the highest that they have seen.
+ * A higher term without a vote is always safe in Raft.
+ */
+final class CopiedLog {
+  private static final Logger logger = LoggerFactory.getLogger(CopiedLog.class);
+  private static final long TERM_INCREMENT = 1_000_000;
+
+  private CopiedLog() {}
+
+  /** Makes {@code nodeId} the owner of {@code directory}, before Ratis opens its group there. */
+  static void claimDirectory(Path directory, String groupName, String nodeId) throws IOException {
+    Path ownerFile = directory.resolve("master-id");
+    if (Files.exists(ownerFile)) {
+      String ownerId = Files.readString(ownerFile);
+      if (ownerId.equals(nodeId)) {
+        return;
+      }
+      Path metadataFile = directory.resolve(groupName, "current", "raft-meta");
+      if (Files.exists(metadataFile)) {
+        Properties metadata = new Properties();
+        metadata.load(new StringReader(Files.readString(metadataFile)));
+        long term = Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT;
+        replaceFile(metadataFile, "term=" + term + "\nvotedFor=\n");
+        logger.warn("The log is a copy of that of master {}; continuing in term {}", ownerId, term);
+      }
+    }
+    replaceFile(ownerFile, nodeId);
+  }
+
+  private static void replaceFile(Path file, String content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(temporaryFile, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    LocalFiles.syncDirectory(file.resolveSibling("."));
+  }
+}
