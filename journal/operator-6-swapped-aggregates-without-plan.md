@@ -4,10 +4,11 @@
 
 **Symptom.** A total was 70005 instead of 105.
 
-**Cause.** That release discarded the plan, so stores were matched by position. It had ordered the calls in a `CASE`, the calls in a window,
-and successive windows differently.
+**Cause.** That release discarded the plan, so stores were matched by position. It had collected the aggregate calls of a `CASE` and of a
+window call in another order, and stored no argument column for `COUNT(*) OVER`.
 
-**Fix.** `ChangedOrderRules` refuses a match by position for those constructs. A script that computes the calls in the earlier order gets
-the stored operator ids and resumes. Restoring the order in the binder would have changed the plans of 272d3c3b instead.
+**Fix.** The successors of such a job are planned with `SqlVersions.FIRST_RELEASE`, for which the binder gives the calls their earlier order
+and arguments. A first attempt refused these constructs, but no edit of the script could remove the extra column, so the job had no way to
+continue.
 
-**Test.** `ResumedStreamTest.refusesMatchByPositionIfFirstReleaseMayHaveStoredOtherColumns`.
+**Test.** `ResumedStreamTest.successorOfFirstReleaseJobHasItsCallOrderAndArguments`.

@@ -12,6 +12,7 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.stream.ResumedStream;
 import dev.keelson.master.stream.StatefulOperator;
+import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
@@ -152,7 +153,7 @@ public final class JobSubmitter {
     String resumedJobId = request.resumeJobId();
     return resumedJobId == null
         ? SqlVersions.CURRENT
-        : StatusReporter.getJob(context, resumedJobId).getSubmission().getSqlVersion();
+        : StoredStreams.getSqlVersion(StatusReporter.getJob(context, resumedJobId).getSubmission());
   }
 
   private void createJob(

@@ -64,10 +64,5 @@ final class OperatorIdMatcher {
           "the release f316c2a may have stored one count for several COUNT calls of the %s. Write COUNT(*) for a COUNT of a value that is never NULL"
               .formatted(operator.formatDescription()));
     }
-    if (ChangedOrderRules.mayAffectOperator(plan, operator)) {
-      throw new IncompatibleResumeException(
-          "the release f316c2a may have stored the columns of the %s in another order. Compute its calls in a subquery, in the earlier order; see the changelog"
-              .formatted(operator.formatDescription()));
-    }
   }
 }

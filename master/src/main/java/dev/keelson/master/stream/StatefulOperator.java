@@ -73,14 +73,10 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
 
   /** Returns the operator's node, and then the nodes from which its input derives. */
   List<PlanNode> listUpstreamNodes(StreamPlan plan) {
-    return listUpstreamNodes(plan, stage.getStageId(), nodeIndex);
-  }
-
-  /** Returns a node, and then the nodes from which its input derives. */
-  static List<PlanNode> listUpstreamNodes(StreamPlan plan, int stageId, int nodeIndex) {
     record Location(int stageId, int nodeIndex) {}
     Map<Location, PlanNode> nodes = new LinkedHashMap<>();
-    Deque<Location> pending = new ArrayDeque<>(List.of(new Location(stageId, nodeIndex)));
+    Deque<Location> pending =
+        new ArrayDeque<>(List.of(new Location(stage.getStageId(), nodeIndex)));
     while (!pending.isEmpty()) {
       Location location = pending.remove();
       PlanNode node =

@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.spi.function.SqlVersions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -19,6 +20,11 @@ public final class StoredStreams {
 
   static boolean isFromFirstRelease(Submission submission) {
     return submission.getScriptDigest() == 0;
+  }
+
+  /** Returns the version with which a successor of {@code submission} is planned. */
+  public static int getSqlVersion(Submission submission) {
+    return isFromFirstRelease(submission) ? SqlVersions.FIRST_RELEASE : submission.getSqlVersion();
   }
 
   /** Returns the plan with the function definitions under which {@code checkpoint} was taken. */

@@ -15,18 +15,23 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -268,8 +273,6 @@ final class ResumedStreamTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CASE WHEN COUNT(*) < 9 THEN SUM(v) WHEN SUM(w) > 9 THEN 1 END | in another order
-          SUM(SUM(v)) OVER (PARTITION BY k ORDER BY SUM(w)) | in another order
           COUNT(*) + COUNT(INITCAP(COALESCE(kind, ''))) | Write COUNT(*)
           CAST(SUM(v / 3.0) AS BIGINT) | other numeric types
           COUNT(DISTINCT COALESCE(v, '0')) | other numeric types
@@ -279,6 +282,36 @@ final class ResumedStreamTest {
     String script = TABLES + "SELECT k, %s FROM events GROUP BY k".formatted(value);
 
     assertRefusal(script, createFirstReleasePredecessor(script), expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CASE WHEN COUNT(*) < 9 THEN MIN(v) WHEN MAX(w) > 9 THEN 1 END FROM events GROUP BY k | count/0 max/1 min/1
+          SUM(MIN(v)) OVER (PARTITION BY k ORDER BY MAX(w)) FROM events GROUP BY k | sum/1 min/1 max/1
+          COUNT(*) OVER () FROM (SELECT DISTINCT k FROM events) | count/0
+          """)
+  void successorOfFirstReleaseJobHasItsCallOrderAndArguments(String query, String expectedCalls)
+      throws IOException {
+    JobPlan plan =
+        planScript(
+            TABLES + "SELECT k, " + query,
+            StoredStreams.getSqlVersion(Submission.getDefaultInstance()));
+    List<AggregateCall> calls = new ArrayList<>();
+    for (StatefulOperator operator : StatefulOperator.listOperators(plan.getStream())) {
+      for (PlanNode node :
+          Fragment.parseFrom(operator.getNode().getStream().getIncremental().getBody())
+              .getNodesList()) {
+        calls.addAll(node.getAggregate().getCallsList());
+        node.getWindow().getCallsList().forEach(call -> calls.add(call.getFunction()));
+      }
+    }
+
+    assertThat(calls)
+        .map(call -> call.getFunctionName() + "/" + call.getArgumentTypesCount())
+        .containsExactly(expectedCalls.split(" "));
   }
 
   @Test
@@ -406,8 +439,21 @@ final class ResumedStreamTest {
   }
 
   private JobPlan planScript(String script) {
+    return planScript(script, SqlVersions.INITIAL);
+  }
+
+  private JobPlan planScript(String script, int sqlVersion) {
     return ScriptPlanner.planScript(
-        new ScriptRequest("job", script, Map.of(), directory.toString(), 0),
+        new ScriptRequest(
+            "job",
+            script,
+            Map.of(),
+            directory.toString(),
+            0,
+            List.of(),
+            List.of(),
+            false,
+            sqlVersion),
         new ConnectorContext(
             objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }

@@ -53,6 +53,7 @@ final class AggregateBinder {
   private @Nullable SqlNode filter;
   private @Nullable SqlNode window;
   private boolean ignoresNulls;
+  private boolean countsRows;
 
   AggregateBinder(Scope scope, SqlCall syntax) {
     this.scope = scope;
@@ -118,6 +119,7 @@ final class AggregateBinder {
         && name.isStar()
         && name.names.size() == 1
         && !isDistinct()) {
+      countsRows = true;
       arguments.set(0, SqlLiteral.createBoolean(true, name.getParserPosition()));
     }
     if (ignoresNulls && !NAVIGATION_NAMES.contains(getName(function))) {
@@ -192,7 +194,9 @@ final class AggregateBinder {
     List<RexNode> operands = new ArrayList<>();
     definition.getPartitionList().forEach(key -> operands.add(bindWindowKey(key)));
     operands.addAll(orderKeys);
-    operands.addAll(signature.arguments());
+    if (!countsRows || filter != null || !scope.context().environment().usesFirstReleaseLayout()) {
+      operands.addAll(signature.arguments());
+    }
     if (signature.function().requiresGroupOrder() == Optionality.MANDATORY) {
       operands.add(bindPercentileKey());
     } else if (!sortItems.isEmpty()) {

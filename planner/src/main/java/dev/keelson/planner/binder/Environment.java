@@ -20,6 +20,12 @@ public interface Environment {
   /** Returns one of {@link dev.keelson.spi.function.SqlVersions}. */
   int getSqlVersion();
 
+  /**
+   * Returns whether aggregate and window calls must have the order and arguments that f316c2a gave
+   * them.
+   */
+  boolean usesFirstReleaseLayout();
+
   /** Returns a number above 0 that no other WITH RECURSIVE of the script has. */
   long allocateRecursionId();
 }

@@ -30,6 +30,7 @@ final class Grouping {
   private static final int MAX_GROUPING_SET_COUNT = 4096;
 
   private final BoundRelation input;
+  private final boolean usesFirstReleaseLayout;
   private final List<Column> outputs;
   private final ExpressionBinder expressions;
   private final List<RexNode> keys = new ArrayList<>();
@@ -41,6 +42,7 @@ final class Grouping {
   /** Binds the elements of GROUP BY. Without any, all rows form one group. */
   Grouping(BoundRelation input, List<SqlNode> elements, Scope scope, List<Column> outputs) {
     this.input = input;
+    this.usesFirstReleaseLayout = scope.context().environment().usesFirstReleaseLayout();
     this.outputs = outputs;
     this.hasGroupingSets = hasGroupingSets(elements);
     this.expressions = new ExpressionBinder(scope.addAliases(outputs, _ -> true));
@@ -222,9 +224,28 @@ final class Grouping {
           column.getIdentifier(),
           "Expression '%s' is not being grouped".formatted(column.getIdentifier()));
     }
+    if (usesFirstReleaseLayout) {
+      listLeadingOperands(node).forEach(this::rewriteExpression);
+    }
     return node.isA(Set.of(SqlKind.AND, SqlKind.OR))
         ? regroupOperands((RexCall) node)
         : Optional.empty();
+  }
+
+  /**
+   * Returns the operands whose aggregate calls f316c2a collected first: a window's arguments, or
+   * the conditions of a CASE.
+   */
+  private static List<RexNode> listLeadingOperands(RexNode node) {
+    List<RexNode> operands = node instanceof RexCall call ? call.getOperands() : List.of();
+    if (RexNodes.findOperation(node) instanceof Operation.WindowFunction window) {
+      return operands.subList(window.partitionKeyCount() + window.orders().size(), operands.size());
+    }
+    return node.isA(SqlKind.CASE)
+        ? IntStream.range(0, operands.size() / 2)
+            .mapToObj(branch -> operands.get(2 * branch))
+            .toList()
+        : List.of();
   }
 
   private Optional<RexNode> findKey(RexNode node) {

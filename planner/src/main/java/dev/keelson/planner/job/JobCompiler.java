@@ -283,7 +283,7 @@ public final class JobCompiler {
 
   /** Returns the splits of each scan of a bounded table. */
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
-    new CallVersions(request.sqlVersion()).markPlan(plan);
+    new CallVersions(catalog.getSqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
     boolean isBounded =

@@ -8,6 +8,7 @@ import dev.keelson.planner.binder.Environment;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.UserOperators;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,13 +24,15 @@ public final class Catalog implements Environment {
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
+  private final boolean usesFirstReleaseLayout;
   private long lastRecursionId;
   private int modifiedStarCount;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
   public Catalog(BooleanSupplier readsUnboundedTable, int sqlVersion) {
-    this.sqlVersion = sqlVersion;
+    this.usesFirstReleaseLayout = sqlVersion == SqlVersions.FIRST_RELEASE;
+    this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : sqlVersion;
     this.readsUnboundedTable = readsUnboundedTable;
   }
 
@@ -86,6 +89,11 @@ public final class Catalog implements Environment {
   @Override
   public int getSqlVersion() {
     return sqlVersion;
+  }
+
+  @Override
+  public boolean usesFirstReleaseLayout() {
+    return usesFirstReleaseLayout;
   }
 
   @Override

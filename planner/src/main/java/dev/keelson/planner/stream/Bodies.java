@@ -19,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the fragments of batch operators inside stream operators; see {@code stream.proto}. */
-public final class Bodies {
+final class Bodies {
   private Bodies() {}
 
   static LogicalNode createInput(int inputIndex, List<TypeDescriptor> types) {
@@ -44,7 +44,7 @@ public final class Bodies {
     return new LogicalPlan(List.of(result)).encodeFragment().toByteString();
   }
 
-  public static Fragment decodeBody(ByteString body) {
+  static Fragment decodeBody(ByteString body) {
     try {
       return Fragment.parseFrom(body);
     } catch (InvalidProtocolBufferException e) {

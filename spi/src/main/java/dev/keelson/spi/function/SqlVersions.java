@@ -6,6 +6,12 @@ package dev.keelson.spi.function;
  * and sinks have their types.
  */
 public final class SqlVersions {
+  /**
+   * {@link #INITIAL} for the successors of a job of f316c2a, whose state has that release's
+   * columns.
+   */
+  public static final int FIRST_RELEASE = -1;
+
   /** The version of the releases f316c2a and 272d3c3b. */
   public static final int INITIAL = 0;
 
