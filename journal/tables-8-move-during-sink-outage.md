@@ -7,5 +7,6 @@
 **Cause.** The timeout expired against a listing that back pressure had held for a minute.
 
 **Fix.** Timeouts are measured up to the start of the listing that they judge, also for incomplete lines.
+They use `MonotonicClock`, so that a step of the wall clock does not expire them.
 
 **Test.** `DirectoryReaderTest.doesNotTimeOutCopyAgainstOldListing`.

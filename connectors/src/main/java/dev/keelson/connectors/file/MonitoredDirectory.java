@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
@@ -7,6 +8,7 @@ import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.connectors.file.read.DirectoryReader;
 import dev.keelson.connectors.file.read.DirectoryScanner;
+import dev.keelson.connectors.file.read.MonotonicClock;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableSource;
@@ -74,7 +76,7 @@ record MonitoredDirectory(
             readerIndex,
             readerCount,
             positions,
-            InstantSource.system()),
+            new MonotonicClock(InstantSource.system(), Ticker.systemTicker())),
         handler);
   }
 }

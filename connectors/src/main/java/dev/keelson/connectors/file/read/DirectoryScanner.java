@@ -56,7 +56,10 @@ public final class DirectoryScanner implements AutoCloseable {
   private volatile @Nullable String outageCause;
   private volatile long progressTimeNanos = System.nanoTime();
 
-  /** Starts a scanner. {@code checkpoint} has the positions of all readers. */
+  /**
+   * Starts a scanner. {@code checkpoint} has the positions of all readers, and {@code clock}
+   * measures timeouts.
+   */
   public DirectoryScanner(
       MonitoredPath directory,
       int readerIndex,
@@ -140,8 +143,9 @@ public final class DirectoryScanner implements AutoCloseable {
   }
 
   private void scanDirectory() {
-    long startTimeMillis = clock.millis();
-    List<UnreadFile> unreadFiles = matcher.matchListing(listFiles(), startTimeMillis);
+    long startTimeMillis = System.currentTimeMillis();
+    long listingTimeMillis = clock.millis();
+    List<UnreadFile> unreadFiles = matcher.matchListing(listFiles(), listingTimeMillis);
     long remainingBytes = unreadFiles.stream().mapToLong(this::estimateUnreadBytes).sum();
     for (UnreadFile unread : unreadFiles) {
       unqueuedBytes.set(remainingBytes);
