@@ -81,6 +81,21 @@ class CommandLineTest {
   }
 
   @Test
+  void commandsForCopyOfClusterLeaveOriginalRunning() throws IOException {
+    Files.copy(clusterDirectory.resolve("cluster.json"), directory.resolve("cluster.json"));
+    String copyOption = "--cluster=" + directory;
+    assertFailure(execute("cluster", "start", copyOption), "a copy of the cluster");
+    Files.createDirectory(directory.resolve("run"));
+    Files.copy(clusterDirectory.resolve("run/worker-1.pid"), directory.resolve("run/worker-1.pid"));
+
+    assertFailure(execute("cluster", "start", copyOption), "a copy of a running cluster");
+    assertFailure(execute("job", "list", copyOption), "a copy of a running cluster");
+    assertThat(execute("cluster", "stop", copyOption).exitStatus()).isZero();
+
+    assertThat(readNodes().findValuesAsText("state")).doesNotContain("STOPPED");
+  }
+
+  @Test
   void failedStartNamesCauseAndKeepsNoSettings() {
     Result result =
         execute(

@@ -67,6 +67,7 @@ public final class ConnectionOptions {
       throw CommandException.createUsageError("--cluster and --server exclude each other");
     }
     LocalCluster cluster = LocalCluster.open(directory);
+    cluster.refuseCopyOfRunningCluster();
     return cluster.createClient(
         tokenFile == null ? cluster.getCredentials().readNodeToken() : readToken(),
         KeelsonClient.DEFAULT_RETRY_TIMEOUT);

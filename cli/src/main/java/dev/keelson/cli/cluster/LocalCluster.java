@@ -13,6 +13,9 @@ import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.protocol.transport.TlsFiles;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +113,10 @@ public final class LocalCluster {
             .map(cluster -> cluster.definition.changeSettings(settings))
             .orElseGet(() -> ClusterDefinition.create(settings));
     LocalCluster cluster = new LocalCluster(directory, definition, launchOptions);
+    if (existing.isPresent()) {
+      existing.get().refuseCopyOfRunningCluster();
+      cluster.requireFreeMasterPorts();
+    }
     List<NodeDefinition> stoppedNodes =
         definition.nodes().stream()
             .filter(node -> cluster.getProcess(node.id()).findProcess().isEmpty())
@@ -194,6 +201,7 @@ public final class LocalCluster {
   /** Stops the node if it is running, and starts it. It may not have joined the cluster yet. */
   public void restartNode(String nodeId) throws IOException {
     NodeDefinition node = getNode(nodeId);
+    refuseCopyOfRunningCluster();
     NodeProcess.stopAll(List.of(getProcess(nodeId)));
     startNodes(List.of(node));
   }
@@ -233,6 +241,31 @@ public final class LocalCluster {
           process.checkReady();
         }
         waitBeforeRetry(deadlineNanos, cause);
+      }
+    }
+  }
+
+  /** A copy has the ports, ids and tokens of its original, so its commands would reach that one. */
+  public void refuseCopyOfRunningCluster() {
+    if (getProcesses(definition.nodes()).stream()
+        .anyMatch(NodeProcess::isRunningInOtherDirectory)) {
+      throw CommandException.createFailure(
+          "%s is a copy of a running cluster and has the same ports; first stop the original"
+              .formatted(directory));
+    }
+  }
+
+  /** Workers would otherwise register with the masters of a copy of this cluster. */
+  private void requireFreeMasterPorts() throws IOException {
+    for (NodeDefinition master : definition.listMasters()) {
+      if (getProcess(master.id()).findProcess().isEmpty()) {
+        try {
+          new ServerSocket(master.port(), 1, InetAddress.getLoopbackAddress()).close();
+        } catch (BindException e) {
+          throw CommandException.createFailure(
+              "Port %d of %s is in use; stop the process that has it, which may belong to a copy of the cluster in %s"
+                  .formatted(master.port(), master.id(), directory));
+        }
       }
     }
   }

@@ -55,6 +55,30 @@ public final class NodeProcess {
 
   /** Returns the process if it is running. */
   public Optional<ProcessHandle> findProcess() {
+    return findRecordedProcess().filter(process -> !belongsToOtherDirectory(process));
+  }
+
+  /** Returns whether the pid file was copied from a cluster in which the node still runs. */
+  boolean isRunningInOtherDirectory() {
+    return findRecordedProcess().filter(this::belongsToOtherDirectory).isPresent();
+  }
+
+  /** A node's working directory is the log directory of its cluster, also after a rename. */
+  private boolean belongsToOtherDirectory(ProcessHandle process) {
+    Path workingDirectory = Path.of("/proc/" + process.pid() + "/cwd");
+    Path logDirectory = requireNonNull(logFile.getParent());
+    try {
+      // The log directory may have been deleted, or may be a symbolic link.
+      return !Files.isSameFile(
+              workingDirectory.resolve(".."), requireNonNull(logDirectory.getParent()))
+          && !(Files.exists(logDirectory) && Files.isSameFile(workingDirectory, logDirectory));
+    } catch (IOException e) {
+      // The process is exiting or belongs to another user, or the system has no /proc.
+      return false;
+    }
+  }
+
+  private Optional<ProcessHandle> findRecordedProcess() {
     try {
       // The start time tells the node from a later process with the same pid.
       String record = Files.readString(pidFile);
