@@ -134,7 +134,11 @@ public final class KeelsonCommand {
                   return failure.getExitStatus();
                 })
             .execute(arguments);
-    output.flush();
+    // A PrintWriter discards write errors. The check also flushes.
+    if (output.checkError() && exitStatus == 0) {
+      errorOutput.println("error: " + CommandException.createOutputFailure().getMessage());
+      exitStatus = CommandException.FAILURE_STATUS;
+    }
     errorOutput.flush();
     return exitStatus;
   }

@@ -77,11 +77,21 @@ public final class KeelsonClient implements AutoCloseable {
 
   /** Returns the status of a job when it ends or {@code maxWait} has passed. */
   public JobStatus pollJob(String jobId, Duration maxWait) {
-    return connection.send(
-        getJobPath(jobId) + "?waitMillis=" + maxWait.toMillis(),
-        null,
-        RESPONSE_TIMEOUT.plus(maxWait),
-        JobStatus.class);
+    long startNanos = System.nanoTime();
+    Duration remainingWait = maxWait;
+    while (true) {
+      // The leader limits the wait of one request.
+      JobStatus status =
+          connection.send(
+              getJobPath(jobId) + "?waitMillis=" + remainingWait.toMillis(),
+              null,
+              RESPONSE_TIMEOUT,
+              JobStatus.class);
+      remainingWait = maxWait.minusNanos(System.nanoTime() - startNanos);
+      if (status.state().isTerminal() || remainingWait.toMillis() <= 0) {
+        return status;
+      }
+    }
   }
 
   /**

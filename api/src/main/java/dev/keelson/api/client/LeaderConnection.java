@@ -11,10 +11,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * of the API is idempotent, so one whose response is lost can be sent again. Thread-safe.
  */
 final class LeaderConnection implements AutoCloseable {
+  private static final String INVALID_RESPONSE_CODE = "INVALID_RESPONSE";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -74,7 +77,7 @@ final class LeaderConnection implements AutoCloseable {
       throw new IllegalArgumentException("servers is empty; expected at least one master URL");
     }
     this.servers = List.copyOf(servers);
-    this.token = token;
+    this.token = token.strip();
     this.retryTimeout = retryTimeout;
     this.lastLeader = servers.getFirst();
     HttpClient.Builder builder =
@@ -98,6 +101,8 @@ final class LeaderConnection implements AutoCloseable {
   <T> T send(String path, @Nullable Object body, Duration responseTimeout, Class<T> responseType) {
     long startTimeNanos = System.nanoTime();
     Map<URI, String> failures = new LinkedHashMap<>();
+    Map<URI, ClientException> certificateErrors = new LinkedHashMap<>();
+    URI hintedLeader = null;
     boolean anyMasterAnswered = false;
     boolean mayHaveTakenEffect = false;
     URI server = lastLeader;
@@ -113,39 +118,62 @@ final class LeaderConnection implements AutoCloseable {
           return ApiJson.decode(response.body(), responseType);
         }
         ApiError error = decodeError(server, response);
+        boolean isFromMaster = !error.code().equals(INVALID_RESPONSE_CODE);
+        if (!isFromMaster && status / 100 == 5) {
+          // A proxy may have forwarded the request before it failed.
+          throw new IOException(error.message());
+        }
         switch (status) {
           case ApiError.NOT_LEADER_STATUS -> {
+            hintedLeader = error.leaderUrl() == null ? null : URI.create(error.leaderUrl());
             // Every other attempt ignores the hint, which can name a leader that is unreachable.
-            if (error.leaderUrl() != null
-                && (attemptCount % 2 == 1
-                    || !failures.containsKey(URI.create(error.leaderUrl())))) {
-              nextServer = URI.create(error.leaderUrl());
+            // If the certificate lacks the hint's host, the list may have another name for it.
+            if (hintedLeader != null
+                && !certificateErrors.containsKey(hintedLeader)
+                && (attemptCount % 2 == 1 || !failures.containsKey(hintedLeader))) {
+              nextServer = hintedLeader;
             }
           }
-          case ApiError.NO_QUORUM_STATUS -> {}
+          case ApiError.NO_QUORUM_STATUS -> hintedLeader = null;
           case ApiError.OUTCOME_UNKNOWN_STATUS -> mayHaveTakenEffect = true;
-          default ->
-              throw new ClientException(
-                  isInvalidRequest(status) ? Kind.INVALID_REQUEST : Kind.FAILED,
-                  error.code(),
-                  error.message());
+          default -> {
+            // Only a leader that has processed the request knows about an earlier attempt.
+            boolean isConclusive = isFromMaster && status != 401 && status != 403 && status < 500;
+            throw addUnknownOutcome(
+                new ClientException(
+                    isInvalidRequest(status) ? Kind.INVALID_REQUEST : Kind.FAILED,
+                    error.code(),
+                    error.message()),
+                body != null && mayHaveTakenEffect && !isConclusive);
+          }
         }
         anyMasterAnswered = true;
         failures.put(server, error.message());
       } catch (ConnectException | HttpConnectTimeoutException e) {
         failures.put(server, "cannot connect");
       } catch (SSLHandshakeException e) {
-        throw new ClientException(
-            Kind.FAILED,
-            "TLS_HANDSHAKE_FAILED",
-            "The TLS handshake with %s failed; check the host name and the trusted certificate (--ca-file): %s"
-                .formatted(server, e.getMessage()));
+        // The request was not sent. A master that exits also ends its handshakes.
+        failures.put(server, "the TLS handshake failed: " + e.getMessage());
+        if (isCertificateError(e)) {
+          ClientException error =
+              new ClientException(
+                  Kind.FAILED,
+                  "TLS_HANDSHAKE_FAILED",
+                  "The TLS handshake with %s failed; check the host name and the trusted certificate (--ca-file): %s"
+                      .formatted(server, e.getMessage()));
+          certificateErrors.put(server, error);
+          if (certificateErrors.keySet().containsAll(servers)) {
+            throw addUnknownOutcome(error, body != null && mayHaveTakenEffect);
+          }
+        }
       } catch (ProtocolException e) {
-        throw new ClientException(
-            Kind.FAILED,
-            "INVALID_RESPONSE",
-            "%s does not answer with HTTP; check the port, and use https:// if the cluster has TLS"
-                .formatted(server));
+        throw addUnknownOutcome(
+            new ClientException(
+                Kind.FAILED,
+                INVALID_RESPONSE_CODE,
+                "%s does not answer with HTTP; check the port, and use https:// if the cluster has TLS"
+                    .formatted(server)),
+            body != null && mayHaveTakenEffect);
       } catch (IOException e) {
         mayHaveTakenEffect = true;
         failures.put(server, "no valid response: " + e.getMessage());
@@ -163,6 +191,13 @@ final class LeaderConnection implements AutoCloseable {
             || (!hasConnected
                 && !mayHaveTakenEffect
                 && elapsedNanos >= FIRST_CONNECTION_TIMEOUT.toNanos())) {
+          ClientException certificateError =
+              anyMasterAnswered
+                  ? certificateErrors.get(hintedLeader)
+                  : certificateErrors.values().stream().findFirst().orElse(null);
+          if (certificateError != null) {
+            throw addUnknownOutcome(certificateError, body != null && mayHaveTakenEffect);
+          }
           throw createTimeoutException(
               body != null && mayHaveTakenEffect, anyMasterAnswered, failures);
         }
@@ -170,6 +205,21 @@ final class LeaderConnection implements AutoCloseable {
       }
       server = nextServer;
     }
+  }
+
+  private static boolean isCertificateError(@Nullable Throwable error) {
+    return error != null
+        && (error instanceof CertificateException || isCertificateError(error.getCause()));
+  }
+
+  private static ClientException addUnknownOutcome(
+      ClientException error, boolean mayHaveTakenEffect) {
+    return mayHaveTakenEffect
+        ? new ClientException(
+            Kind.OUTCOME_UNKNOWN,
+            "OUTCOME_UNKNOWN",
+            "The outcome of the request is unknown, and its retry failed: " + error.getMessage())
+        : error;
   }
 
   /**
@@ -286,13 +336,18 @@ final class LeaderConnection implements AutoCloseable {
 
   private static ApiError decodeError(URI server, HttpResponse<byte[]> response) {
     try {
-      return ApiJson.decode(response.body(), ApiError.class);
-    } catch (IOException e) {
-      return new ApiError(
-          "INVALID_RESPONSE",
-          "%s answered with HTTP status %d and no Keelson error"
-              .formatted(server, response.statusCode()));
+      ApiError error = ApiJson.decode(response.body(), ApiError.class);
+      // JSON can omit any property, whatever the record's annotations say.
+      if (Objects.nonNull(error.code()) && Objects.nonNull(error.message())) {
+        return error;
+      }
+    } catch (IOException _) {
+      // The body is not JSON.
     }
+    return new ApiError(
+        INVALID_RESPONSE_CODE,
+        "%s answered with HTTP status %d and no Keelson error"
+            .formatted(server, response.statusCode()));
   }
 
   private static ClientException createTimeoutException(

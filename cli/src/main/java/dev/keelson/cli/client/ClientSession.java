@@ -3,6 +3,7 @@ package dev.keelson.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
@@ -87,8 +88,8 @@ public final class ClientSession implements AutoCloseable {
     return client;
   }
 
-  /** Submits a job, prints the warnings of its planning, and returns its id. */
-  String submitJob(SubmitJobRequest request) {
+  /** Submits a job, and prints the warnings of its planning. */
+  public SubmittedJob submitJob(SubmitJobRequest request) {
     String jobId = client.submitJob(request);
     try {
       client.getJobLog(jobId).stream()
@@ -98,19 +99,58 @@ public final class ClientSession implements AutoCloseable {
       // The job exists, so this must not look like a failed submission.
       errorOutput.printf("warning: cannot read the log of job %s: %s%n", jobId, e.getMessage());
     }
-    return jobId;
+    return new SubmittedJob(jobId, request.requestId());
   }
 
   /**
    * Waits for a job while showing its progress, prints its rows if it has any, and returns its
    * final status.
    */
-  public JobStatus followJob(String jobId, OutputFormat format) {
-    JobStatus job = waitForJob(client, jobId, errorOutput);
-    if (job.state() == JobState.SUCCEEDED && job.hasResult()) {
-      client.readResult(jobId, new ResultPrinter(format, output));
+  public JobStatus followJob(SubmittedJob job, OutputFormat format) {
+    JobStatus status = waitForOutcome(job);
+    printResult(job, status, format);
+    return status;
+  }
+
+  /** The job exists, so no failure here has an exit status that means "no effect". */
+  JobStatus waitForOutcome(SubmittedJob job) {
+    try {
+      return waitForJob(client, job.jobId(), errorOutput);
+    } catch (ClientException e) {
+      throw createRetryableFailure(
+          job,
+          "Job %s was submitted, but its outcome is unknown: %s"
+              .formatted(job.jobId(), e.getMessage()));
     }
-    return job;
+  }
+
+  void printResult(SubmittedJob job, JobStatus status, OutputFormat format) {
+    if (status.state() != JobState.SUCCEEDED || !status.hasResult()) {
+      return;
+    }
+    String prefix =
+        "Job %s succeeded and any writes are committed, but its printed result is incomplete: "
+            .formatted(job.jobId());
+    try {
+      client.readResult(job.jobId(), new ResultPrinter(format, output));
+    } catch (CommandException e) {
+      throw CommandException.createFailure(prefix + e.getMessage());
+    } catch (ClientException e) {
+      if (e.getKind() == ClientException.Kind.NO_QUORUM) {
+        throw createRetryableFailure(job, prefix + "The masters have no quorum");
+      }
+      throw e.getCode().equals("SERVER_UNREACHABLE")
+          ? createRetryableFailure(job, prefix + e.getMessage())
+          : CommandException.createFailure(prefix + e.getMessage());
+    }
+  }
+
+  /** A request id does not outlive a temporary cluster. */
+  private CommandException createRetryableFailure(SubmittedJob job, String message) {
+    return temporaryCluster != null
+        ? CommandException.createFailure(message)
+        : CommandException.createUnknownOutcome(
+            "%s. Retry with --request-id %s".formatted(message, job.requestId()));
   }
 
   static JobStatus waitForJob(KeelsonClient client, String jobId, PrintWriter errorOutput) {

@@ -69,25 +69,25 @@ public final class RunCommand implements Callable<Integer> {
     }
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
-      String jobId =
+      SubmittedJob submitted =
           session.submitJob(
               SubmitJobRequest.forScript(script)
                   .withOptions(options)
                   .withRequestId(requestId)
                   .withResumeJobId(resumeJobId));
       if (detach) {
-        spec.commandLine().getOut().println(jobId);
+        spec.commandLine().getOut().println(submitted.jobId());
         return 0;
       }
       PrintWriter errorOutput = spec.commandLine().getErr();
       errorOutput.println(
           "Job "
-              + jobId
+              + submitted.jobId()
               + " submitted."
               + (connection.hasCluster()
                   ? " It keeps running if this command is interrupted."
                   : ""));
-      JobStatus job = session.followJob(jobId, OutputFormat.ALIGNED);
+      JobStatus job = session.followJob(submitted, OutputFormat.ALIGNED);
       ClientSession.requireSuccess(job);
       errorOutput.println(JobReport.formatOutcome(job));
       return 0;

@@ -1,9 +1,20 @@
 package dev.keelson.cli.client;
 
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.error.CommandException;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.StatementParser;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements of an interactive session. A script is one job, so the definitions entered so far
@@ -13,17 +24,40 @@ final class ShellScript {
   private static final Pattern QUOTED_TEXT_OR_COMMENT =
       Pattern.compile(
           "'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*.*?(\\*/|\\z)", Pattern.DOTALL);
-  private static final Pattern DEFINITION =
-      Pattern.compile(
-          "\\s*(SET|RESET|ADD|DROP|CREATE)\\b.*", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-  private static final Pattern TABLE_AS_QUERY =
-      Pattern.compile(
-          "\\s*CREATE\\s+(OR\\s+REPLACE\\s+)?(TABLE\\b.*?\\))\\s*AS\\b.*",
-          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  /** The group is the declaration, from TABLE to the end of the options. */
+  private static final Pattern TABLE_DECLARATION =
+      Pattern.compile("(?is).*?\\b(TABLE.*?WITH\\s*\\([\\s_]*=[^)]*\\))");
+
+  private static final Pattern STATEMENT_SET = Pattern.compile("(?i)\\s*(EXECUTE|BEGIN)\\b");
+
+  private static final Pattern JOB_KIND_ERROR =
+      Pattern.compile("has no effect on this job, which is a (stream|batch) job");
   private static final Pattern POSITION =
       Pattern.compile("(?i)\\b(line )(\\d{1,9})(, column \\d+)");
 
-  private final StringBuilder definitions = new StringBuilder();
+  /**
+   * A statement that precedes later ones.
+   *
+   * @param relationName null unless it defines a table or a view
+   * @param isReplacementPending whether the next INSERT into the table replaces the stored table
+   */
+  private record Definition(
+      String text, @Nullable String relationName, boolean isReplacementPending) {
+    boolean hasName(@Nullable String name) {
+      return name != null && name.equalsIgnoreCase(relationName);
+    }
+  }
+
+  private final Map<String, String> commandOptions;
+  private final Map<String, String> sessionOptions = new HashMap<>();
+  private final List<Definition> definitions = new ArrayList<>();
+  private long definitionLineCount;
+
+  /** Creates a session whose {@code -D} options and variables are {@code commandOptions}. */
+  ShellScript(Map<String, String> commandOptions) {
+    this.commandOptions = commandOptions;
+  }
 
   /** Returns whether {@code text} ends with a semicolon outside quotes and comments. */
   static boolean isComplete(String text) {
@@ -44,28 +78,144 @@ final class ShellScript {
     return statements;
   }
 
-  /** Returns a script that runs {@code statement}, or only validates it if it is a definition. */
-  String buildScript(String statement) {
-    return definitions + statement + (isDefinition(statement) ? "\nSELECT 1;" : "");
+  /**
+   * Returns a request that runs {@code text}, or only validates it if it is a definition. A SET
+   * needs no job, and is validated here.
+   */
+  Optional<SubmitJobRequest> buildRequest(String text) {
+    definitionLineCount = 0;
+    Statement statement = parseStatement(text);
+    if (statement instanceof Statement.SetOption option) {
+      JobOptions.validateOption(option.subject().value(), option.value());
+      return Optional.empty();
+    }
+    List<Definition> precedingDefinitions = definitions;
+    String lastStatement = text;
+    if (isReplacingDeclaration(statement)) {
+      // The planner accepts OR REPLACE only together with an INSERT.
+      precedingDefinitions = List.of();
+      lastStatement = extractDeclaration(text);
+    }
+    StringBuilder script = new StringBuilder();
+    for (Definition definition : precedingDefinitions) {
+      boolean isReplaced =
+          definition.isReplacementPending() && definition.hasName(findInsertTarget(statement));
+      script
+          .append(
+              isReplaced
+                  ? definition.text().replaceFirst("CREATE", "CREATE OR REPLACE")
+                  : definition.text())
+          .append('\n');
+    }
+    definitionLineCount = script.toString().lines().count();
+    script.append(lastStatement).append(isDefinition(text) ? "\nSELECT 1;" : "");
+    return Optional.of(
+        SubmitJobRequest.forScript(script.toString())
+            .withOptions(selectOptions(script.toString())));
   }
 
-  /** Keeps what the successful {@code statement} defined. */
-  void recordStatement(String statement) {
-    Matcher tableAsQuery = TABLE_AS_QUERY.matcher(maskQuotedText(statement));
-    if (tableAsQuery.matches()) {
-      definitions
-          .append("CREATE ")
-          .append(tableAsQuery.group(1) == null ? "" : "OR REPLACE ")
-          .append(statement, tableAsQuery.start(2), tableAsQuery.end(2))
-          .append(";\n");
-    } else if (isDefinition(statement)) {
-      definitions.append(statement).append('\n');
+  /**
+   * Returns the job options and the variables that {@code script} uses. The planner refuses others.
+   */
+  private Map<String, String> selectOptions(String script) {
+    Set<String> variableNames = new HashSet<>();
+    var _ =
+        StatementParser.parseScript(
+            script,
+            name -> {
+              variableNames.add(name);
+              return findVariable(name);
+            });
+    Map<String, String> options = new HashMap<>(sessionOptions);
+    options.putAll(commandOptions);
+    options.keySet().removeIf(key -> !JobOptions.isOption(key) && !variableNames.contains(key));
+    return options;
+  }
+
+  /**
+   * A session has options for batch and stream jobs, and only the planner knows the kind of a job.
+   * Returns {@code request} without the other kind's options if {@code errorMessage} refuses one.
+   */
+  static Optional<SubmitJobRequest> removeInapplicableOptions(
+      SubmitJobRequest request, String errorMessage) {
+    Matcher error = JOB_KIND_ERROR.matcher(errorMessage);
+    if (!error.find()) {
+      return Optional.empty();
     }
+    boolean isStream = error.group(1).equals("stream");
+    Map<String, String> options = new HashMap<>(request.options());
+    options
+        .keySet()
+        .removeIf(key -> JobOptions.isOption(key) && !JobOptions.appliesToJobKind(key, isStream));
+    // A repeated statement is refused again, and must then find the job of this second request.
+    return Optional.of(
+        request.withOptions(options).withRequestId(request.requestId() + "-" + error.group(1)));
+  }
+
+  /** Keeps what the successful statement {@code text} defined, in a form that writes nothing. */
+  void recordStatement(String text) {
+    Statement statement = parseStatement(text);
+    String name = statement.subject().value();
+    if (statement instanceof Statement.SetOption option) {
+      sessionOptions.put(name, option.value());
+    } else if (statement instanceof Statement.CreateTableAs || isReplacingDeclaration(statement)) {
+      // The table takes the index of its predecessor, because later views may read it.
+      int index = (int) definitions.stream().takeWhile(earlier -> !earlier.hasName(name)).count();
+      definitions.removeIf(earlier -> earlier.hasName(name));
+      definitions.add(
+          index, new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
+    } else if (isDefinition(text)) {
+      boolean isRelation =
+          statement instanceof Statement.CreateTable || statement instanceof Statement.CreateView;
+      definitions.add(new Definition(text, isRelation ? name : null, false));
+    } else {
+      String target = findInsertTarget(statement);
+      definitions.replaceAll(
+          definition ->
+              definition.hasName(target)
+                  ? new Definition(definition.text(), target, false)
+                  : definition);
+    }
+  }
+
+  private Statement parseStatement(String text) {
+    List<Statement> statements = StatementParser.parseScript(text, this::findVariable);
+    if (statements.size() != 1 || STATEMENT_SET.matcher(maskQuotedText(text)).lookingAt()) {
+      throw CommandException.createUsageError(
+          "The shell runs each statement as its own job; run a statement set with 'keelson sql -f'");
+    }
+    return statements.getFirst();
+  }
+
+  private Optional<String> findVariable(String name) {
+    return Optional.ofNullable(commandOptions.get(name));
+  }
+
+  private static boolean isReplacingDeclaration(Statement statement) {
+    return statement instanceof Statement.CreateTable table
+        && table.conflictPolicy() == Statement.ConflictPolicy.REPLACE;
+  }
+
+  private static @Nullable String findInsertTarget(Statement statement) {
+    return switch (statement) {
+      case Statement.Insert insert -> insert.subject().value();
+      case Statement.Explain explain when explain.isAnalysis() ->
+          findInsertTarget(explain.statement());
+      default -> null;
+    };
+  }
+
+  /** Returns the CREATE TABLE statement {@code text} without OR REPLACE and without its query. */
+  private static String extractDeclaration(String text) {
+    Matcher declaration = TABLE_DECLARATION.matcher(maskQuotedText(text));
+    if (!declaration.lookingAt()) {
+      throw new IllegalStateException("The statement declares no table");
+    }
+    return "CREATE " + text.substring(declaration.start(1), declaration.end(1)) + ";";
   }
 
   /** Rewrites the line numbers in {@code message} so that they count from the last statement. */
   String adjustPositions(String message) {
-    long definitionLineCount = definitions.chars().filter(character -> character == '\n').count();
     return POSITION
         .matcher(message)
         .replaceAll(
@@ -75,9 +225,12 @@ final class ShellScript {
             });
   }
 
-  static boolean isDefinition(String statement) {
-    String masked = maskQuotedText(statement);
-    return DEFINITION.matcher(masked).matches() && !TABLE_AS_QUERY.matcher(masked).matches();
+  boolean isDefinition(String text) {
+    return switch (parseStatement(text)) {
+      case Statement.CreateTableAs _, Statement.Insert _, Statement.Select _, Statement.Explain _ ->
+          false;
+      default -> true;
+    };
   }
 
   /** Replaces comments by spaces and quoted text by underscores, keeping every index. */

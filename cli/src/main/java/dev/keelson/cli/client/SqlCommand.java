@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,6 +56,12 @@ public final class SqlCommand implements Callable<Integer> {
       description = "A job option, or the value of $${KEY} in a string literal.")
   private Map<String, String> options = new LinkedHashMap<>();
 
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Submissions with the same id create one job (default: random).")
+  private @Nullable String requestId;
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
@@ -63,6 +70,9 @@ public final class SqlCommand implements Callable<Integer> {
       throw CommandException.createUsageError("-c and -f exclude each other");
     }
     if (statements == null && scriptFile == null && isInteractive()) {
+      if (requestId != null) {
+        throw CommandException.createUsageError("--request-id identifies one job; pass -c or -f");
+      }
       try (ClientSession session = new ClientSession(connection, "", spec.commandLine())) {
         new SqlShell(session, options, format, spec.commandLine().getErr()).run();
       }
@@ -74,15 +84,19 @@ public final class SqlCommand implements Callable<Integer> {
             : ClientSession.readScript(Objects.requireNonNullElse(scriptFile, Path.of("-")));
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
-      String jobId = session.submitJob(SubmitJobRequest.forScript(script).withOptions(options));
+      SubmitJobRequest request =
+          SubmitJobRequest.forScript(script)
+              .withOptions(options)
+              .withRequestId(requestId == null ? UUID.randomUUID().toString() : requestId);
       // Nobody can read the result of an interrupted query, so the job is cancelled.
-      Thread cancelHook = new Thread(() -> session.getClient().cancelJob(jobId), "cancel-job");
+      JobCanceller canceller = new JobCanceller(session.getClient(), spec.commandLine().getErr());
+      Thread cancelHook = new Thread(canceller::cancelJob, "cancel-job");
       if (connection.hasCluster()) {
         Runtime.getRuntime().addShutdownHook(cancelHook);
       }
       JobStatus job;
       try {
-        job = session.followJob(jobId, format);
+        job = session.followJob(canceller.runSubmission(() -> session.submitJob(request)), format);
       } finally {
         removeShutdownHook(cancelHook);
       }

@@ -6,6 +6,7 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
+import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import org.jline.reader.impl.history.DefaultHistory;
 import org.jline.terminal.Size;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
+import org.jline.terminal.impl.DumbTerminal;
+import org.jline.utils.Signals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +40,13 @@ final class SqlShell {
       Pattern.compile("password|secret|jaas|token", Pattern.CASE_INSENSITIVE);
 
   private final ClientSession session;
-  private final Map<String, String> options;
   private final OutputFormat format;
   private final PrintWriter errorOutput;
-  private final ShellScript script = new ShellScript();
-  private volatile @Nullable String runningJobId;
+  private final ShellScript script;
+  private volatile @Nullable JobCanceller canceller;
+
+  /** The last request whose outcome is unknown. The same statement reuses its id. */
+  private @Nullable SubmitJobRequest unresolvedRequest;
 
   SqlShell(
       ClientSession session,
@@ -49,7 +54,7 @@ final class SqlShell {
       OutputFormat format,
       PrintWriter errorOutput) {
     this.session = session;
-    this.options = options;
+    this.script = new ShellScript(options);
     this.format = format;
     this.errorOutput = errorOutput;
   }
@@ -60,6 +65,10 @@ final class SqlShell {
         terminal.setSize(new Size(80, 24));
       }
       terminal.handle(Terminal.Signal.INT, _ -> cancelRunningJob());
+      if (terminal instanceof DumbTerminal) {
+        // JLine installs no signal handler for this kind of terminal.
+        Signals.register("INT", () -> terminal.raise(Terminal.Signal.INT));
+      }
       LineReader reader =
           LineReaderBuilder.builder()
               .terminal(terminal)
@@ -94,7 +103,7 @@ final class SqlShell {
           // Ctrl-C at the prompt discards the line.
         } catch (EndOfFileException e) {
           return;
-        } catch (ClientException | CommandException e) {
+        } catch (ClientException | CommandException | KeelsonException e) {
           errorOutput.println("error: " + script.adjustPositions(String.valueOf(e.getMessage())));
         }
       }
@@ -102,28 +111,66 @@ final class SqlShell {
   }
 
   private void runStatement(String statement) {
-    String jobId =
-        session.submitJob(
-            SubmitJobRequest.forScript(script.buildScript(statement)).withOptions(options));
-    runningJobId = jobId;
-    try {
-      JobStatus job =
-          ShellScript.isDefinition(statement)
-              ? session.getClient().waitForJob(jobId, _ -> {})
-              : session.followJob(jobId, format);
-      ClientSession.requireSuccess(job);
+    SubmitJobRequest request = script.buildRequest(statement).orElse(null);
+    if (request == null) {
       script.recordStatement(statement);
-      errorOutput.println(
-          ShellScript.isDefinition(statement) ? "OK" : JobReport.formatOutcome(job));
+      errorOutput.println("OK");
+      return;
+    }
+    if (unresolvedRequest != null
+        && request.withRequestId(unresolvedRequest.requestId()).equals(unresolvedRequest)) {
+      request = unresolvedRequest;
+    }
+    try {
+      runJob(statement, request);
+    } catch (ClientException | CommandException e) {
+      CommandException failure = CommandException.translate(e);
+      if (failure.getExitStatus() == CommandException.OUTCOME_UNKNOWN_STATUS) {
+        unresolvedRequest = request;
+        throw CommandException.createUnknownOutcome(
+            failure.getMessage()
+                + ". In this shell, enter the same statement again, which reuses that id");
+      }
+      throw failure;
     } finally {
-      runningJobId = null;
+      canceller = null;
+    }
+  }
+
+  private void runJob(String statement, SubmitJobRequest request) {
+    JobCanceller jobCanceller = new JobCanceller(session.getClient(), errorOutput);
+    canceller = jobCanceller;
+    SubmittedJob job = jobCanceller.runSubmission(() -> submitJob(request));
+    boolean isDefinition = script.isDefinition(statement);
+    JobStatus status =
+        isDefinition
+            ? session.getClient().waitForJob(job.jobId(), _ -> {})
+            : session.waitForOutcome(job);
+    if (request.equals(unresolvedRequest)) {
+      unresolvedRequest = null;
+    }
+    ClientSession.requireSuccess(status);
+    script.recordStatement(statement);
+    if (!isDefinition) {
+      session.printResult(job, status, format);
+    }
+    errorOutput.println(isDefinition ? "OK" : JobReport.formatOutcome(status));
+  }
+
+  private SubmittedJob submitJob(SubmitJobRequest request) {
+    try {
+      return session.submitJob(request);
+    } catch (ClientException e) {
+      return session.submitJob(
+          ShellScript.removeInapplicableOptions(request, String.valueOf(e.getMessage()))
+              .orElseThrow(() -> e));
     }
   }
 
   private void cancelRunningJob() {
-    String jobId = runningJobId;
-    if (jobId != null) {
-      session.getClient().cancelJob(jobId);
+    JobCanceller current = canceller;
+    if (current != null) {
+      current.cancelJob();
     }
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class CommandException extends RuntimeException {
   public static final int FAILURE_STATUS = 1;
   public static final int USAGE_STATUS = 2;
+  public static final int OUTCOME_UNKNOWN_STATUS =
+      ClientException.Kind.OUTCOME_UNKNOWN.getExitStatus();
   private static final long serialVersionUID = 1;
 
   private final int exitStatus;
@@ -31,6 +33,15 @@ public final class CommandException extends RuntimeException {
 
   public static CommandException createUsageError(String message) {
     return new CommandException(USAGE_STATUS, message);
+  }
+
+  public static CommandException createUnknownOutcome(String message) {
+    return new CommandException(OUTCOME_UNKNOWN_STATUS, message);
+  }
+
+  public static CommandException createOutputFailure() {
+    return createFailure(
+        "Cannot write to standard output; the disk may be full or the pipe closed");
   }
 
   /** Returns the message and exit status with which a command reports {@code exception}. */

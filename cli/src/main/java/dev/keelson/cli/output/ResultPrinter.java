@@ -3,6 +3,7 @@ package dev.keelson.cli.output;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.ResultPage.ResultColumn;
+import dev.keelson.cli.error.CommandException;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +42,10 @@ public final class ResultPrinter implements Consumer<ResultPage> {
       case JSON -> printJson(page);
     }
     isFirstPage = false;
-    output.flush();
+    // The check also flushes.
+    if (output.checkError()) {
+      throw CommandException.createOutputFailure();
+    }
   }
 
   private void printAligned(ResultPage page) {

@@ -1,11 +1,23 @@
 package dev.keelson.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.ObjectStores;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShellScriptTest {
   @Test
@@ -19,20 +31,21 @@ class ShellScriptTest {
 
   @Test
   void repeatsDefinitionsButNeverWrites() {
-    ShellScript script = new ShellScript();
+    ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE VIEW v AS SELECT 1;");
     script.recordStatement("CREATE TABLE t WITH ('path' = ') AS ') AS SELECT ABS(x) AS y FROM v;");
     script.recordStatement("INSERT INTO t SELECT 2;");
 
-    assertThat(script.buildScript("SELECT 3;").lines())
+    assertThat(buildScript(script, "SELECT 3;").lines())
         .containsExactly(
             "CREATE VIEW v AS SELECT 1;", "CREATE TABLE t WITH ('path' = ') AS ');", "SELECT 3;");
   }
 
   @Test
   void countsErrorLinesFromLastStatement() {
-    ShellScript script = new ShellScript();
+    ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE VIEW v AS\nSELECT 1;");
+    buildScript(script, "SELECT x;");
 
     assertThat(script.adjustPositions("line 3, column 8: no such column"))
         .isEqualTo("line 1, column 8: no such column");
@@ -73,8 +86,70 @@ class ShellScriptTest {
       for (String statement : statements) {
         assertThat(text.indexOf(statement, offset)).as(text).isNotNegative();
         offset = text.indexOf(statement, offset) + statement.length();
-        new ShellScript().recordStatement(statement);
+        try {
+          new ShellScript(Map.of()).recordStatement(statement);
+        } catch (KeelsonException e) {
+          assertThat(e.getErrorCode().getCategory()).isEqualTo(ErrorCode.Category.REQUEST);
+        }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OR REPLACE", "TEMPORARY", "or replace /* table */ temp"})
+  void declaresCreatedTableWithoutReplacingItAgain(String modifiers) {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement(
+        "CREATE %s TABLE t WITH ('path' = 'p') AS SELECT 1;".formatted(modifiers));
+
+    assertThat(buildScript(script, "INSERT INTO t VALUES (2);").lines())
+        .containsExactly("CREATE TABLE t WITH ('path' = 'p');", "INSERT INTO t VALUES (2);");
+  }
+
+  @Test
+  void replacesDeclaredTableOnlyWithItsFirstInsert() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE T WITH ('path' = 'old');");
+    script.recordStatement("CREATE VIEW v AS TABLE t;");
+    String declaration = "CREATE OR REPLACE TABLE t (a INT) WITH ('path' = 'new');";
+    assertThat(buildScript(script, declaration)).doesNotContain("REPLACE");
+    script.recordStatement(declaration);
+
+    assertThat(buildScript(script, "TABLE v;").lines())
+        .containsExactly(
+            "CREATE TABLE t (a INT) WITH ('path' = 'new');",
+            "CREATE VIEW v AS TABLE t;",
+            "TABLE v;");
+    assertThat(buildScript(script, "INSERT INTO t VALUES (1);")).startsWith(declaration);
+    script.recordStatement("INSERT INTO t VALUES (1);");
+    assertThat(buildScript(script, "INSERT INTO t VALUES (2);")).doesNotContain("REPLACE");
+  }
+
+  @Test
+  void sendsOnlyTheVariablesAndOptionsThatThePlannerAccepts() {
+    ShellScript script = new ShellScript(Map.of("day", "1", "city", "Bonn"));
+    script.recordStatement("SET 'parallelism.default' = '2';");
+    script.recordStatement("SET 'job.weight' = '2';");
+    script.recordStatement("SET 'job.weight' = '3';");
+    SubmitJobRequest request = script.buildRequest("SELECT '${city}';").orElseThrow();
+
+    SubmitJobRequest batchRequest =
+        ShellScript.removeInapplicableOptions(
+                request, catchThrowable(() -> planRequest(request)).getMessage())
+            .orElseThrow();
+
+    assertThat(request.options()).containsOnlyKeys("city", "job.weight", "parallelism.default");
+    assertThat(planRequest(batchRequest).getSettings().getOptionsMap())
+        .isEqualTo(Map.of("job.weight", "3"));
+  }
+
+  private static JobPlan planRequest(SubmitJobRequest request) {
+    return ScriptPlanner.planScript(
+        new ScriptRequest("job-1", request.script(), request.options(), "/", 0),
+        new ConnectorContext(new ObjectStores(Map.of()), "file:///unused", Map.of()));
+  }
+
+  private static String buildScript(ShellScript script, String statement) {
+    return script.buildRequest(statement).orElseThrow().script();
   }
 }

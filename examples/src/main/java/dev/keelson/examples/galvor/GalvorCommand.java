@@ -54,8 +54,7 @@ public final class GalvorCommand implements KeelsonCommand.Extension {
       throws IOException {
     SubmitJobRequest request = GalvorJobs.createGeneratorRequest(scanCount, seed, output);
     try (ClientSession session = new ClientSession(connection, "", spec.commandLine())) {
-      JobStatus job =
-          session.followJob(session.getClient().submitJob(request), OutputFormat.ALIGNED);
+      JobStatus job = session.followJob(session.submitJob(request), OutputFormat.ALIGNED);
       ClientSession.requireSuccess(job);
       spec.commandLine().getErr().println(JobReport.formatOutcome(job));
     }
