@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultFile {
   private static final int MAGIC = 0x424C454B;
   private static final int VERSION = 1;
+  private static final int MAX_SMALL_BLOCK_VALUE_COUNT = 1 << 16;
 
   private ResultFile() {}
 
@@ -57,6 +58,19 @@ public final class ResultFile {
       flushBuffer();
     }
 
+    /** Splits {@code batch} so that each block decodes to a few megabytes, or has one row. */
+    public void addSmallBlocks(RowBatch batch) {
+      int maxRowCount =
+          Math.max(1, MAX_SMALL_BLOCK_VALUE_COUNT / Math.max(1, batch.getColumnCount()));
+      for (int offset = 0; offset < batch.getRowCount(); ) {
+        int count =
+            RowBatches.countRowsWithinTargetBytes(
+                batch, offset, Math.min(maxRowCount, batch.getRowCount() - offset));
+        addBatch(batch.slice(offset, count));
+        offset += count;
+      }
+    }
+
     /** Writes the trailer, without which the file is unreadable. */
     public void finish() {
       buffer.writeInt(0);
@@ -83,6 +97,14 @@ public final class ResultFile {
     }
   }
 
+  /** Learns the size of a block before memory is allocated for it, and may throw to refuse it. */
+  public interface BlockListener {
+    /**
+     * Called with a {@code rowCount} of 0 before the block is read, and again before it is decoded.
+     */
+    void handleBlockSize(long encodedBytes, int rowCount);
+  }
+
   /**
    * Reads the batches as they were written, and no byte after the trailer, from a stream that the
    * caller closes. Throws {@link UncheckedIOException}, or {@code CORRUPT_DATA}.
@@ -91,7 +113,7 @@ public final class ResultFile {
     private static final int MAX_READ_BYTES = 1 << 20;
 
     private final InputStream input;
-    private final ByteWriter buffer = new ByteWriter(1024);
+    private ByteWriter buffer = new ByteWriter(1024);
     private long rowCount;
     private boolean isFinished;
 
@@ -111,6 +133,11 @@ public final class ResultFile {
 
     /** Returns the next batch, or null after the last. */
     public @Nullable RowBatch readBatch() {
+      return readBatch(null);
+    }
+
+    /** Like {@link #readBatch()}, and calls {@code listener} before it allocates for the batch. */
+    public @Nullable RowBatch readBatch(@Nullable BlockListener listener) {
       if (isFinished) {
         return null;
       }
@@ -125,10 +152,23 @@ public final class ResultFile {
         isFinished = true;
         return null;
       }
-      readBytes(Integer.toUnsignedLong(payloadLength) + Integer.BYTES);
+      long encodedBytes = Integer.toUnsignedLong(payloadLength);
+      if (listener != null) {
+        listener.handleBlockSize(encodedBytes, 0);
+      }
+      readBytes(encodedBytes + Integer.BYTES);
+      if (listener != null) {
+        listener.handleBlockSize(
+            encodedBytes,
+            BatchDecoder.verifyBlock(new ByteReader(buffer.getArray(), 0, buffer.getSize())));
+      }
       BatchDecoder decoder = new BatchDecoder(0);
       decoder.readBlock(new ByteReader(buffer.getArray(), 0, buffer.getSize()));
       rowCount += decoder.getRowCount();
+      if (encodedBytes > MAX_READ_BYTES) {
+        // An idle reader must not retain a large block.
+        buffer = new ByteWriter(1024);
+      }
       return decoder.buildBatch();
     }
 

@@ -5,8 +5,8 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.keelson.protocol.http.BearerTokens;
@@ -68,10 +68,9 @@ final class MonitoringServer implements AutoCloseable {
                   EVENT_LOOP_TIMEOUT_SECONDS,
                   TimeUnit.SECONDS)
               .join();
-      byte[] body = response.text().getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
-      exchange.sendResponseHeaders(response.status(), body.length);
-      exchange.getResponseBody().write(body);
+      HttpServers.sendResponse(
+          exchange, response.status(), ByteString.copyFromUtf8(response.text()));
     }
   }
 

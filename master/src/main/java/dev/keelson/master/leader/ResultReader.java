@@ -1,7 +1,15 @@
 package dev.keelson.master.leader;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.ResultPage;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -18,33 +26,70 @@ import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the result of a script's last query in pages. A page token names a result file and a batch
- * in it, so any leader can continue. Thread-safe; blocks on storage.
+ * Reads the result of a script's last query in pages, within {@link ResultMemory}. A page token
+ * names a result file, a batch and a row, so any leader can continue. Thread-safe; blocks on
+ * storage.
  */
 public final class ResultReader {
-  private static final int MAX_PAGE_CHARACTER_COUNT = 1 << 20;
+  private static final int TARGET_PAGE_BYTES = 1 << 20;
   private static final int READ_AHEAD_BYTES = 1 << 20;
-  private static final int MAX_CACHED_CURSOR_COUNT = 16;
-  private static final Pattern PAGE_TOKEN = Pattern.compile("(\\d{1,9})-(\\d{1,9})");
+  private static final Pattern PAGE_TOKEN =
+      Pattern.compile("(\\d{1,9})-(\\d{1,9})(?:-(\\d{1,9}))?");
+  private static final JsonFactory JSON = new JsonFactory();
 
-  private final LeaderContext context;
+  // Estimates of heap bytes: per encoded byte of a block, whose buffers grow by doubling; per
+  // decoded
+  // value; and per byte of a value that becomes text. A nested value becomes an object per element.
+  private static final int BLOCK_EXPANSION = 4;
+  private static final int DECODED_VALUE_BYTES = 17;
+  private static final int STRING_EXPANSION = 4;
+  private static final int NESTED_EXPANSION = 24;
+
+  /**
+   * The JSON of a {@link ResultPage}.
+   *
+   * @param memoryReleaser must run when the caller no longer holds {@code json}
+   */
+  public record EncodedPage(ByteString json, Runnable memoryReleaser) {}
+
+  private final ObjectStore store;
+  private final Function<JobRecord, BatchCommit> commitReader;
+  private final ResultMemory memory;
   // The cursors at the ends of recent pages, so that the next page need not skip from the start.
-  private final LinkedHashMap<String, Cursor> cursorsByJobAndToken = new LinkedHashMap<>();
+  private final Cache<String, Cursor> cursorsByJobAndToken;
 
   ResultReader(LeaderContext context) {
-    this.context = context;
+    this(
+        context.connectorContext().objectStore(),
+        job -> context.blobs().readBlob(job.getLastCommit().getContent(), BatchCommit.parser()),
+        Runtime.getRuntime().maxMemory());
   }
 
-  public ResultPage readPage(JobRecord job, @Nullable String pageToken) {
+  ResultReader(ObjectStore store, Function<JobRecord, BatchCommit> commitReader, long heapBytes) {
+    this.store = store;
+    this.commitReader = commitReader;
+    this.memory = new ResultMemory(heapBytes);
+    this.cursorsByJobAndToken =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(heapBytes / 12)
+            .<String, Cursor>weigher(
+                (_, cursor) -> Ints.saturatedCast(cursor.estimateRetainedBytes()))
+            .build();
+  }
+
+  public EncodedPage readPage(JobRecord job, @Nullable String pageToken) throws IOException {
     int resultIndex = job.getSubmission().getResultsCount() - 1;
     JobState state = JobRecords.getState(job);
     if (resultIndex < 0 || state != JobState.SUCCEEDED) {
@@ -56,112 +101,191 @@ public final class ResultReader {
     }
     List<Field> columns =
         TypeCodec.decodeFields(job.getSubmission().getResults(resultIndex).getColumnsList());
-    Cursor cursor = openCursor(job, resultIndex, pageToken == null ? "0-0" : pageToken);
-    List<List<@Nullable String>> rows = new ArrayList<>();
-    String nextPageToken = null;
-    long characterCount = 0;
-    for (RowBatch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
-      characterCount += appendRows(columns, batch, rows);
-      if (characterCount >= MAX_PAGE_CHARACTER_COUNT) {
-        nextPageToken = cursor.fileIndex + "-" + cursor.batchIndex;
-        cacheCursor(job.getJobId() + "/" + nextPageToken, cursor);
-        break;
-      }
-    }
-    return new ResultPage(
-        columns.stream()
-            .map(column -> new ResultPage.ResultColumn(column.name(), column.type().toString()))
-            .toList(),
-        rows,
-        nextPageToken);
+    return readPage(job, resultIndex, columns, pageToken == null ? "0-0" : pageToken);
   }
 
-  private static long appendRows(
-      List<Field> columns, RowBatch batch, List<List<@Nullable String>> rows) {
-    long characterCount = 0;
-    for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
-      List<@Nullable String> row = new ArrayList<>(columns.size());
-      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-        String text =
-            ColumnValues.getText(
-                columns.get(columnIndex).type(), batch.getColumn(columnIndex), rowIndex);
-        characterCount += text == null ? 1 : text.length() + 1;
-        row.add(text);
-      }
-      rows.add(row);
-    }
-    return characterCount;
-  }
-
-  private Cursor openCursor(JobRecord job, int resultIndex, String pageToken) {
+  EncodedPage readPage(JobRecord job, int resultIndex, List<Field> columns, String pageToken)
+      throws IOException {
     Matcher position = PAGE_TOKEN.matcher(pageToken);
     if (!position.matches()) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST, "pageToken is malformed; expected the nextPageToken of a page");
     }
-    Cursor cursor = takeCursor(job.getJobId() + "/" + pageToken);
-    if (cursor == null) {
-      List<ResultOutput> files =
-          context
-              .blobs()
-              .readBlob(job.getLastCommit().getContent(), BatchCommit.parser())
-              .getResultsList()
-              .stream()
-              .filter(file -> file.getResultIndex() == resultIndex && file.getRowCount() > 0)
-              .toList();
-      cursor = new Cursor(files, Integer.parseInt(position.group(1)));
-      int skippedBatchCount = Integer.parseInt(position.group(2));
-      while (skippedBatchCount > 0 && cursor.readBatch() != null) {
-        skippedBatchCount--;
+    ResultMemory.Reservation reservation = memory.reserveRead();
+    ByteString page = ByteString.EMPTY;
+    try {
+      Cursor cursor = cursorsByJobAndToken.asMap().remove(job.getJobId() + "/" + pageToken);
+      if (cursor == null) {
+        List<ResultOutput> files =
+            commitReader.apply(job).getResultsList().stream()
+                .filter(file -> file.getResultIndex() == resultIndex && file.getRowCount() > 0)
+                .toList();
+        cursor = new Cursor(files, columns.size(), position);
+      }
+      page = encodePage(job.getJobId(), columns, cursor, reservation);
+      return new EncodedPage(page, () -> reservation.reduceCapacity(0));
+    } finally {
+      reservation.reduceCapacity(page.size());
+    }
+  }
+
+  private ByteString encodePage(
+      String jobId, List<Field> columns, Cursor cursor, ResultMemory.Reservation reservation)
+      throws IOException {
+    PageBuffer page = new PageBuffer(reservation);
+    JsonGenerator json = JSON.createGenerator(page);
+    json.writeStartObject();
+    json.writeFieldName("columns");
+    json.writeRawValue(
+        ApiJson.format(
+            columns.stream()
+                .map(column -> new ResultPage.ResultColumn(column.name(), column.type().toString()))
+                .toList()));
+    json.writeArrayFieldStart("rows");
+    long headerBytes = page.byteCount;
+    RowBatch batch;
+    while (page.byteCount < TARGET_PAGE_BYTES + headerBytes
+        && (batch = cursor.findBatch(reservation)) != null) {
+      page.setOtherBytes(cursor.blockBytes + estimateTextBytes(columns, batch, cursor.rowIndex));
+      json.writeStartArray();
+      for (int index = 0; index < columns.size(); index++) {
+        json.writeString(
+            ColumnValues.getText(
+                columns.get(index).type(), batch.getColumn(index), cursor.rowIndex));
+      }
+      json.writeEndArray();
+      cursor.advanceRow();
+    }
+    json.writeEndArray();
+    String nextPageToken = cursor.formatToken();
+    json.writeStringField("nextPageToken", nextPageToken);
+    json.writeEndObject();
+    json.close();
+    if (nextPageToken != null) {
+      cursorsByJobAndToken.put(jobId + "/" + nextPageToken, cursor);
+    }
+    return ByteString.copyFrom(page.chunks);
+  }
+
+  /** Returns the heap that formatting the largest value of a row takes. */
+  private static long estimateTextBytes(List<Field> columns, RowBatch batch, int rowIndex) {
+    long maxBytes = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      if (batch.getColumn(index) instanceof BytesColumn values && !values.isNull(rowIndex)) {
+        long expansion =
+            columns.get(index).type().fields().isEmpty() ? STRING_EXPANSION : NESTED_EXPANSION;
+        maxBytes = Math.max(maxBytes, expansion * values.getLength(rowIndex));
       }
     }
-    return cursor;
+    return maxBytes;
   }
 
-  private synchronized @Nullable Cursor takeCursor(String key) {
-    return cursorsByJobAndToken.remove(key);
-  }
+  /** Collects a page in small chunks, and reserves the memory of each before it is allocated. */
+  private static final class PageBuffer extends OutputStream {
+    private final ResultMemory.Reservation reservation;
+    private final List<ByteString> chunks = new ArrayList<>();
+    private long byteCount;
+    private long otherBytes;
 
-  private synchronized void cacheCursor(String key, Cursor cursor) {
-    cursorsByJobAndToken.put(key, cursor);
-    if (cursorsByJobAndToken.size() > MAX_CACHED_CURSOR_COUNT) {
-      cursorsByJobAndToken.pollFirstEntry();
+    PageBuffer(ResultMemory.Reservation reservation) {
+      this.reservation = reservation;
+    }
+
+    /** Reserves what the read holds besides the page. */
+    void setOtherBytes(long newOtherBytes) {
+      otherBytes = newOtherBytes;
+      reservation.ensureCapacity(otherBytes + byteCount);
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      byteCount += length;
+      reservation.ensureCapacity(otherBytes + byteCount);
+      chunks.add(ByteString.copyFrom(bytes, offset, length));
     }
   }
 
-  /** A position in a sequence of result files. It holds a buffer and no open resource. */
+  /** A position in a sequence of result files. It holds buffers and no open resource. */
   private final class Cursor {
     private final List<ResultOutput> files;
+    private final int columnCount;
     private int fileIndex;
     private int batchIndex;
+    private int rowIndex;
     private ResultFile.@Nullable Reader reader;
+    private int readBatchCount;
+    private @Nullable RowBatch batch;
+    private long blockBytes;
 
-    Cursor(List<ResultOutput> files, int fileIndex) {
+    Cursor(List<ResultOutput> files, int columnCount, Matcher pageToken) {
       this.files = files;
-      this.fileIndex = fileIndex;
+      this.columnCount = columnCount;
+      this.fileIndex = Integer.parseInt(pageToken.group(1));
+      this.batchIndex = Integer.parseInt(pageToken.group(2));
+      this.rowIndex = pageToken.group(3) == null ? 0 : Integer.parseInt(pageToken.group(3));
     }
 
-    @Nullable RowBatch readBatch() {
-      for (; fileIndex < files.size(); fileIndex++) {
+    /** Returns null after the last file. */
+    @Nullable String formatToken() {
+      return fileIndex < files.size() ? fileIndex + "-" + batchIndex + "-" + rowIndex : null;
+    }
+
+    long estimateRetainedBytes() {
+      return 2L * READ_AHEAD_BYTES
+          + (batch == null ? 0 : batch.getRetainedBytes())
+          + files.stream().mapToLong(ResultOutput::getSerializedSize).sum();
+    }
+
+    /** Returns the batch that has the row at {@link #rowIndex}, or null after the last row. */
+    @Nullable RowBatch findBatch(ResultMemory.Reservation reservation) {
+      while (batch == null && fileIndex < files.size()) {
         if (reader == null) {
           reader = new ResultFile.Reader(openFile(files.get(fileIndex)));
+          readBatchCount = 0;
         }
-        RowBatch batch = reader.readBatch();
-        if (batch != null) {
-          batchIndex++;
-          return batch;
+        RowBatch nextBatch =
+            reader.readBatch(
+                (encodedBytes, rowCount) -> {
+                  blockBytes =
+                      BLOCK_EXPANSION * encodedBytes
+                          + (long) DECODED_VALUE_BYTES * rowCount * columnCount;
+                  reservation.ensureCapacity(blockBytes + TARGET_PAGE_BYTES);
+                });
+        if (nextBatch == null) {
+          reader = null;
+          fileIndex++;
+          batchIndex = 0;
+          rowIndex = 0;
+        } else if (readBatchCount++ == batchIndex) {
+          batch = nextBatch;
+          releaseFinishedBatch();
         }
-        reader = null;
-        batchIndex = 0;
       }
-      return null;
+      return batch;
+    }
+
+    void advanceRow() {
+      rowIndex++;
+      releaseFinishedBatch();
+    }
+
+    private void releaseFinishedBatch() {
+      if (batch != null && rowIndex >= batch.getRowCount()) {
+        batch = null;
+        batchIndex++;
+        rowIndex = 0;
+      }
     }
 
     private InputStream openFile(ResultOutput file) {
       if (!file.hasUri()) {
         return file.getContent().newInput();
       }
-      ObjectStore store = context.connectorContext().objectStore();
       ObjectMetadata object =
           store
               .getMetadata(file.getUri())

@@ -4,12 +4,12 @@ import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.JobList;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
-import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.leader.RequestRefusedException;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.leader.ResultReader;
 import dev.keelson.protocol.http.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -106,13 +106,15 @@ final class ApiRoutes {
     return masters.getLeader().getStatusReporter().awaitJobStatus(request.id(), maxWait);
   }
 
-  private ResultPage readResult(Request request) {
+  private Response readResult(Request request) throws IOException {
     Leader leader = masters.getLeader();
-    return leader
-        .getResultReader()
-        .readPage(
-            leader.getStatusReporter().getJob(request.id()),
-            request.findParameter("pageToken").orElse(null));
+    ResultReader.EncodedPage page =
+        leader
+            .getResultReader()
+            .readPage(
+                leader.getStatusReporter().getJob(request.id()),
+                request.findParameter("pageToken").orElse(null));
+    return new Response(Response.OK_STATUS, "application/json", page.json(), page.memoryReleaser());
   }
 
   private ClusterStatus drainWorker(Request request) {

@@ -6,9 +6,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.api.client.ApiJson;
 
-/** An HTTP response. */
-record Response(int status, String contentType, ByteString body) {
+/**
+ * An HTTP response.
+ *
+ * @param memoryReleaser runs when the body has been sent, or sending it has failed
+ */
+record Response(int status, String contentType, ByteString body, Runnable memoryReleaser) {
   static final int OK_STATUS = 200;
+
+  Response(int status, String contentType, ByteString body) {
+    this(status, contentType, body, () -> {});
+  }
 
   static Response createJson(int status, Object value) {
     return new Response(

@@ -101,7 +101,7 @@ public final class RestServer implements AutoCloseable {
         response = dispatchRequest(exchange);
       } catch (InterruptedException e) {
         return; // The server is closing.
-      } catch (RuntimeException | StackOverflowError e) {
+      } catch (RuntimeException | Error e) {
         response = createErrorResponse(exchange, e);
       }
       exchange.getResponseHeaders().set("Content-Type", response.contentType());
@@ -110,11 +110,10 @@ public final class RestServer implements AutoCloseable {
           .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
       exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      if (isHeadRequest(exchange)) {
-        exchange.sendResponseHeaders(response.status(), -1);
-      } else {
-        exchange.sendResponseHeaders(response.status(), response.body().size());
-        response.body().writeTo(exchange.getResponseBody());
+      try {
+        HttpServers.sendResponse(exchange, response.status(), response.body());
+      } finally {
+        response.memoryReleaser().run();
       }
     }
   }

@@ -46,7 +46,7 @@ final class ResultWriter implements Operator {
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
-    writer.addBatch(batch);
+    writer.addSmallBlocks(batch);
   }
 
   @Override

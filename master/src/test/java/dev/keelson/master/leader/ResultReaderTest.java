@@ -1,0 +1,106 @@
+package dev.keelson.master.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.ResultPage;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.ResultFile;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.protocol.log.BatchCommit;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.storage.ObjectStores;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ResultReaderTest {
+  private static final JobRecord JOB = JobRecord.getDefaultInstance();
+  private static final List<Field> TEXT_COLUMN = List.of(new Field("text", DataType.VARCHAR));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitsWideBatchesIntoBoundedPages(boolean changesLeader) throws IOException {
+    List<Integer> ids = IntStream.range(0, 4096).boxed().toList();
+    List<Field> columns = Collections.nCopies(100, new Field("id", DataType.INTEGER));
+    RowBatch batch =
+        new RowBatch(
+            ids.size(),
+            Collections.nCopies(columns.size(), ColumnValues.createColumn(DataType.INTEGER, ids))
+                .toArray(Column[]::new));
+    byte[] file = ResultFile.encode(List.of(batch, batch));
+    ResultReader reader = createReader(256, file, file);
+
+    List<Integer> actualIds = new ArrayList<>();
+    for (String token = "0-0"; token != null; ) {
+      ResultReader.EncodedPage encoded =
+          (changesLeader ? createReader(256, file, file) : reader).readPage(JOB, 0, columns, token);
+      assertThat(encoded.json().size()).isLessThan(1_100_000);
+      ResultPage page = ApiJson.decode(encoded.json().toByteArray(), ResultPage.class);
+      encoded.memoryReleaser().run();
+      page.rows().forEach(row -> actualIds.add(Integer.valueOf(row.getLast())));
+      token = page.nextPageToken();
+    }
+
+    assertThat(actualIds)
+        .isEqualTo(Collections.nCopies(4, ids).stream().flatMap(List::stream).toList());
+  }
+
+  @Test
+  void refusesOnlySingleRowsThatExceedTheHeapAndReleasesTheirMemory() throws IOException {
+    ResultReader reader = createReader(64, encodeText(1, 10 << 20), encodeText(400, 100 << 10));
+
+    assertThatThrownBy(() -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(reader.readPage(JOB, 0, TEXT_COLUMN, "1-0").json().size()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void delaysReadUntilEarlierPageIsSent() throws Exception {
+    ResultReader reader = createReader(64, encodeText(1, 10));
+    ResultReader.EncodedPage firstPage = reader.readPage(JOB, 0, TEXT_COLUMN, "0-0");
+    FutureTask<ResultReader.EncodedPage> secondPage =
+        new FutureTask<>(() -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0"));
+
+    assertThat(Thread.ofPlatform().start(secondPage).join(Duration.ofMillis(200))).isFalse();
+    firstPage.memoryReleaser().run();
+
+    assertThat(secondPage.get().json().toStringUtf8()).isEqualTo(firstPage.json().toStringUtf8());
+  }
+
+  private static byte[] encodeText(int rowCount, int valueLength) {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    ResultFile.Writer writer = new ResultFile.Writer(file);
+    writer.addSmallBlocks(
+        new RowBatch(
+            rowCount,
+            ColumnValues.createConstant(DataType.VARCHAR, "x".repeat(valueLength), rowCount)));
+    writer.finish();
+    return file.toByteArray();
+  }
+
+  private static ResultReader createReader(long heapMebibytes, byte[]... files) {
+    BatchCommit.Builder commit = BatchCommit.newBuilder();
+    for (byte[] file : files) {
+      commit.addResultsBuilder().setRowCount(1).setContent(ByteString.copyFrom(file));
+    }
+    return new ResultReader(new ObjectStores(Map.of()), _ -> commit.build(), heapMebibytes << 20);
+  }
+}
