@@ -62,6 +62,8 @@ final class GenerateParser {
     String rules = String.join("\n\n", productions.values());
     // CUBE is not reserved, so only a parenthesis makes it a grouping operator.
     rules = replaceRequired(rules, "<CUBE> { s = span(); }", "LOOKAHEAD(2) <CUBE> { s = span(); }");
+    // Calcite adds each WHEN to one span and sums that span again, which takes quadratic time.
+    rules = replaceRequired(rules, "e = ExpressionCommaList(s,", "e = ExpressionCommaList(span(),");
 
     Set<String> usedTokens = findNames(TOKEN_REFERENCE, rules);
     String tokens =

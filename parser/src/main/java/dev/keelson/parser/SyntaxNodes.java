@@ -19,6 +19,7 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWindow;
@@ -52,6 +53,20 @@ public final class SyntaxNodes {
   public static SqlCall createCall(
       String functionName, SqlParserPos position, List<SqlNode> arguments) {
     return SyntaxOperators.createFunction(functionName, position).createCall(position, arguments);
+  }
+
+  /**
+   * Joins {@code terms}, in their order, with the associative {@code operator}. The tree is
+   * balanced, because Calcite recurses over it before it flattens it.
+   */
+  public static SqlNode combineTerms(SqlOperator operator, List<SqlNode> terms) {
+    if (terms.size() == 1) {
+      return terms.getFirst();
+    }
+    int middleIndex = Math.ceilDiv(terms.size(), 2);
+    SqlNode left = combineTerms(operator, terms.subList(0, middleIndex));
+    SqlNode right = combineTerms(operator, terms.subList(middleIndex, terms.size()));
+    return operator.createCall(right.getParserPosition(), left, right);
   }
 
   /** Returns {@code node AS alias (columns)}, or {@code node} if {@code alias} is null. */

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.parser.query.QueryParser;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.fun.SqlCase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,5 +86,33 @@ class ExpressionLimitsTest {
             queryValue(
                 "SELECT ARRAY_SORT(ARRAY_UNION(SEQUENCE(200000, id), SEQUENCE(id, 300000))) = SEQUENCE(id, 300000) FROM numbers WHERE id = 1"))
         .isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OR, =, 90", "AND, <>, 10"})
+  void plansLongListOfTermsOnAnOrdinaryStack(
+      String connective, String comparison, long expectedCount) {
+    String condition =
+        IntStream.range(10, 6000)
+            .mapToObj(value -> "id " + comparison + value)
+            .collect(Collectors.joining(" " + connective + " "));
+
+    assertThat(queryValue("SELECT COUNT(*) FROM numbers WHERE " + condition))
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  void refusesDeepNestingBeforeTheStackOverflows() {
+    assertThatThrownBy(() -> queryValue("SELECT " + "ARRAY[".repeat(50_000)))
+        .hasMessageContaining("nested more than 2000 deep");
+  }
+
+  @Test
+  void parsesEachBranchOfCaseWithoutTheEarlierBranches() {
+    SqlCase expression =
+        (SqlCase) QueryParser.parseExpression("CASE WHEN a THEN 1\nWHEN b, c THEN 2 END");
+
+    assertThat(expression.getWhenOperands().getLast().getParserPosition().getLineNum())
+        .isEqualTo(2);
   }
 }

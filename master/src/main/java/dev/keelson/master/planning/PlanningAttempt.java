@@ -14,8 +14,9 @@ import java.util.function.Supplier;
 
 /** One call of a planner on a thread of its own, with the resources that it has used. */
 final class PlanningAttempt<T> {
-  // The planner recurses over the nesting of a script.
-  private static final long STACK_BYTES = 16 << 20;
+  // The planner recurses over the nesting of a script, which the lexer and ExpansionLimit bound.
+  // Only the pages that a script touches are resident.
+  private static final long STACK_BYTES = 128 << 20;
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("planner-", 0).daemon().stackSize(STACK_BYTES).factory();
   private static final ThreadMXBean THREAD_COUNTERS =

@@ -1,8 +1,10 @@
 package dev.keelson.planner.expression;
 
+import com.google.common.base.Throwables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +81,28 @@ public final class Convertlets implements SqlRexConvertletTable {
     boolean isCast = call.getKind() == SqlKind.CAST || call.getKind() == SqlKind.SAFE_CAST;
     return isCast && call.operandCount() == 2 && !(call.operand(1) instanceof SqlIntervalQualifier)
         ? this::convertCast
-        : StandardConvertletTable.INSTANCE.get(call);
+        : findStandardConvertlet(call);
+  }
+
+  /**
+   * Calcite wraps a failure, also a cancellation, once per level with the text of that level's
+   * call. Those messages are dropped, because their total size is quadratic in the depth.
+   */
+  private static @Nullable SqlRexConvertlet findStandardConvertlet(SqlCall call) {
+    SqlRexConvertlet convertlet = StandardConvertletTable.INSTANCE.get(call);
+    if (convertlet == null) {
+      return null;
+    }
+    return (context, node) -> {
+      try {
+        return convertlet.convertCall(context, node);
+      } catch (RuntimeException e) {
+        if (e.getCause() instanceof InvocationTargetException wrapper) {
+          Throwables.throwIfUnchecked(wrapper.getTargetException());
+        }
+        throw e;
+      }
+    };
   }
 
   private static RexNode convertCall(SqlRexContext context, SqlCall call, SqlOperator operator) {

@@ -18,10 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the growth of a query through the constructs that repeat an operand: {@code CASE x}, IN
  * lists, BETWEEN, and nested rows in a comparison. Their nesting is exponential in every later
- * pass.
+ * pass. It also bounds the depth, because a stack overflow inside a static initializer makes that
+ * class unusable.
  */
 public final class ExpansionLimit {
   private static final int BASE_CALL_LIMIT = 50_000;
+
+  /**
+   * Above the operators that one expression may have, and far below what a planner's stack holds.
+   */
+  private static final int MAX_DEPTH = 21_000;
 
   /** Allows a long IN list, whose expansion is linear. */
   private static final int CALL_LIMIT_PER_LEAF = 4;
@@ -39,10 +45,16 @@ public final class ExpansionLimit {
 
   /** Must precede every other traversal of {@code query}. */
   public static void checkQuery(SqlNode query) {
-    new ExpansionLimit().summarizeNode(query);
+    new ExpansionLimit().summarizeNode(query, 0);
   }
 
-  private Summary summarizeNode(@Nullable SqlNode node) {
+  private Summary summarizeNode(@Nullable SqlNode node, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The query is nested too deeply; expected at most %d levels of operators"
+              .formatted(MAX_DEPTH));
+    }
     List<? extends @Nullable SqlNode> children =
         node instanceof SqlCall call
             ? call.getOperandList()
@@ -64,7 +76,7 @@ public final class ExpansionLimit {
             && BuiltInScalar.getBySqlName(call.getOperator().getName())
                 .hasProperty(FunctionProperty.NONDETERMINISTIC);
     for (int index = 0; index < children.size(); index++) {
-      Summary child = summarizeNode(children.get(index));
+      Summary child = summarizeNode(children.get(index), depth + 1);
       int useCount = node instanceof SqlCall call ? countUses(call, index) : 1;
       // The standard defines BETWEEN as two comparisons, each of which evaluates the operand.
       if (useCount > 1 && children.getLast() instanceof SqlNodeList) {

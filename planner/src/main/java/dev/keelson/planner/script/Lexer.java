@@ -22,6 +22,7 @@ final class Lexer {
 
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
+  private static final int MAX_CASE_AND_BRACKET_DEPTH = 2000;
   private static final int MAX_NUMBER_LENGTH = 2000;
   private static final int MAX_OPERATOR_COUNT = 20_000;
   private static final Pattern EXPRESSION_START = Pattern.compile("(?i)[(,;]|SELECT|WHEN|THEN");
@@ -33,6 +34,7 @@ final class Lexer {
   private int line = 1;
   private int column = 1;
   private int nestingDepth;
+  private int caseAndBracketDepth;
   private final int[] operatorCountsByDepth = new int[MAX_NESTING_DEPTH + 1];
 
   private Lexer(String script, Function<String, Optional<String>> variables) {
@@ -104,6 +106,7 @@ final class Lexer {
           ErrorCode.SYNTAX_ERROR, "A letter or an underscore directly follows a number");
     }
     countOperator(text);
+    countCaseOrBracket(text);
     // Most tokens of a long VALUES list are symbols, so they share their strings.
     return isWordPart(first)
         ? consumeToken(Kind.WORD, text, text, end)
@@ -130,6 +133,19 @@ final class Lexer {
       throw createError(
           ErrorCode.LIMIT_EXCEEDED,
           "An expression has more than %d operators".formatted(MAX_OPERATOR_COUNT));
+    }
+  }
+
+  /** The query parser recurses for these constructs, which nest without parentheses. */
+  private void countCaseOrBracket(String text) {
+    if (text.equals("]") || text.equalsIgnoreCase("END")) {
+      caseAndBracketDepth = Math.max(0, caseAndBracketDepth - 1);
+    } else if ((text.equals("[") || text.equalsIgnoreCase("CASE"))
+        && ++caseAndBracketDepth > MAX_CASE_AND_BRACKET_DEPTH) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "CASE expressions and brackets are nested more than %d deep"
+              .formatted(MAX_CASE_AND_BRACKET_DEPTH));
     }
   }
 
