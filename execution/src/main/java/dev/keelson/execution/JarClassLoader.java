@@ -2,49 +2,73 @@ package dev.keelson.execution;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HashMap;
+import java.io.OutputStream;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.CodeSource;
 import java.util.List;
-import java.util.Map;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Loads a job's classes from the contents of its JARs, which need no local file. */
-public class JarClassLoader extends ClassLoader {
-  /** The limit on the uncompressed size of a job's JARs. */
-  public static final int MAX_BYTE_COUNT = 256 << 20;
+/**
+ * Loads a job's classes and resources from temporary copies of its JARs, as a plain classpath does.
+ * The JARs precede the node's libraries; only the JDK's and Keelson's own classes precede the JARs.
+ */
+public class JarClassLoader extends URLClassLoader {
+  private static final Logger logger = LoggerFactory.getLogger(JarClassLoader.class);
+  private static final ClassLoader NODE_LOADER = JarClassLoader.class.getClassLoader();
+  private static final String KEELSON_PACKAGE_PREFIX = "dev.keelson.";
+  private static final int MAX_CLASS_BYTES = 16 << 20;
 
-  private final Map<String, byte[]> resources = new HashMap<>();
+  private record LocalJar(Path path, URL url, JarFile archive) {}
 
-  public JarClassLoader(String name, List<byte[]> jars) {
-    super(name, JarClassLoader.class.getClassLoader());
-    int remainingBytes = MAX_BYTE_COUNT;
-    for (byte[] jar : jars) {
-      try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
-        ZipEntry entry = input.getNextEntry();
-        if (entry == null) {
-          throw new IOException("It has no entries");
+  private final List<LocalJar> jars = new CopyOnWriteArrayList<>();
+
+  public JarClassLoader(String name) {
+    super(name, new URL[0], getPlatformClassLoader());
+  }
+
+  /** Copies {@code content} to a temporary file, and appends that file to the classpath. */
+  public final void addJar(InputStream content) {
+    try {
+      Path path = Files.createTempFile("keelson-job-", ".jar");
+      try {
+        try (OutputStream output = Files.newOutputStream(path)) {
+          content.transferTo(output);
         }
-        for (; entry != null; entry = input.getNextEntry()) {
-          byte[] content = input.readNBytes(remainingBytes + 1);
-          remainingBytes -= content.length;
-          if (remainingBytes < 0) {
-            throw new KeelsonException(
-                ErrorCode.LIMIT_EXCEEDED,
-                "The JARs of %s have more than %d bytes uncompressed"
-                    .formatted(name, MAX_BYTE_COUNT));
-          }
-          resources.putIfAbsent(entry.getName(), content);
-        }
-      } catch (IOException e) {
-        throw new KeelsonException(
-            ErrorCode.INVALID_SQL,
-            "A JAR of %s is not a valid archive: %s".formatted(name, e.getMessage()),
-            e);
+        URL url = path.toUri().toURL();
+        jars.add(
+            new LocalJar(
+                path,
+                url,
+                new JarFile(path.toFile(), false, ZipFile.OPEN_READ, Runtime.version())));
+        addURL(url);
+      } catch (IOException | RuntimeException e) {
+        Files.deleteIfExists(path);
+        throw e;
       }
+    } catch (ZipException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "A JAR of %s is not a valid archive: %s".formatted(getName(), e.getMessage()),
+          e);
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.LOCAL_DISK_FAILURE,
+          "Cannot copy a JAR of %s to the node's directory: %s".formatted(getName(), e),
+          e);
     }
   }
 
@@ -55,17 +79,60 @@ public class JarClassLoader extends ClassLoader {
 
   @Override
   protected final Class<?> findClass(String name) throws ClassNotFoundException {
-    byte[] original = resources.get(name.replace('.', '/') + ".class");
-    if (original == null) {
-      throw new ClassNotFoundException(name);
+    String entryName = name.replace('.', '/') + ".class";
+    // A JAR may bundle keelson-api, but a function must implement the node's interfaces.
+    if (!name.startsWith(KEELSON_PACKAGE_PREFIX) || NODE_LOADER.getResource(entryName) == null) {
+      for (LocalJar jar : jars) {
+        JarEntry entry = jar.archive().getJarEntry(entryName);
+        if (entry != null) {
+          return defineEntry(name, jar, entry);
+        }
+      }
     }
-    byte[] transformed = transformClass(original);
-    return defineClass(name, transformed, 0, transformed.length);
+    return NODE_LOADER.loadClass(name);
   }
 
+  private Class<?> defineEntry(String name, LocalJar jar, JarEntry entry)
+      throws ClassNotFoundException {
+    try (InputStream input = jar.archive().getInputStream(entry)) {
+      byte[] original = input.readNBytes(MAX_CLASS_BYTES + 1);
+      if (original.length > MAX_CLASS_BYTES) {
+        throw new ClassFormatError(
+            "Class %s has more than %d bytes".formatted(name, MAX_CLASS_BYTES));
+      }
+      String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+      Manifest manifest = jar.archive().getManifest();
+      if (manifest != null && !packageName.isEmpty() && getDefinedPackage(packageName) == null) {
+        definePackage(packageName, manifest, jar.url());
+      }
+      byte[] transformed = transformClass(original);
+      return defineClass(
+          name,
+          transformed,
+          0,
+          transformed.length,
+          new CodeSource(jar.url(), entry.getCodeSigners()));
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  /** Deletes the copies. Classes that are not loaded yet become unavailable. */
   @Override
-  public final @Nullable InputStream getResourceAsStream(String name) {
-    byte[] content = resources.get(name);
-    return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
+  public final void close() {
+    try {
+      super.close();
+      for (LocalJar jar : jars) {
+        jar.archive().close();
+        // Reading a resource's URL leaves the JAR open in a cache of the JDK, until it is closed.
+        for (String fragment : List.of("", "#runtime")) {
+          URL rootUrl = URI.create("jar:" + jar.url() + "!/" + fragment).toURL();
+          ((JarURLConnection) rootUrl.openConnection()).getJarFile().close();
+        }
+        Files.delete(jar.path());
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot delete the JARs of {}", getName(), e);
+    }
   }
 }

@@ -71,6 +71,26 @@ public class UserFunctionTest {
     }
   }
 
+  public static final class LastWord implements AggregateFunction {
+    private String text = "";
+
+    @Override
+    public void addRow(List<Object> arguments) {
+      text = (String) arguments.getFirst();
+    }
+
+    @Override
+    public Word getResult() {
+      return new Word(text, text.length());
+    }
+  }
+
+  public static final class HasOwnContextLoader implements ScalarFunction {
+    public boolean evaluate() {
+      return getClass().getClassLoader().equals(Thread.currentThread().getContextClassLoader());
+    }
+  }
+
   public static final class FailsWhenInitialized implements ScalarFunction {
     private static final int VALUE = Integer.parseInt("not a number");
 
@@ -132,6 +152,25 @@ public class UserFunctionTest {
     assertThat(queryText(Product.class, "SELECT f(x)" + rows)).containsExactly("[24]");
     assertThat(queryText(Product.class, "SELECT f(x) OVER (ORDER BY x)" + rows))
         .containsExactlyInAnyOrder("[2]", "[6]", "[24]");
+  }
+
+  @Test
+  void convertsRecordResultOfAggregate() {
+    assertThat(queryText(LastWord.class, "SELECT f(x) FROM (VALUES ('ab')) t(x)"))
+        .containsExactly("[[ab, 2]]");
+  }
+
+  @Test
+  void setsContextClassLoaderOnlyDuringCalls() {
+    ClassLoader original = Thread.currentThread().getContextClassLoader();
+    ClassLoader nodeLoader = new ClassLoader(original) {};
+    Thread.currentThread().setContextClassLoader(nodeLoader);
+    try {
+      assertThat(queryText(HasOwnContextLoader.class, "SELECT f()")).containsExactly("[true]");
+      assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(nodeLoader);
+    } finally {
+      Thread.currentThread().setContextClassLoader(original);
+    }
   }
 
   @Test

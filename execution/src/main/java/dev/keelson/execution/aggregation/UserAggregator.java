@@ -7,6 +7,9 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.ContextLoaderScope;
+import dev.keelson.execution.expression.function.JavaType;
+import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.lang.reflect.Constructor;
@@ -20,6 +23,7 @@ public final class UserAggregator implements RowAggregator {
   private final AggregateCall call;
   private final List<DataType> argumentTypes;
   private final DataType resultType;
+  private final JavaType javaResultType;
   private final Constructor<? extends AggregateFunction> constructor;
   private @Nullable AggregateFunction function;
 
@@ -33,6 +37,7 @@ public final class UserAggregator implements RowAggregator {
               .loadClass(call.getClassName())
               .asSubclass(AggregateFunction.class)
               .getConstructor();
+      this.javaResultType = UserFunction.getAggregateResultType(constructor.getDeclaringClass());
     } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
       throw createFailure(e);
     }
@@ -45,7 +50,7 @@ public final class UserAggregator implements RowAggregator {
       values.add(
           ColumnValues.getObject(argumentTypes.get(index), arguments.getColumn(index), rowIndex));
     }
-    try {
+    try (var _ = new ContextLoaderScope(constructor.getDeclaringClass())) {
       if (function == null) {
         function = constructor.newInstance();
       }
@@ -63,9 +68,11 @@ public final class UserAggregator implements RowAggregator {
 
   /** Appends the result of the rows so far, which is NULL if there are none. */
   public void appendResult(ColumnBuilder results) {
-    try {
+    try (var _ = new ContextLoaderScope(constructor.getDeclaringClass())) {
       ColumnValues.appendObject(
-          results, resultType, function == null ? null : function.getResult());
+          results,
+          resultType,
+          function == null ? null : javaResultType.convertRows(function.getResult(), false));
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw createFailure(e);
     }
@@ -77,7 +84,7 @@ public final class UserAggregator implements RowAggregator {
 
   @Override
   public long getRetainedBytes() {
-    try {
+    try (var _ = new ContextLoaderScope(constructor.getDeclaringClass())) {
       return function == null ? 0 : Math.max(0, function.getRetainedBytes());
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw createFailure(e);

@@ -30,7 +30,9 @@ public final class UserOperators {
   public static SqlOperator createOperator(String name, Class<?> functionClass) {
     if (AggregateFunction.class.isAssignableFrom(functionClass)) {
       return new Aggregate(
-          name, functionClass.getName(), UserFunction.getAggregateResultType(functionClass));
+          name,
+          functionClass.getName(),
+          UserFunction.getAggregateResultType(functionClass).sqlType());
     }
     UserFunction function = new UserFunction(functionClass);
     return function.isTableFunction() ? new Table(name, function) : new Scalar(name, function);

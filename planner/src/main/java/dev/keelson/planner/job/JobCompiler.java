@@ -85,6 +85,12 @@ public final class JobCompiler {
   }
 
   public JobPlan compileJob() {
+    try (jars) {
+      return compileStatements();
+    }
+  }
+
+  private JobPlan compileStatements() {
     Set<String> variableKeys = new HashSet<>();
     List<Statement> statements =
         StatementParser.parseScript(

@@ -152,7 +152,7 @@ final class TaskThreads implements AutoCloseable {
       while (!tryPostOutcome(outcome, failure)) {
         LockSupport.parkNanos(OUT_OF_MEMORY_RETRY_NANOS);
       }
-      currentThread.exitIfAbandoned();
+      currentThread.exitUnlessReusable();
     }
 
     /** Returns false while another task exhausts the heap; a lost outcome would keep the slot. */

@@ -2,10 +2,10 @@ package dev.keelson.worker.runtime;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.io.RangeInput;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One class loader per job for the JARs of ADD JAR. Thread-safe. */
 public final class JobClassLoaders {
+  private static final int READ_AHEAD_BYTES = 1 << 20;
+
   private final ObjectStore objectStore;
   private final Map<String, LazyLoader> loadersByJob = new ConcurrentHashMap<>();
 
@@ -27,39 +29,66 @@ public final class JobClassLoaders {
     if (settings.getJarUrisCount() == 0) {
       return JobClassLoaders.class.getClassLoader();
     }
+    if (Thread.currentThread() instanceof TaskThread thread) {
+      // A ThreadLocal of user code would retain the job's classes as long as the thread lives.
+      thread.preventReuse();
+    }
     return loadersByJob
         .computeIfAbsent(jobId, _ -> new LazyLoader())
-        .getOrCreate(() -> new UserClassLoader("job-" + jobId, readJars(settings)));
+        .getOrCreate(() -> createLoader(jobId, settings));
   }
 
-  /** Lets the classes of an ended job be unloaded. */
+  /** Deletes the JARs of an ended job, and lets its classes be unloaded. Does not block. */
   public void removeJob(String jobId) {
-    loadersByJob.remove(jobId);
+    LazyLoader loader = loadersByJob.remove(jobId);
+    if (loader != null) {
+      Thread.startVirtualThread(loader::closeLoader);
+    }
   }
 
-  private List<byte[]> readJars(JobSettings settings) {
-    List<byte[]> jars = new ArrayList<>();
-    for (String uri : settings.getJarUrisList()) {
-      jars.add(
-          objectStore
-              .readObject(uri)
-              .orElseThrow(
-                  () ->
-                      new KeelsonException(
-                          ErrorCode.PATH_NOT_FOUND, "JAR %s does not exist".formatted(uri))));
+  private UserClassLoader createLoader(String jobId, JobSettings settings) {
+    UserClassLoader loader = new UserClassLoader("job-" + jobId);
+    try {
+      for (String uri : settings.getJarUrisList()) {
+        ObjectMetadata jar =
+            objectStore
+                .getMetadata(uri)
+                .orElseThrow(
+                    () ->
+                        new KeelsonException(
+                            ErrorCode.PATH_NOT_FOUND, "JAR %s does not exist".formatted(uri)));
+        try (RangeInput input =
+            new RangeInput(objectStore, jar, 0, jar.length(), READ_AHEAD_BYTES)) {
+          loader.addJar(input);
+        }
+      }
+      return loader;
+    } catch (RuntimeException e) {
+      loader.close();
+      throw e;
     }
-    return jars;
   }
 
   /** Keeps one job's download from blocking the other jobs' lookups. */
   private static final class LazyLoader {
-    private @Nullable ClassLoader loader;
+    private @Nullable UserClassLoader loader;
+    private boolean isClosed;
 
-    synchronized ClassLoader getOrCreate(Supplier<ClassLoader> factory) {
+    synchronized ClassLoader getOrCreate(Supplier<UserClassLoader> factory) {
+      if (isClosed) {
+        throw new KeelsonException(ErrorCode.CANCELLED, "The task's job has ended");
+      }
       if (loader == null) {
         loader = factory.get();
       }
       return loader;
+    }
+
+    synchronized void closeLoader() {
+      isClosed = true;
+      if (loader != null) {
+        loader.close();
+      }
     }
   }
 }

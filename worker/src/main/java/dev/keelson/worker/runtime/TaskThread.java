@@ -11,7 +11,7 @@ public final class TaskThread extends Thread {
   private static final int ABANDONED_NICE_INCREMENT = 40;
 
   private volatile boolean isTerminating;
-  private volatile boolean isAbandoned;
+  private volatile boolean isReusable = true;
   private volatile @Nullable ThreadPriority priority;
   private boolean hasLowPriority;
 
@@ -26,7 +26,7 @@ public final class TaskThread extends Thread {
     try {
       super.run();
     } catch (TerminationError _) {
-      // See exitIfAbandoned.
+      // See exitUnlessReusable.
     }
   }
 
@@ -59,13 +59,18 @@ public final class TaskThread extends Thread {
 
   /** Leaves this thread, whose task does not return, only the CPU time that others do not use. */
   public void abandonThread() {
-    isAbandoned = true;
+    preventReuse();
     increaseNiceValue(ABANDONED_NICE_INCREMENT);
   }
 
-  /** Ends the current thread, which must be this one, if its priority is unfit for other tasks. */
-  public void exitIfAbandoned() {
-    if (isAbandoned) {
+  /** Makes this thread end after its current task. */
+  void preventReuse() {
+    isReusable = false;
+  }
+
+  /** Ends the current thread, which must be this one, if it is unfit for other tasks. */
+  public void exitUnlessReusable() {
+    if (!isReusable) {
       throw new TerminationError();
     }
   }

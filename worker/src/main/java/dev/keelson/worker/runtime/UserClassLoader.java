@@ -13,18 +13,17 @@ import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
- * Loads a job's classes from memory. The JVM cannot stop a thread, so this loader makes every loop
- * in user code call {@link TaskThread#checkTermination}.
+ * Loads a job's classes. The JVM cannot stop a thread, so this loader makes every loop in user code
+ * call {@link TaskThread#checkTermination}.
  */
 final class UserClassLoader extends JarClassLoader {
   private static final ClassDesc TASK_THREAD = ClassDesc.of(TaskThread.class.getName());
 
-  UserClassLoader(String name, List<byte[]> jars) {
-    super(name, jars);
+  UserClassLoader(String name) {
+    super(name);
   }
 
   @Override
@@ -32,7 +31,10 @@ final class UserClassLoader extends JarClassLoader {
     ClassFile classFile =
         ClassFile.of(
             ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.ofResourceParsing(this)));
+                ClassHierarchyResolver.ofResourceParsing(this)
+                    .orElse(
+                        ClassHierarchyResolver.ofResourceParsing(
+                            UserClassLoader.class.getClassLoader()))));
     try {
       return classFile.transformClass(
           classFile.parse(original),

@@ -3,13 +3,22 @@ package dev.keelson.worker.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
 import dev.keelson.worker.runtime.EventLoop;
+import dev.keelson.worker.runtime.JobClassLoaders;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class TaskThreadsTest {
@@ -58,6 +67,30 @@ class TaskThreadsTest {
 
       assertThat(((AttemptOutcome.Failed) outcome.get()).failure().getCode())
           .isEqualTo("OUT_OF_MEMORY");
+    }
+  }
+
+  @Test
+  void endsThreadThatHasUsedTheJarsOfAJob(@TempDir Path directory) throws Exception {
+    Path jar = directory.resolve("functions.jar");
+    new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
+    JobClassLoaders loaders = new JobClassLoaders(new ObjectStores(Map.of()));
+    CompletableFuture<Thread> taskThread = new CompletableFuture<>();
+    try (TaskThreads threads = new TaskThreads(loop, () -> false);
+        loop) {
+      startRun(
+          threads,
+          () -> {
+            taskThread.complete(Thread.currentThread());
+            loaders.getClassLoader(
+                "job-1", JobSettings.newBuilder().addJarUris(ObjectUris.toUri(jar)).build());
+            return SUCCESS;
+          });
+
+      // An idle thread of the pool would end after 60 seconds.
+      assertThat(taskThread.get().join(Duration.ofSeconds(30))).isTrue();
+    } finally {
+      loaders.removeJob("job-1");
     }
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A type in the signature of a user-defined function. Its values are those of {@link ColumnValues},
  * except that a ROW is a record.
  */
-record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components) {
+public record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components) {
   private static final int MAX_DEPTH = 32;
   private static final DataType DEFAULT_DECIMAL = DataType.ofDecimal(38, 18);
   private static final Map<Class<?>, DataType> SCALAR_TYPES =
@@ -131,7 +131,7 @@ record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> components)
   }
 
   /** Converts each ROW within {@code value}: from a list to a record, or the reverse. */
-  @Nullable Object convertRows(@Nullable Object value, boolean isToRecord)
+  public @Nullable Object convertRows(@Nullable Object value, boolean isToRecord)
       throws ReflectiveOperationException {
     if (value == null || components.isEmpty()) {
       return value;

@@ -11,6 +11,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
+import dev.keelson.execution.ContextLoaderScope;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -78,8 +79,8 @@ public final class UserFunction {
     }
   }
 
-  /** Returns the SQL type of an {@link AggregateFunction}'s result, which cannot contain a ROW. */
-  public static DataType getAggregateResultType(Class<?> functionClass) {
+  /** Returns the type of an {@link AggregateFunction}'s result. */
+  public static JavaType getAggregateResultType(Class<?> functionClass) {
     Method getter =
         Arrays.stream(functionClass.getMethods())
             .filter(
@@ -89,7 +90,7 @@ public final class UserFunction {
                         && method.getParameterCount() == 0)
             .findFirst()
             .orElseThrow();
-    return JavaType.resolveType(getter.getAnnotatedReturnType()).sqlType();
+    return JavaType.resolveType(getter.getAnnotatedReturnType());
   }
 
   public String getClassName() {
@@ -135,7 +136,7 @@ public final class UserFunction {
     public Column computeColumn(Column[] arguments, int rowCount) {
       ColumnBuilder output = ColumnBuilder.create(getResultType().getLayout(), rowCount);
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        try {
+        try (var _ = new ContextLoaderScope(functionClass)) {
           Object result = readArguments(arguments, rowIndex) ? invokeMethod() : null;
           if (result instanceof Long || result instanceof Integer) {
             ((LongColumnBuilder) output).appendLong(((Number) result).longValue());
