@@ -8,6 +8,8 @@ import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobLog;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -29,7 +31,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -43,8 +44,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs commands and the client against fake masters. */
 @Timeout(60)
 class ClientFailureTest {
-  private static final Map<String, Object> SUCCEEDED_JOB =
-      Map.of("id", "job-1", "state", "SUCCEEDED", "hasResult", true, "waitCauses", List.of());
+  private static final JobStatus SUCCEEDED_JOB =
+      new JobStatus(
+          "job-1",
+          "query",
+          JobState.SUCCEEDED,
+          null,
+          0,
+          1L,
+          null,
+          List.of(),
+          true,
+          null,
+          List.of(),
+          null);
 
   @TempDir Path directory;
   private final List<HttpServer> servers = new ArrayList<>();
