@@ -91,6 +91,12 @@ public class UserFunctionTest {
     }
   }
 
+  public static final class RandomValue implements ScalarFunction {
+    public double evaluate() {
+      return Math.random();
+    }
+  }
+
   public static final class FailsWhenInitialized implements ScalarFunction {
     private static final int VALUE = Integer.parseInt("not a number");
 
@@ -252,5 +258,14 @@ public class UserFunctionTest {
       SELECT f(x, 'k') AS y, f(x, 'k') || '!', GROUPING(f(x, 'k')) FROM (VALUES (1), (1), (2)) a(x)
       GROUP BY ROLLUP(y) HAVING f(x, 'k') < '2' AND y > '0' ORDER BY f(x, 'k')"""))
         .containsExactly("[1:k, 1:k!, 0]");
+  }
+
+  @Test
+  void evaluatesEachCallWithoutArguments() {
+    assertThat(
+            queryText(
+                RandomValue.class,
+                "SELECT ABS(CORR(f(), f())) < 0.5 FROM UNNEST(SEQUENCE(1, 900))"))
+        .containsExactly("[true]");
   }
 }

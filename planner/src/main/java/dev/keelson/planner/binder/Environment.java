@@ -12,6 +12,9 @@ public interface Environment {
 
   SqlOperatorTable getOperators();
 
+  /** Returns whether the script defines a scalar Java function called {@code name}. */
+  boolean hasScalarFunction(String name);
+
   /**
    * Records that a query selects all columns but some, by {@code * EXCEPT} or {@code * REPLACE}.
    */

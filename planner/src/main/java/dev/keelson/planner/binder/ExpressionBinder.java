@@ -169,12 +169,19 @@ final class ExpressionBinder {
           ScalarConverter.selectField(bindExpression(call.operand(0)), call.operand(1)), position);
     }
     SqlCall bound = call.getOperator().createCall(position, bindOperands(call.getOperandList()));
-    if (BuiltInScalar.getBySqlName(name).hasProperty(FunctionProperty.NONDETERMINISTIC)) {
+    if (isRandomCall(call)) {
       return new BoundValue(
           RexNodes.addTag(new Operation.RandomCall(position), converter.convertExpression(bound)),
           position);
     }
     return InstantFunctions.castIfInstant(bound, scope.context());
+  }
+
+  /** A Java function without arguments is taken as a generator of values, such as RAND. */
+  private boolean isRandomCall(SqlCall call) {
+    String name = call.getOperator().getName();
+    return BuiltInScalar.getBySqlName(name).hasProperty(FunctionProperty.NONDETERMINISTIC)
+        || (call.operandCount() == 0 && scope.context().environment().hasScalarFunction(name));
   }
 
   /** {@code (a, b) IS [NOT] NULL} is true if the same test is true of each field. */

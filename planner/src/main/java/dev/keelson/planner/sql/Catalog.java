@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlTableFunction;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
 public final class Catalog implements Environment {
@@ -58,6 +59,12 @@ public final class Catalog implements Environment {
 
   public boolean hasFunction(String name) {
     return functions.containsKey(name);
+  }
+
+  @Override
+  public boolean hasScalarFunction(String name) {
+    SqlOperator function = functions.get(name);
+    return function != null && !function.isAggregator() && !(function instanceof SqlTableFunction);
   }
 
   public SqlOperator putFunction(String name, String className) {
