@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** The workers as the stream coordinator sees them, and the slots that executions reserve. */
 final class WorkerPool {
@@ -159,12 +158,7 @@ final class WorkerPool {
         candidates.removeIf(worker -> avoidedWorkerIds.contains(worker.getWorkerId()));
       }
     }
-    // Among equally loaded workers, those in the rack of a suspect one may be paused too.
-    Set<String> suspectRacks =
-        workers.values().stream()
-            .filter(worker -> worker.health == Health.SUSPECT)
-            .map(worker -> worker.descriptor.getRack())
-            .collect(Collectors.toSet());
+    Set<String> suspectRacks = listSuspectRacks();
     candidates.sort(
         Comparator.<WorkerDescriptor, Boolean>comparing(
                 worker -> suspectRacks.contains(worker.getRack()))
@@ -201,6 +195,20 @@ final class WorkerPool {
           .setDataAddress(worker.getDataAddress());
     }
     return placement.build();
+  }
+
+  /** Returns the racks whose other workers may be paused too, or about to fail. */
+  private Set<String> listSuspectRacks() {
+    Set<String> racks = new HashSet<>();
+    Set<String> racksWithExit = new HashSet<>();
+    for (Worker worker : workers.values()) {
+      String rack = worker.descriptor.getRack();
+      if (worker.health == Health.SUSPECT
+          || (worker.health == Health.DISCONNECTED && !racksWithExit.add(rack))) {
+        racks.add(rack);
+      }
+    }
+    return racks;
   }
 
   void reserveSlots(StreamPlacement placement) {

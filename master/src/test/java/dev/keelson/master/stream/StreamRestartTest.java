@@ -88,6 +88,25 @@ final class StreamRestartTest {
   }
 
   @Test
+  void survivesARackWhoseWorkersDieOneAfterAnother() {
+    cluster = new SimulatedStreamCluster(1, 8, 1);
+    List<SimulatedStreamWorker> rackWorkers = cluster.workers.subList(0, 6);
+    for (SimulatedStreamWorker worker : rackWorkers) {
+      worker.rack = "failing";
+      cluster.disconnectWorker(worker, 1);
+    }
+    reachSteadyState();
+
+    for (SimulatedStreamWorker worker : rackWorkers) {
+      rackWorkers.forEach(other -> other.restoreDelayMillis = 10_000);
+      cluster.killWorker(worker, 600_000);
+      cluster.runFor(2_000);
+    }
+
+    assertRecovery();
+  }
+
+  @Test
   void failsJobThatSilencesItsWorkers() {
     cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
     cluster.runFor(2_000);

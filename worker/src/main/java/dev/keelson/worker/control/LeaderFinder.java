@@ -97,6 +97,15 @@ final class LeaderFinder implements AutoCloseable {
     }
   }
 
+  /** Returns null unless {@code failure} shows a mismatch of credentials or versions. */
+  static @Nullable String describeRefusal(NodeAddress address, Throwable failure) {
+    if (Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance)) {
+      return "the TLS handshake with %s failed: %s. All nodes need certificates of one authority"
+          .formatted(address, Throwables.getRootCause(failure).getMessage());
+    }
+    return failure instanceof HandshakeException ? failure.getMessage() : null;
+  }
+
   private void addMaster(NodeAddress address) {
     if (links.stream().noneMatch(link -> link.address.equals(address))) {
       links.add(new MasterLink(address));
@@ -146,14 +155,9 @@ final class LeaderFinder implements AutoCloseable {
         sendHeartbeat();
       } else {
         attempt = null;
-        if (failure instanceof HandshakeException) {
-          logProblem(String.valueOf(failure.getMessage()));
-        } else if (failure != null
-            && Throwables.getCausalChain(failure).stream()
-                .anyMatch(SSLException.class::isInstance)) {
-          logProblem(
-              "the TLS handshake with %s failed: %s. All nodes need certificates of one authority"
-                  .formatted(address, Throwables.getRootCause(failure).getMessage()));
+        String refusal = failure == null ? null : describeRefusal(address, failure);
+        if (refusal != null) {
+          logProblem(refusal);
         } else if (failure != null
             && tickCount - lastReplyTick > FAST_SEARCH_TICKS
             && loggedProblem.isEmpty()) {

@@ -17,6 +17,7 @@ import dev.keelson.worker.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -74,7 +75,10 @@ public final class LeaderSession implements AutoCloseable {
       EventLoop loop) {
     this.loop = loop;
     this.stateFile = stateFile;
-    this.transport = new Transport(credentials, workerId, "worker-control", 1);
+    // Parsing a large or a first command must not delay the heartbeats.
+    this.transport =
+        new Transport(
+            credentials, workerId, "worker-control", 1, Map.of(ConnectionKind.HEARTBEAT, 1));
     Heartbeat heartbeat =
         Heartbeat.newBuilder()
             .setWorkerId(workerId)
