@@ -202,6 +202,7 @@ public final class LeaderSession implements AutoCloseable {
     private final Handler messageHandler;
     private @Nullable Connection connection;
     private int silentReplyCount;
+    private boolean isCountPending;
 
     ControlLink(long epoch, Handler messageHandler) {
       this.epoch = epoch;
@@ -210,8 +211,11 @@ public final class LeaderSession implements AutoCloseable {
 
     /** Handles a heartbeat reply of the leader. Returns false if this connection is stalled. */
     boolean checkConnection() {
-      if (connection != null && ++silentReplyCount == PROBE_REPLY_COUNT) {
-        connection.send(PROBE);
+      Connection current = connection;
+      if (current != null && !isCountPending) {
+        isCountPending = true;
+        // The connection is not silent while its I/O thread is still parsing a frame.
+        current.getExecutor().execute(() -> runIfCurrent(() -> countSilence(current)));
       }
       if (silentReplyCount < timeoutReplyCount) {
         return true;
@@ -221,6 +225,13 @@ public final class LeaderSession implements AutoCloseable {
       // With a fixed timeout, a large registration might never pass a congested network.
       timeoutReplyCount = Math.min(2 * timeoutReplyCount, MAX_TIMEOUT_REPLY_COUNT);
       return false;
+    }
+
+    private void countSilence(Connection current) {
+      isCountPending = false;
+      if (++silentReplyCount == PROBE_REPLY_COUNT) {
+        current.send(PROBE);
+      }
     }
 
     void runIfCurrent(Runnable event) {
