@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.StageKey;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ final class WorkerOutage {
   }
 
   void recordLocalSuccess(StageKey stage) {
-    if (stage.equals(lastFailedStage)) {
+    if (Objects.equals(stage, lastFailedStage)) {
       lastFailedStage = null;
       hasFailedInRound = false;
       roundCount = 0;
