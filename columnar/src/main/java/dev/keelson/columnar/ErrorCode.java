@@ -57,4 +57,9 @@ public enum ErrorCode {
   public Category getCategory() {
     return category;
   }
+
+  /** Returns whether a table itself has refused a commit, so that no worker could apply it. */
+  public boolean isSinkRejection() {
+    return this == ROW_REJECTED || this == SINK_CONFLICT || this == SCHEMA_MISMATCH;
+  }
 }

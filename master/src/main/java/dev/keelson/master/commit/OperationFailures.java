@@ -3,7 +3,6 @@ package dev.keelson.master.commit;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
-import dev.keelson.spi.publish.SinkCommitter;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -47,7 +46,7 @@ final class OperationFailures {
       firstErrorMillis = nowMillis;
     }
     // A permission, a mount or an environment variable may be missing on one worker only.
-    boolean isPermanent = SinkCommitter.isRejection(code) || errorCount >= MAX_ERROR_COUNT;
+    boolean isPermanent = code.isSinkRejection() || errorCount >= MAX_ERROR_COUNT;
     return switch (operation) {
       case SinkOperation.Call _ -> !isPermanent && failureCount < MAX_CALL_FAILURE_COUNT;
       case SinkOperation.Verification _ -> !isPermanent;

@@ -2,7 +2,6 @@ package dev.keelson.spi.publish;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.ErrorCode;
 import java.util.List;
 
 /**
@@ -12,14 +11,6 @@ import java.util.List;
  * ConnectorContext.createMemoryReservation}, and releases it at the latest in {@link #close}.
  */
 public interface SinkCommitter extends AutoCloseable {
-  /** Returns whether the table itself has refused a commit, so that no worker could apply it. */
-  static boolean isRejection(ErrorCode code) {
-    return switch (code) {
-      case ROW_REJECTED, SINK_CONFLICT, SCHEMA_MISMATCH -> true;
-      default -> false;
-    };
-  }
-
   /** Makes the table reject lower tokens. Never creates the table. */
   void fenceTable();
 

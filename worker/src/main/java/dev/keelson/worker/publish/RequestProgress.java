@@ -5,7 +5,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.WriteOutcome;
-import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.publish.WriteTracker;
 import java.util.List;
 
@@ -29,7 +28,7 @@ final class RequestProgress {
     try {
       publication.run();
     } catch (KeelsonException e) {
-      if (SinkCommitter.isRejection(e.getErrorCode())) {
+      if (e.getErrorCode().isSinkRejection()) {
         sinkIndexes.forEach(this::recordRefusal);
       }
       throw e;

@@ -60,6 +60,19 @@ class PublisherTest {
   }
 
   @Test
+  void sweepKeepsTheDeadLettersThatASuccessorMayBeStaging() throws IOException {
+    Path stagedRows = Files.createDirectory(directory.resolve(".0.job-job"));
+    Path stagedDeadLetters = Files.createDirectory(directory.resolve(".2.job-job"));
+
+    executeRequest(
+        PublishRequest.newBuilder().setHasDeadLetterSink(true).setHasUnpublishedCommits(true),
+        PublishRequest.Operation.DELETE_STAGED_DATA);
+
+    assertThat(stagedRows).doesNotExist();
+    assertThat(stagedDeadLetters).exists();
+  }
+
+  @Test
   void withdrawnRequestBeginsNoWrite() {
     WriteTracker tracker = progress.createTracker(List.of(0));
 
@@ -70,7 +83,12 @@ class PublisherTest {
   }
 
   private Map<Integer, WriteOutcome> executeRequest(PublishRequest.Builder request) {
-    request.setOperation(PublishRequest.Operation.PUBLISH).setJobId("job").setOwnerId("job");
+    return executeRequest(request, PublishRequest.Operation.PUBLISH);
+  }
+
+  private Map<Integer, WriteOutcome> executeRequest(
+      PublishRequest.Builder request, PublishRequest.Operation operation) {
+    request.setOperation(operation).setJobId("job").setOwnerId("job");
     for (int sinkIndex = 0; sinkIndex < 3; sinkIndex++) {
       request.addWritesBuilder().setSinkIndex(sinkIndex).setSequenceNumber(1).setHasCommit(true);
       request
