@@ -10,4 +10,7 @@ scans the table and compares them. That costs a few queries per commit, and also
 that changes the sample. A full checksum would forbid all outside changes; the sample misses a dump in which those keys are equal.
 Appending jobs have no such check, because consumers may delete their rows.
 
+With this and the other new checks of markers and locks, the median of 400 upserts of 100 rows rose from 11 ms to 18 ms, in one
+run over loopback on four cores of a shared machine.
+
 **Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed`.

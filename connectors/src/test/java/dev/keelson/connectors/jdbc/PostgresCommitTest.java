@@ -425,7 +425,7 @@ class PostgresCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"bac!, bacd", "bca!, bcad", "bace, bacd", "bcae, bcad"})
+  @CsvSource({"cba!, cbad", "bca!, bcad", "cbae, cbad", "bcae, bcad"})
   void rejectsNoRowThatReliesOnADeferredConstraint(String names, String expectedNames)
       throws SQLException {
     execute(
