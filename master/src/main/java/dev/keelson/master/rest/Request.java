@@ -18,10 +18,9 @@ import java.util.stream.Stream;
  * An authorized HTTP request.
  *
  * @param id the job or node id in the path
+ * @param memory holds the body until the request has been handled
  */
-record Request(HttpExchange exchange, String id) {
-  static final int MAX_BODY_BYTES = 8 << 20;
-
+record Request(HttpExchange exchange, String id, RequestMemory.Reservation memory) {
   Optional<String> findParameter(String name) {
     return Stream.of(
             Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&"))
@@ -31,12 +30,10 @@ record Request(HttpExchange exchange, String id) {
   }
 
   <T> T readBody(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
-      throw new RequestRefusedException(
-          Reason.REQUEST_TOO_LARGE,
-          "The request body has more than %d bytes".formatted(MAX_BODY_BYTES));
-    }
+    String length = exchange.getRequestHeaders().getFirst("Content-Length");
+    byte[] body =
+        memory.readBody(
+            exchange.getRequestBody(), length == null ? Long.MAX_VALUE : Long.parseLong(length));
     try {
       return ApiJson.decode(body, type);
     } catch (IOException e) {

@@ -17,6 +17,7 @@ import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServers;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -31,11 +32,16 @@ public final class RestServer implements AutoCloseable {
   private static final int UNPROCESSABLE_STATUS = 422;
   private static final int INTERNAL_ERROR_STATUS = 500;
 
+  /** Half of the time that a client has to send its request. */
+  private static final Duration REQUEST_MEMORY_TIMEOUT = Duration.ofSeconds(30);
+
   private final MasterGroup masters;
   private final BearerTokens tokens;
   private final List<Route> routes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("rest-", 0).daemon().factory());
+  private final RequestMemory requestMemory =
+      new RequestMemory(Runtime.getRuntime().maxMemory(), REQUEST_MEMORY_TIMEOUT);
   private final HttpServer server;
   private final String advertisedUrl;
 
@@ -125,7 +131,10 @@ public final class RestServer implements AutoCloseable {
           route.matchRequest(isHeadRequest(exchange) ? "GET" : exchange.getRequestMethod(), path);
       if (id.isPresent()) {
         Authorizer.checkRole(tokens.getRole(exchange), route.requiredRole());
-        Object result = route.handler().handleRequest(new Request(exchange, id.get()));
+        Object result;
+        try (RequestMemory.Reservation memory = requestMemory.createReservation()) {
+          result = route.handler().handleRequest(new Request(exchange, id.get(), memory));
+        }
         return result instanceof Response response
             ? response
             : Response.createJson(Response.OK_STATUS, result);
