@@ -27,6 +27,8 @@ public final class PostgresDatabase {
   private static final Pattern SERVER_STATE =
       Pattern.compile("(0[389ABFLPZ]|2[0-8BDF]|3[489BDF]|4[024]|5[34578]|72|F0|HV|P0|XX)...");
 
+  private static final Pattern PASSWORD_PARAMETER = Pattern.compile("(?i)(password|pwd)\\s*=");
+
   private final String url;
   private final Properties properties = new Properties();
   private final String address;
@@ -36,10 +38,10 @@ public final class PostgresDatabase {
     // The driver logs a URL that it cannot parse, so the form is checked first.
     Properties parsed =
         url.matches("jdbc:postgresql://[^/@?]+/[^/?]*(\\?.*)?") ? Driver.parseURL(url, null) : null;
-    if (parsed == null) {
+    if (parsed == null || hasMisplacedParameter(parsed)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          "Option 'url' is invalid; expected jdbc:postgresql://HOST[:PORT]/DATABASE[?PARAMETERS]");
+          "Option 'url' is invalid; expected jdbc:postgresql://HOST[:PORT]/DATABASE[?NAME=VALUE[&NAME=VALUE]...]");
     }
     address =
         "%s:%s/%s"
@@ -56,6 +58,13 @@ public final class PostgresDatabase {
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
     // Behind a pooler, each transaction may get another session, which lacks named statements.
     PGProperty.PREPARE_THRESHOLD.set(properties, 0);
+  }
+
+  /** After a wrong separator, a password is part of a value that errors quote, such as the user. */
+  private static boolean hasMisplacedParameter(Properties parameters) {
+    return parameters.stringPropertyNames().stream()
+        .filter(name -> !name.endsWith("password"))
+        .anyMatch(name -> PASSWORD_PARAMETER.matcher(parameters.getProperty(name)).find());
   }
 
   public boolean hasSameUrl(PostgresDatabase other) {
