@@ -1,5 +1,7 @@
 package dev.keelson.execution;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +11,22 @@ import org.jspecify.annotations.Nullable;
 public final class ContextLoaderScope implements AutoCloseable {
   private final @Nullable ClassLoader previousLoader =
       Thread.currentThread().getContextClassLoader();
+  private final boolean wasInterrupted = Thread.currentThread().isInterrupted();
+  private final Class<?> userClass;
 
   public ContextLoaderScope(Class<?> userClass) {
+    this.userClass = userClass;
     Thread.currentThread().setContextClassLoader(userClass.getClassLoader());
   }
 
   @Override
   public void close() {
     Thread.currentThread().setContextClassLoader(previousLoader);
+    if (!wasInterrupted && Thread.currentThread().isInterrupted()) {
+      // The next write would fail as cancelled, and a cancelled attempt does not count as an error.
+      throw new KeelsonException(
+          ErrorCode.FUNCTION_FAILED,
+          "%s returned with its thread's interrupt flag set".formatted(userClass.getName()));
+    }
   }
 }

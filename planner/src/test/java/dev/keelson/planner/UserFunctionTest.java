@@ -18,7 +18,9 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
@@ -94,6 +96,19 @@ public class UserFunctionTest {
   public static final class RandomValue implements ScalarFunction {
     public double evaluate() {
       return Math.random();
+    }
+  }
+
+  public static final class ReturnsNullKey implements ScalarFunction {
+    public Map<String, Long> evaluate() {
+      return Collections.singletonMap(null, 1L);
+    }
+  }
+
+  public static final class InterruptsThread implements ScalarFunction {
+    public int evaluate() {
+      Thread.currentThread().interrupt();
+      return 1;
     }
   }
 
@@ -176,6 +191,17 @@ public class UserFunctionTest {
       assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(nodeLoader);
     } finally {
       Thread.currentThread().setContextClassLoader(original);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ReturnsNullKey.class, InterruptsThread.class})
+  void reportsInvalidResultOrThreadStateAsFailureOfFunction(Class<?> functionClass) {
+    try {
+      assertThatThrownBy(() -> runScript(functionClass, "SELECT f()"))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.FUNCTION_FAILED);
+    } finally {
+      var _ = Thread.interrupted();
     }
   }
 

@@ -142,6 +142,10 @@ public record JavaType(Class<?> javaClass, DataType sqlType, List<JavaType> comp
     if (value instanceof Map<?, ?> map) {
       Map<@Nullable Object, @Nullable Object> result = new LinkedHashMap<>();
       for (Map.Entry<?, ?> entry : map.entrySet()) {
+        if (entry.getKey() == null && !isToRecord) {
+          throw new IllegalArgumentException(
+              "The result has a Map with a null key; a MAP key cannot be NULL");
+        }
         result.put(
             components.get(0).convertRows(entry.getKey(), isToRecord),
             components.get(1).convertRows(entry.getValue(), isToRecord));
