@@ -3,13 +3,14 @@ package dev.keelson.master.planning;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.ThreadMXBean;
+import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** One call of a planner on a thread of its own, with the resources that it has used. */
@@ -17,8 +18,7 @@ final class PlanningAttempt<T> {
   // The planner recurses over the nesting of a script, which the lexer and ExpansionLimit bound.
   // Only the pages that a script touches are resident.
   private static final long STACK_BYTES = 128 << 20;
-  private static final ThreadFactory THREADS =
-      Thread.ofPlatform().name("planner-", 0).daemon().stackSize(STACK_BYTES).factory();
+  private static final long PAUSE_NANOS = 500_000;
   private static final ThreadMXBean THREAD_COUNTERS =
       (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -26,11 +26,18 @@ final class PlanningAttempt<T> {
   private final Thread thread;
   private final long startNanos = System.nanoTime();
   private final AtomicLong minHeapBytes;
+  private final long maxUncheckedBytes;
+  private volatile long checkedAllocationBytes;
 
-  PlanningAttempt(Supplier<T> planner, long heapBytes) {
+  /**
+   * The planner pauses once it has allocated {@code maxUncheckedBytes} since {@link
+   * #recordHeapCheck}.
+   */
+  PlanningAttempt(Supplier<T> planner, long heapBytes, long maxUncheckedBytes) {
+    this.maxUncheckedBytes = maxUncheckedBytes;
     minHeapBytes = new AtomicLong(heapBytes);
     thread =
-        THREADS.newThread(
+        new PlannerThread(
             () -> {
               try {
                 result.complete(planner.get());
@@ -61,6 +68,10 @@ final class PlanningAttempt<T> {
     return result.resultNow();
   }
 
+  void recordHeapCheck(long allocatedBytes) {
+    checkedAllocationBytes = allocatedBytes;
+  }
+
   void interruptThread() {
     thread.interrupt();
   }
@@ -89,5 +100,23 @@ final class PlanningAttempt<T> {
   long estimateRetainedBytes(long heapBytes) {
     return Math.min(
         getAllocatedBytes(), heapBytes - minHeapBytes.accumulateAndGet(heapBytes, Math::min));
+  }
+
+  /** Cannot fill the heap while its supervisor gets no CPU time. */
+  private final class PlannerThread extends Thread implements Cancellation.SupervisedThread {
+    PlannerThread(Runnable body) {
+      super(null, body, "planner", STACK_BYTES);
+      setName("planner-" + threadId());
+      setDaemon(true);
+    }
+
+    @Override
+    public void waitForSupervisor() {
+      while (THREAD_COUNTERS.getCurrentThreadAllocatedBytes() - checkedAllocationBytes
+              > maxUncheckedBytes
+          && !isInterrupted()) {
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+    }
   }
 }

@@ -107,7 +107,7 @@ public final class PlanningSupervisor {
         checkConnection();
       }
       heldPermits.add(permits);
-      attempt = new PlanningAttempt<>(planner, heap.usedBytes().getAsLong());
+      attempt = new PlanningAttempt<>(planner, heap.usedBytes().getAsLong(), heap.maxBytes() / 32);
     }
 
     /** Returns nothing if the planner is expensive and no permit for that is free. */
@@ -121,7 +121,9 @@ public final class PlanningSupervisor {
           checkTime(
               "CPU time", attempt.getCpuTime(), limits.maxCpuTime(), "planning.max-cpu-millis");
           checkTime("time", attempt.getElapsedTime(), limits.timeout(), "planning.timeout-millis");
+          long allocatedBytes = attempt.getAllocatedBytes();
           checkHeap();
+          attempt.recordHeapCheck(allocatedBytes);
           if (!updatePermits()) {
             return Optional.empty();
           }

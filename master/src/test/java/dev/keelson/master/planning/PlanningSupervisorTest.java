@@ -3,6 +3,7 @@ package dev.keelson.master.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.keelson.columnar.Cancellation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -42,6 +44,40 @@ final class PlanningSupervisorTest {
     public void handleLargeHeapUse() {
       largeHeapUseCount++;
     }
+  }
+
+  @Test
+  void pausesPlannerWhileItsSupervisorIsDelayed() throws InterruptedException {
+    AtomicInteger allocatedMebibytes = new AtomicInteger();
+    AtomicInteger sampleCount = new AtomicInteger();
+    HeapGauge delayedGauge =
+        new HeapGauge(
+            256 << 20,
+            () -> {
+              // The first sample precedes the start of the planner.
+              if (sampleCount.incrementAndGet() == 2) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+                assertThat(allocatedMebibytes).hasValueLessThan(10);
+              }
+              return 0;
+            });
+
+    List<byte[]> arrays =
+        new PlanningSupervisor(PlanningLimits.DEFAULT, delayedGauge)
+            .runPlanner(
+                () ->
+                    Stream.generate(
+                            () -> {
+                              Cancellation.checkInterrupt();
+                              allocatedMebibytes.incrementAndGet();
+                              return new byte[1 << 20];
+                            })
+                        .limit(32)
+                        .toList(),
+                PlanningSupervisor.Requester.LEADER);
+
+    assertThat(arrays).hasSize(32);
+    assertThat(sampleCount).hasValueGreaterThan(2);
   }
 
   @Test
