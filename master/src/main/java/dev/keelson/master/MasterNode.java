@@ -3,6 +3,7 @@ package dev.keelson.master;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.PlannerWarmup;
+import dev.keelson.master.leader.StorageVerifier;
 import dev.keelson.master.raft.RaftConfiguration;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.rest.RestServer;

@@ -1,7 +1,6 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.connectors.ConnectorRegistry;
-import dev.keelson.master.StorageVerifier;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;

@@ -1,4 +1,4 @@
-package dev.keelson.master;
+package dev.keelson.master.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -58,7 +58,7 @@ public final class StorageVerifier implements AutoCloseable {
   private volatile boolean closed;
 
   /** A failed check fails {@code termination}. */
-  StorageVerifier(
+  public StorageVerifier(
       ObjectStore store,
       String storageUri,
       String clusterId,
@@ -74,7 +74,7 @@ public final class StorageVerifier implements AutoCloseable {
     this.marker = new StorageMarker(store, storageUri, clusterId, termination);
   }
 
-  void startCheck() {
+  public void startCheck() {
     thread.start();
   }
 
@@ -142,7 +142,7 @@ public final class StorageVerifier implements AutoCloseable {
   }
 
   /** Throws {@code SERVICE_UNAVAILABLE} if {@code uri} is in a storage that is not verified. */
-  void guardAccess(String uri) {
+  public void guardAccess(String uri) {
     if (uri.startsWith(storageUri + "/") && !verifyStorage()) {
       throw new KeelsonException(
           ErrorCode.SERVICE_UNAVAILABLE, "The leader has not yet written " + marker.getUri());
