@@ -68,6 +68,10 @@ public final class NodeProcess {
     Path workingDirectory = Path.of("/proc/" + process.pid() + "/cwd");
     Path logDirectory = requireNonNull(logFile.getParent());
     try {
+      // A starting JVM briefly changes to its performance data directory, which is no cluster's.
+      if (Files.notExists(workingDirectory.resolve("../run/" + nodeId + ".pid"))) {
+        return false;
+      }
       // The log directory may have been deleted, or may be a symbolic link.
       return !Files.isSameFile(
               workingDirectory.resolve(".."), requireNonNull(logDirectory.getParent()))

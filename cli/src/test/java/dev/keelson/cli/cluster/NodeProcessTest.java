@@ -1,0 +1,31 @@
+package dev.keelson.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NodeProcessTest {
+  @Test
+  void findsNodeWhoseWorkingDirectoryIsInNoCluster(@TempDir Path directory) throws Exception {
+    NodeProcess node = new NodeProcess(directory, "worker-1");
+    node.launch(
+        List.of("sh", "-c", "cd / && echo $$ && exec sleep 60"), List.of(), List.of(), Map.of());
+    while (Files.size(node.getLogFile()) == 0) {
+      Thread.sleep(5);
+    }
+    ProcessHandle process =
+        ProcessHandle.of(Long.parseLong(Files.readString(node.getLogFile()).strip())).orElseThrow();
+    try {
+      assertThat(node.findProcess()).contains(process);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
