@@ -6,6 +6,6 @@
 
 **Cause.** The catalog query did not resolve base types, and a `numeric` without a precision had no type but VARCHAR.
 
-**Fix.** A domain has its base type. Such a `numeric` is DECIMAL(38, 18), and a value that does not fit fails the read. A script that relied on the text has to declare the column.
+**Fix.** A domain has its base type. Such a `numeric` is DECIMAL(38, 20), and a value that does not fit fails the read. A script that relied on the text has to declare the column.
 
 **Test.** `PostgresReadTest.infersNumericTypesForDomainsAndUnconstrainedNumerics`.

@@ -59,7 +59,9 @@ class PostgresReadTest {
         Arguments.of("numeric(12, 2)", DataType.REAL, "0", "1234567.89"),
         Arguments.of("bigint", DataType.DOUBLE, "9007199254740992", "9007199254740993"),
         Arguments.of("numeric", DataType.DOUBLE, "19.49", "123456789012345678.91"),
-        Arguments.of("numeric", DataType.ofDecimal(38, 18), "1.5", "1e-19"),
+        Arguments.of("numeric", DataType.ofDecimal(38, 20), "0.33333333333333333333", "1e-21"),
+        Arguments.of("numeric", DataType.ofDecimal(38, 20), "1e17", "1e18"),
+        Arguments.of("numeric(78, 0)", DataType.ofDecimal(38, 0), "1e21", "NaN"),
         Arguments.of("ratio", DataType.ofDecimal(10, 2), "0.01", "0.00001"),
         Arguments.of("text", DataType.ofDecimal(10, 2), "1.255e1", "1.25e-1"),
         Arguments.of("instant", DataType.DATE, "2027-01-01", "2027-01-01 10:00:00"));
@@ -83,11 +85,11 @@ class PostgresReadTest {
   @Test
   void infersNumericTypesForDomainsAndUnconstrainedNumerics() throws SQLException {
     execute(
-        "CREATE DOMAIN cents AS bigint; CREATE DOMAIN charge AS cents; CREATE TABLE t (a charge, b numeric, c int)");
+        "CREATE DOMAIN cents AS bigint; CREATE DOMAIN charge AS cents; CREATE TABLE t (a charge, b numeric, c numeric(78, 0))");
 
     assertThat(tables.createSource(defineTable("t")).getColumns())
         .map(Field::type)
-        .containsExactly(DataType.BIGINT, DataType.ofDecimal(38, 18), DataType.INTEGER);
+        .containsExactly(DataType.BIGINT, DataType.ofDecimal(38, 20), DataType.ofDecimal(38, 0));
   }
 
   @Test

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresTypes {
   private static final Pattern NUMERIC = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
-  /** The type of a numeric that no DECIMAL holds entirely. A read checks each of its values. */
-  static final DataType UNCONSTRAINED_NUMERIC = DataType.ofDecimal(38, 18);
+  /** The number of fractional digits that PostgreSQL gives an average or quotient such as 1 / 3. */
+  private static final int QUOTIENT_SCALE = 20;
 
   private PostgresTypes() {}
 
@@ -49,9 +49,12 @@ public final class PostgresTypes {
   /** As {@link #inferType}, except that a number is never text, which would sort differently. */
   static DataType inferSourceType(String typeName) {
     DataType type = inferType(typeName);
-    return type.equals(DataType.VARCHAR) && typeName.matches("numeric(\\(.*\\))?")
-        ? UNCONSTRAINED_NUMERIC
-        : type;
+    if (!type.equals(DataType.VARCHAR) || !typeName.matches("numeric(\\(.*\\))?")) {
+      return type;
+    }
+    Matcher numeric = NUMERIC.matcher(typeName);
+    int scale = numeric.matches() ? Integer.parseInt(numeric.group(2)) : QUOTIENT_SCALE;
+    return DataType.ofDecimal(DataType.MAX_DECIMAL_PRECISION, Math.min(scale, QUOTIENT_SCALE));
   }
 
   public static String getTypeName(Field column) {

@@ -106,7 +106,7 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
       Field column = selectedColumns.get(Integer.parseInt(rows.getFirst().getFirst()));
       throw new KeelsonException(
           ErrorCode.SCHEMA_MISMATCH,
-          "Column %s of %s has the value '%s', which the declared type %s cannot hold; declare a wider type, and cast the value in the query"
+          "Column %s of %s has the value '%s', which the declared type %s cannot hold; declare a wider type or VARCHAR, and cast the value in the query"
               .formatted(column.name(), identity, rows.getFirst().getLast(), column.type()));
     }
   }
@@ -127,12 +127,13 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
       case DECIMAL ->
           INTEGER_KINDS.contains(source.kind())
                   || (source.kind() == TypeKind.DECIMAL
-                      && !hasVariableScale(column)
+                      && source.precision() < DataType.MAX_DECIMAL_PRECISION
                       && source.scale() <= declared.scale())
               ? Optional.empty()
               : Optional.of(
-                  "coalesce(round(%1$s, %2$d) <> %1$s, %3$s ~ '[.][0-9]{%2$d,}[1-9]')"
-                      .formatted(number, declared.scale(), text));
+                  "coalesce(round(%1$s, %2$d) <> %1$s OR abs(%1$s) >= 1e%4$d, %3$s ~ 'NaN|Infinity|[.][0-9]{%2$d,}[1-9]')"
+                      .formatted(
+                          number, declared.scale(), text, declared.precision() - declared.scale()));
       case REAL ->
           switch (source.kind()) {
             case REAL, SMALLINT -> Optional.empty();
@@ -149,10 +150,6 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
           };
       default -> Optional.empty();
     };
-  }
-
-  private boolean hasVariableScale(Field column) {
-    return findColumn(column).type().equals(PostgresTypes.UNCONSTRAINED_NUMERIC);
   }
 
   /** A floating-point type holds a number if the nearest value is printed as that number. */
