@@ -41,7 +41,7 @@
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
-    <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
+    <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ClassInitializationDeadlock:ERROR -XepExcludedPaths:.*/target/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.keelson -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
     <test.heap>2g</test.heap>
     <!-- One test JVM per 8 cores, and at least one: a system test starts up to 8 more processes. -->
     <test.forks>0.125C</test.forks>

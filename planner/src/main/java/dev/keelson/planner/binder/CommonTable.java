@@ -66,7 +66,7 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
             new BoundQuery(
                 new BoundRelation.LateralJoin(
                     JoinNode.Type.INNER,
-                    BoundRelation.ONE_ROW,
+                    BoundRelation.createOneRow(),
                     query.relation(),
                     arguments.stream()
                         .map(

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 record FromBinder(QueryContext context, QueryContext lateralContext) {
   static FromItem bindClause(@Nullable SqlNode from, QueryContext context) {
     return from == null
-        ? new FromItem(BoundRelation.ONE_ROW, Namespace.EMPTY, 0)
+        ? new FromItem(BoundRelation.createOneRow(), Namespace.EMPTY, 0)
         : new FromBinder(context, context).bindItem(from);
   }
 

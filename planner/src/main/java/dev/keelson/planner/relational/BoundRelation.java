@@ -14,8 +14,10 @@ import org.apache.calcite.util.ImmutableBitSet;
  * fields of its operator's input by index; those of a join's right input follow the left ones.
  */
 public sealed interface BoundRelation {
-  /** The input of a SELECT without FROM. */
-  BoundRelation ONE_ROW = new Values(List.of(), List.of(List.of()));
+  /** Returns the input of a SELECT without FROM. */
+  static BoundRelation createOneRow() {
+    return new Values(List.of(), List.of(List.of()));
+  }
 
   /** A table or a view of the script. */
   record Scan(String name) implements BoundRelation {}
