@@ -6,6 +6,7 @@ import static dev.keelson.execution.expression.TestExpressions.createConstant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.function.ScalarFunction;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -23,7 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ExpressionMemoryTest {
+public class ExpressionMemoryTest {
   private static final DataType ARRAY = DataType.ofArray(DataType.BIGINT);
   private static final Expression SIZE = createColumn(0, DataType.BIGINT);
   private static final Expression DISTINCT_NUMBERS =
@@ -33,6 +34,12 @@ class ExpressionMemoryTest {
           createCall("sequence_v2", ARRAY, createConstant(DataType.BIGINT, 1), SIZE));
 
   @TempDir Path directory;
+
+  public static final class RepeatText implements ScalarFunction {
+    public String evaluate(long count) {
+      return "x".repeat((int) count);
+    }
+  }
 
   /** Returns the output row count on a worker with 64 MiB. */
   private int projectRows(Expression expression, long... sizes) {
@@ -67,6 +74,15 @@ class ExpressionMemoryTest {
   @Test
   void failsForOneValueThatNeedsTooMuchMemory() {
     assertOutOfMemory(DISTINCT_NUMBERS, 6_000_000);
+  }
+
+  @Test
+  void failsForLargeResultsOfJavaFunctionThatFollowSmallOnes() {
+    Expression.Builder call = createCall("repeat_text", DataType.VARCHAR, SIZE).toBuilder();
+    call.getCallBuilder().setClassName(RepeatText.class.getName());
+    assertOutOfMemory(
+        call.build(),
+        LongStream.range(0, 1000).map(index -> index < 300 ? 1 : 10_000_000).toArray());
   }
 
   @Test

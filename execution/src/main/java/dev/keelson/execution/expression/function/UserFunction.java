@@ -146,6 +146,7 @@ public final class UserFunction {
         } catch (ReflectiveOperationException | LinkageError | IllegalArgumentException e) {
           throw translateFailure(e);
         }
+        ExpressionMemory.reserveRowBuffer(output.getRetainedBytes());
       }
       return output.build();
     }

@@ -1,0 +1,8 @@
+# K17: Large results of a Java function exhausted the heap
+
+- **Found by:** the developers' notes on memory; an independent model tester of the clients reproduced it.
+- **Symptom:** Results of 1 MB that followed small ones failed the job with `OutOfMemoryError`, which can also hit other tasks.
+- **Cause:** The result column was reserved only after the last row of a batch.
+- **Fix:** It is reserved as it grows, as those of built-in functions are. The task fails with `OUT_OF_MEMORY` and the size.
+- **Remaining:** A Java aggregate is asked for its size only once per batch. Array caches are not reserved.
+- **Test:** `ExpressionMemoryTest.failsForLargeResultsOfJavaFunctionThatFollowSmallOnes`.
