@@ -134,7 +134,9 @@ final class StreamJobManager {
     Optional<StreamJobStatus> status = coordinator.getStatus(jobId, loop.getNowMillis());
     if (status.isPresent()) {
       job.lastSummary = createSummary(job, status.get());
-      if (status.get().restartCount() > job.loggedRestartCount) {
+      // Restarts under an earlier leader have no cause here, and that leader has logged them.
+      if (status.get().restartCount() > job.loggedRestartCount
+          && status.get().lastRestartCause() != null) {
         job.loggedRestartCount = status.get().restartCount();
         context
             .log()

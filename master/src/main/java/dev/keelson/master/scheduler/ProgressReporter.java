@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,8 +22,11 @@ final class ProgressReporter {
   }
 
   JobProgress createProgress(ScheduledJob job) {
+    BitSet finishedStageIds = findFinishedStages(job);
     List<JobProgress.StageProgress> stages =
-        job.stages.stream().map(stage -> stage.statistics.createProgress(stage)).toList();
+        job.stages.stream()
+            .map(stage -> stage.statistics.createProgress(stage, finishedStageIds.get(stage.id)))
+            .toList();
     return new JobProgress(
         updateFraction(job),
         stages.stream().mapToDouble(JobProgress.StageProgress::taskSeconds).sum(),
@@ -32,6 +36,24 @@ final class ProgressReporter {
         job.backupAttemptCount,
         job.isRemoved ? List.of() : listWaitCauses(job),
         stages);
+  }
+
+  /**
+   * No worker reports the results of a released stage to a new leader. Such a stage has finished if
+   * the log has its sink results, or if a stage that reads it has finished.
+   */
+  private static BitSet findFinishedStages(ScheduledJob job) {
+    BitSet stageIds = new BitSet();
+    for (ScheduledStage stage : job.stages.reversed()) {
+      boolean hasAllSinkResults =
+          stage.hasSinks && !stage.isDiscarded() && stage.missingSinkResultCount == 0;
+      if (stage.tasks.length > 0
+          && (stageIds.get(stage.id) || stage.isFinished() || hasAllSinkResults)) {
+        stageIds.set(stage.id);
+        stage.producerIds.forEach(stageIds::set);
+      }
+    }
+    return stageIds;
   }
 
   private static double updateFraction(ScheduledJob job) {

@@ -190,13 +190,13 @@ final class StageStatistics {
     return exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.byteCount).sum();
   }
 
-  JobProgress.StageProgress createProgress(ScheduledStage stage) {
+  JobProgress.StageProgress createProgress(ScheduledStage stage, boolean hasFinished) {
     return new JobProgress.StageProgress(
         stageId,
         stage.definition.getName(),
         stage.producerIds,
         stage.tasks.length,
-        finishedTaskCount,
+        hasFinished ? stage.tasks.length : finishedTaskCount,
         stage.attemptCount,
         recomputedTaskCount,
         getFirstRunSeconds() + getRecomputationSeconds(),

@@ -52,7 +52,7 @@ final class CheckpointCoordinator {
     schedule = new BarrierSchedule(intervalMillis, nowMillis);
     tracer = new CheckpointTracer(job.jobId(), intervalMillis, nowMillis);
     recordLimits = new RecordLimitPolicy(intervalMillis);
-    progress = new ProgressTracker(job.checkpoint(), nowMillis);
+    progress = new ProgressTracker(job.jobId(), job.checkpoint(), nowMillis);
     checkpoint = Watermarks.applyReset(job);
     publishedCheckpointId = job.publishedCheckpointId();
   }
@@ -166,7 +166,7 @@ final class CheckpointCoordinator {
                 checkpoint, publishedCheckpointId, execution, snapshots, recordLimit));
     state = new Deciding(decision.checkpoint());
     tracer.recordCompletion(execution, snapshots, nowMillis);
-    progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);
+    progress.recordCompletion(getNextCheckpointId(), snapshots);
     return decision;
   }
 

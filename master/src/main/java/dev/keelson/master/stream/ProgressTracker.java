@@ -4,11 +4,18 @@ import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Derives a job's lag and input rate from its checkpoints. */
+/** Derives a job's lag, input rate and restart count from its checkpoints. */
 final class ProgressTracker {
+  /** One checkpoint can be much shorter than the interval at which a source delivers records. */
+  private static final long MIN_RATE_WINDOW_MILLIS = 5000;
+
+  /** The total record count at each recent barrier. */
+  private final NavigableMap<Long, Long> recordCountsByTimeMillis = new TreeMap<>();
+
   /** Each unpublished checkpoint covers all events that were appended before its time. */
   private final NavigableMap<Long, Long> completeTimesByCheckpointId = new TreeMap<>();
 
@@ -16,28 +23,41 @@ final class ProgressTracker {
   private long visibleTimeMillis;
 
   private long barrierTimeMillis;
-  private long completionTimeMillis;
+  private int restartCount;
+  private long totalRecordCount;
   private double recordsPerSecond;
 
   /** Whether the next snapshots may be those of a barrier that an earlier leader sent. */
   private boolean mayAdoptSnapshots;
 
   /** Continues from {@code checkpoint}, which another leader or job may have written. */
-  ProgressTracker(StreamCheckpoint checkpoint, long nowMillis) {
+  ProgressTracker(String jobId, StreamCheckpoint checkpoint, long nowMillis) {
     mayAdoptSnapshots = checkpoint.hasVisibleTimeMillis();
     visibleTimeMillis =
         mayAdoptSnapshots ? Math.min(nowMillis, checkpoint.getVisibleTimeMillis()) : nowMillis;
-    completionTimeMillis = nowMillis;
+    barrierTimeMillis = nowMillis;
+    restartCount =
+        checkpoint.getExecution().getJobId().equals(jobId) ? checkpoint.getRestartCount() : 0;
+    // It is unknown since when adopted snapshots have counted records.
+    if (!mayAdoptSnapshots) {
+      recordCountsByTimeMillis.put(nowMillis, 0L);
+    }
+  }
+
+  void recordRestart() {
+    restartCount++;
+  }
+
+  int getRestartCount() {
+    return restartCount;
   }
 
   void recordBarrier(long nowMillis) {
     barrierTimeMillis = nowMillis;
   }
 
-  void recordCompletion(long checkpointId, List<TaskSnapshot> snapshots, long nowMillis) {
-    long recordCount = snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum();
-    recordsPerSecond = recordCount * 1000.0 / Math.max(1, nowMillis - completionTimeMillis);
-    completionTimeMillis = nowMillis;
+  void recordCompletion(long checkpointId, List<TaskSnapshot> snapshots) {
+    updateRate(snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum());
     List<TaskSnapshot> readers =
         snapshots.stream().filter(snapshot -> snapshot.getSourcesCount() > 0).toList();
     // A reader that has never reached its source cannot tell what the checkpoint lacks.
@@ -48,11 +68,32 @@ final class ProgressTracker {
     mayAdoptSnapshots = false;
   }
 
-  /** Returns {@code decision} with the time from which a new leader or a resumed job continues. */
+  private void updateRate(long recordCount) {
+    totalRecordCount += recordCount;
+    recordCountsByTimeMillis.put(barrierTimeMillis, totalRecordCount);
+    Long startMillis =
+        recordCountsByTimeMillis.floorKey(barrierTimeMillis - MIN_RATE_WINDOW_MILLIS);
+    if (startMillis != null) {
+      recordCountsByTimeMillis.headMap(startMillis).clear();
+    }
+    Map.Entry<Long, Long> start = recordCountsByTimeMillis.sequencedEntrySet().getFirst();
+    recordsPerSecond =
+        (totalRecordCount - start.getValue())
+            * 1000.0
+            / Math.max(1, barrierTimeMillis - start.getKey());
+  }
+
+  /**
+   * Returns {@code decision} with the time and the restart count from which a new leader or a
+   * resumed job continues.
+   */
   DecideCheckpoint addVisibleTime(DecideCheckpoint decision) {
     return new DecideCheckpoint(
         decision.jobId(),
-        decision.checkpoint().toBuilder().setVisibleTimeMillis(visibleTimeMillis).build(),
+        decision.checkpoint().toBuilder()
+            .setVisibleTimeMillis(visibleTimeMillis)
+            .setRestartCount(restartCount)
+            .build(),
         decision.garbageFiles(),
         decision.garbageDirectories());
   }

@@ -104,7 +104,6 @@ final class StreamJob {
   private long finalCheckpointId = Long.MAX_VALUE;
   private @Nullable Failure failure;
 
-  private int restartCount;
   private @Nullable String lastRestartCause;
 
   StreamJob(
@@ -359,7 +358,7 @@ final class StreamJob {
 
   private void restartExecution(String cause, long nowMillis) {
     cancelExecution();
-    restartCount++;
+    checkpoints.getProgress().recordRestart();
     lastRestartCause = cause;
     startTimeMillis = nowMillis + restartPolicy.recordRestart(nowMillis);
   }
@@ -483,7 +482,7 @@ final class StreamJob {
             .sum(),
         checkpoints.getLastDurationMillis(),
         checkpoints.getProgress().getLagMillis(nowMillis),
-        restartCount,
+        checkpoints.getProgress().getRestartCount(),
         isThrottled,
         describeWait().orElse(null),
         lastRestartCause);

@@ -2,8 +2,10 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.api.client.StageStatus;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.plan.PlanStep;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,19 @@ class LineageCheckpointSimulationTest {
 
     assertThat(job.failure).isNull();
     assertThat(job.rerunMillis).isZero();
+  }
+
+  @Test
+  void reportsReleasedStagesAsFinishedAfterAFailover() {
+    SimulatedJob job = submitCheckpointedChain();
+    cluster.waitForProgress(job, 6.5 / STAGE_COUNT);
+    cluster.killLeader();
+    cluster.waitForProgress(job, 8.2 / STAGE_COUNT);
+
+    List<StageStatus> stages = cluster.leader.getProgress(job).orElseThrow().stages();
+    assertThat(stages.subList(0, 8))
+        .allMatch(stage -> stage.finishedTaskCount() == stage.taskCount());
+    assertThat(stages.getLast().finishedTaskCount()).isLessThan(stages.getLast().taskCount());
   }
 
   @Test

@@ -13,11 +13,11 @@ final class ProgressTrackerTest {
   void keepsLagUntilPublicationOfCheckpointThatTheNewLeaderStarted() {
     StreamCheckpoint empty = StreamCheckpoint.getDefaultInstance();
     StreamCheckpoint stored =
-        new ProgressTracker(empty, 1000)
+        new ProgressTracker("job", empty, 1000)
             .addVisibleTime(new DecideCheckpoint("job", empty, List.of(), List.of()))
             .checkpoint();
 
-    ProgressTracker tracker = new ProgressTracker(stored, 21_000);
+    ProgressTracker tracker = new ProgressTracker("job", stored, 21_000);
 
     assertThat(tracker.getLagMillis(21_000)).isEqualTo(20_000);
     publishCheckpoint(tracker, 2, 22_000);
@@ -26,12 +26,27 @@ final class ProgressTrackerTest {
     assertThat(tracker.getLagMillis(23_000)).isZero();
   }
 
+  @Test
+  void averagesRateOverShortCheckpoints() {
+    ProgressTracker tracker = new ProgressTracker("job", StreamCheckpoint.getDefaultInstance(), 0);
+    for (int checkpointId = 1; checkpointId <= 60; checkpointId++) {
+      long recordCount = checkpointId % 4 == 0 && checkpointId <= 40 ? 1000 : 0;
+      tracker.recordBarrier(250L * checkpointId);
+      tracker.recordCompletion(
+          checkpointId, List.of(TaskSnapshot.newBuilder().setRecordCount(recordCount).build()));
+      if (checkpointId >= 20 && checkpointId <= 40) {
+        assertThat(tracker.getRecordsPerSecond()).isEqualTo(1000);
+      }
+    }
+    assertThat(tracker.getRecordsPerSecond()).isZero();
+  }
+
   private static void publishCheckpoint(
       ProgressTracker tracker, long checkpointId, long nowMillis) {
     TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setUnreadAgeMillis(0);
     snapshot.addSourcesBuilder().setSourceId("events");
     tracker.recordBarrier(nowMillis);
-    tracker.recordCompletion(checkpointId, List.of(snapshot.build()), nowMillis);
+    tracker.recordCompletion(checkpointId, List.of(snapshot.build()));
     tracker.recordPublication(checkpointId);
   }
 }

@@ -168,6 +168,16 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void keepsRestartCountAfterFailover() {
+    cluster.killWorker(cluster.findBusyWorker(), 60_000);
+    cluster.runFor(10_000);
+    cluster.replaceLeader();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getStatus().restartCount()).isEqualTo(1);
+  }
+
+  @Test
   void movesOffSuspectWorker() {
     cluster.pauseWorker(cluster.findBusyWorker(), 20_000);
     cluster.runFor(30_000);

@@ -1,7 +1,7 @@
 // Signs in, polls the REST API and renders the page that the URL's fragment names.
 
 import { renderClusterPage } from "./cluster.js";
-import { createElement } from "./dom.js";
+import { createElement, recordServerTime } from "./dom.js";
 import { renderJobPage } from "./job.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
@@ -17,6 +17,7 @@ async function fetchJson(path) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
+  recordServerTime(response);
   const body = await response.json();
   if (!response.ok) {
     throw Object.assign(new Error(body.message), { status: response.status, leaderUrl: body.leaderUrl });
@@ -28,7 +29,7 @@ function showError(error) {
   if (error.status === 401) {
     sessionStorage.removeItem(TOKEN_KEY);
   }
-  notice.replaceChildren(error.status ? error.message : `This master does not answer: ${error.message}`);
+  notice.replaceChildren(error.status ? error.message : `This master does not answer (${error.message}). If it is down, open another master's address.`);
   if (/^https?:\/\//.test(error.leaderUrl ?? "")) {
     notice.append(". ", createElement("a", { href: `${error.leaderUrl}/${location.hash}` }, "Open the leader"));
   }
@@ -49,14 +50,22 @@ async function refreshPage() {
     const cluster = await fetchJson("/cluster");
     const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
     const sections = await (jobId ? renderJobPage(fetchJson, jobId) : renderClusterPage(fetchJson, cluster));
+    if (refreshNumber !== refreshCount) {
+      return;
+    }
     // Replacing the page would drop the text that the operator is selecting.
-    if (refreshNumber === refreshCount && getSelection().isCollapsed) {
+    if (getSelection().isCollapsed) {
       const leader = cluster.nodes.find((node) => node.leader);
       clusterName.textContent = `cluster ${cluster.clusterId} · leader ${leader?.id} · epoch ${cluster.epoch}`;
       replaceSections(sections);
+    } else {
+      notice.replaceChildren("Updates are paused while text is selected.");
+      notice.hidden = false;
     }
   } catch (error) {
-    showError(error);
+    if (refreshNumber === refreshCount) {
+      showError(error);
+    }
   }
 }
 
@@ -83,6 +92,7 @@ signOutButton.addEventListener("click", () => {
 });
 addEventListener("hashchange", () => {
   getSelection().removeAllRanges();
+  page.replaceChildren();
   refreshPage();
 });
 pollForever();

@@ -41,7 +41,8 @@ function createProgress(job) {
 
 function createJobTable(jobs) {
   const unfinishedJobs = jobs.filter((job) => job.endTimeMillis == null);
-  const finishedJobs = jobs.filter((job) => job.endTimeMillis != null).slice(-MAX_FINISHED_JOB_COUNT).reverse();
+  const finishedJobs = jobs.filter((job) => job.endTimeMillis != null).sort((left, right) => right.endTimeMillis - left.endTimeMillis);
+  const listedJobs = finishedJobs.filter((job, index) => index < MAX_FINISHED_JOB_COUNT || job.state === "FAILED");
   return createTable(
     {
       Job: (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.id),
@@ -52,7 +53,7 @@ function createJobTable(jobs) {
       Duration: formatJobDuration,
       "Wait cause or error": (job) => createElement("span", { class: "message" }, job.error?.message ?? job.waitCauses.join("\n")),
     },
-    [...unfinishedJobs, ...finishedJobs],
+    [...unfinishedJobs, ...listedJobs],
     "No job has been submitted.",
   );
 }

@@ -77,8 +77,15 @@ export function formatSeconds(seconds) {
   return seconds < 7200 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+let serverTimeMillis = Date.now();
+
+/** Takes the master's time from the Date header of `response`, because the browser's clock may differ. */
+export function recordServerTime(response) {
+  serverTimeMillis = Date.parse(response.headers.get("Date")) || Date.now();
+}
+
 export function formatJobDuration(job) {
-  return formatSeconds(Math.max(0, (job.endTimeMillis ?? Date.now()) - job.submitTimeMillis) / 1000);
+  return formatSeconds(Math.max(0, (job.endTimeMillis ?? serverTimeMillis) - job.submitTimeMillis) / 1000);
 }
 
 const COUNT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });

@@ -14,6 +14,11 @@ function formatSkew(stage) {
   return meanSeconds > 0 ? `${(stage.maxTaskSeconds / meanSeconds).toFixed(1)}×` : "";
 }
 
+/** The figures come from task results, which a new leader lacks for a released stage. */
+function formatIfMeasured(stage, text) {
+  return stage.taskSeconds > 0 || stage.runningTaskCount + stage.finishedTaskCount === 0 ? text : "unknown";
+}
+
 function createStageTable(stages) {
   return createTable(
     {
@@ -23,10 +28,10 @@ function createStageTable(stages) {
         createElement("progress", { value: stage.finishedTaskCount, max: stage.taskCount }),
         ` ${stage.finishedTaskCount} of ${stage.taskCount}`,
       ],
-      Rows: (stage) => formatCount(stage.outputRowCount),
-      Output: (stage) => formatBytes(stage.outputBytes),
+      Rows: (stage) => formatIfMeasured(stage, formatCount(stage.outputRowCount)),
+      Output: (stage) => formatIfMeasured(stage, formatBytes(stage.outputBytes)),
       Spilled: (stage) => (stage.spilledBytes > 0 ? formatBytes(stage.spilledBytes) : ""),
-      "Task time": (stage) => formatSeconds(stage.taskSeconds),
+      "Task time": (stage) => formatIfMeasured(stage, formatSeconds(stage.taskSeconds)),
       "Slowest / mean": formatSkew,
       "Lineage checkpoint": (stage) => (stage.checkpointed ? "yes" : ""),
     },
@@ -72,7 +77,7 @@ function createBatchSections(job, samples, faultEntries) {
       Progress: `${Math.floor(100 * job.progress)}%`,
       Duration: formatJobDuration(job),
       "Finished tasks": formatCount(job.tasks.finishedTaskCount),
-      "Task time": formatSeconds(job.tasks.taskSeconds),
+      "Task time": job.tasks.taskSeconds > 0 ? formatSeconds(job.tasks.taskSeconds) : "unknown",
       Recomputed: `${job.tasks.recomputedTaskCount} tasks, ${formatSeconds(job.tasks.recomputedTaskSeconds)}`,
       "Failed attempts": job.tasks.failedAttemptCount,
       Spilled: formatBytes(job.tasks.spilledBytes),
