@@ -4,6 +4,8 @@
 - **Symptom:** `TO_TIMESTAMP(1801425600) AT TIME ZONE 'Asia/Tokyo'` was 18 hours early.
 - **Cause:** These instants had the type TIMESTAMP, which AT TIME ZONE reads as a local time.
 - **Fix:** They, and the window bounds of a TIMESTAMP_LTZ column, are TIMESTAMP_LTZ. The forms of `TO_TIMESTAMP` that
-  PostgreSQL lacks stay TIMESTAMP. The new types would change the operator ids and sink columns of a resumed stream job, so
+  PostgreSQL lacks stay TIMESTAMP, as the standard's cast of text with an offset does. The first fix took any computed pattern for a
+  template, which a second model tester found; the type is now TIMESTAMP_LTZ only if the query's text shows a template.
+  The new types would change the operator ids and sink columns of a resumed stream job, so
   the log records an SQL version, which a resume inherits. Cost: results and new tables have the new type.
 - **Test:** `FunctionTest` (instants), `QueryStructureTest` and `RefusalTest.keepsTimestampTypesOfResumedJob`.

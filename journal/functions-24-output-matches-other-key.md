@@ -5,5 +5,5 @@
   both were NULL in a total.
 - **Cause:** Expressions were compared after Calcite had expanded and normalized them.
 - **Fix:** If an output can be computed from other keys, it matches a key only with the same written operands. A constant
-  output has a tag that only its alias and ordinal share.
+  output has a tag that only its alias and ordinal share. Two keys with different written operands are two keys.
 - **Test:** `QueryStructureTest`, the GROUPING SETS queries.

@@ -7,11 +7,13 @@ import dev.keelson.protocol.plan.FieldDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -68,6 +70,20 @@ class QueryStructureTest {
     assertThat(LocalJobRunner.planScript(query, Map.of(), directory).getResults(0).getColumnsList())
         .extracting(FieldDescriptor::getName)
         .containsExactly("Id", "Lane", "EXPR$2", "Id0", "Lane0");
+  }
+
+  /** A comparison of each row that has a NULL with all other rows has 10 billion pairs here. */
+  @Test
+  @Timeout(120)
+  void joinsRowsWithNullsOnTheirOtherFields() {
+    String script =
+        """
+ CREATE TABLE r WITH ('connector' = 'range', 'end' = '100000');
+ CREATE VIEW v AS SELECT id, IF(id % 2 = 0, NULL, id) AS odd FROM r;
+ SELECT COUNT(*) FROM v WHERE (id, odd) NOT IN (SELECT id + 99990, odd FROM v)""";
+
+    assertThat(LocalJobRunner.runScript(script, directory).getRows())
+        .containsExactly(List.of(99_995L));
   }
 
   static LongStream generateSeeds() {

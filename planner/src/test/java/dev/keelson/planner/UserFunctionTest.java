@@ -99,6 +99,12 @@ public class UserFunctionTest {
     }
   }
 
+  public static final class AddNoise implements ScalarFunction {
+    public double evaluate(int value) {
+      return value + Math.random();
+    }
+  }
+
   public static final class ReturnsNullKey implements ScalarFunction {
     public Map<String, Long> evaluate() {
       return Collections.singletonMap(null, 1L);
@@ -142,6 +148,42 @@ public class UserFunctionTest {
   void marksTheStageAsNondeterministic() {
     assertThat(runScript(Describe.class, "SELECT f(1, 'x')").stages())
         .anyMatch(Stage::getIsNondeterministic);
+  }
+
+  @Test
+  void evaluatesEqualCallsWithArgumentsSeparately() {
+    String rows = " FROM (VALUES (1), (2)) t(x)";
+    assertThat(queryText(AddNoise.class, "SELECT SUM(f(x)) = SUM(f(x))" + rows))
+        .containsExactly("[false]");
+    assertThat(queryText(AddNoise.class, "SELECT MAX(f(x)) OVER () = MAX(f(x)) OVER ()" + rows))
+        .containsExactly("[false]", "[false]");
+  }
+
+  @Test
+  void matchesCallWithEqualKey() {
+    String rows = " FROM (VALUES (2), (1), (2)) t(x)";
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT f(x, 'a'), COUNT(*)"
+                    + rows
+                    + " GROUP BY f(x, 'a') HAVING f(x, 'a') > '' ORDER BY f(x, 'a')"))
+        .containsExactly("[1:a, 1]", "[2:a, 2]");
+    assertThat(
+            queryText(Describe.class, "SELECT DISTINCT f(x, 'a')" + rows + " ORDER BY f(x, 'a')"))
+        .containsExactly("[1:a]", "[2:a]");
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT ARRAY_AGG(DISTINCT f(x, 'a') ORDER BY f(x, 'a') DESC)" + rows))
+        .containsExactly("[[2:a, 1:a]]");
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT f(x, 'a') = '' OR x = 1 OR COUNT(*) = 0"
+                    + rows
+                    + " GROUP BY f(x, 'a') = '' OR x = 1"))
+        .containsExactlyInAnyOrder("[true]", "[false]");
   }
 
   @Test

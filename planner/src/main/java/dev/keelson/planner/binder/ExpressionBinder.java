@@ -177,11 +177,16 @@ final class ExpressionBinder {
     return InstantFunctions.castIfInstant(bound, scope.context());
   }
 
-  /** A Java function without arguments is taken as a generator of values, such as RAND. */
+  /**
+   * Any Java function may be random. In the initial SQL version, equal calls with arguments share a
+   * column of a stream job's state.
+   */
   private boolean isRandomCall(SqlCall call) {
     String name = call.getOperator().getName();
     return BuiltInScalar.getBySqlName(name).hasProperty(FunctionProperty.NONDETERMINISTIC)
-        || (call.operandCount() == 0 && scope.context().environment().hasScalarFunction(name));
+        || (scope.context().environment().hasScalarFunction(name)
+            && (call.operandCount() == 0
+                || scope.context().environment().getSqlVersion() > SqlVersions.INITIAL));
   }
 
   /** {@code (a, b) IS [NOT] NULL} is true if the same test is true of each field. */

@@ -7,6 +7,7 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Grouping {
   private final List<RexNode> untaggedKeys = new ArrayList<>();
   private final List<RexCall> calls = new IndexedList<>(List.of());
   private final boolean hasGroupingSets;
+  private final boolean distinguishesKeySpellings;
   private final List<ImmutableBitSet> groupingSets;
 
   /** Binds the elements of GROUP BY. Without any, all rows form one group. */
@@ -45,6 +47,8 @@ final class Grouping {
     this.usesFirstReleaseLayout = scope.context().environment().usesFirstReleaseLayout();
     this.outputs = outputs;
     this.hasGroupingSets = hasGroupingSets(elements);
+    this.distinguishesKeySpellings =
+        hasGroupingSets && scope.context().environment().getSqlVersion() > SqlVersions.INITIAL;
     this.expressions = new ExpressionBinder(scope.addAliases(outputs, _ -> true));
     this.groupingSets =
         ImmutableBitSet.ORDERING.sortedCopy(multiplyElements(elements, this::bindElement));
@@ -127,10 +131,10 @@ final class Grouping {
 
   private int addKey(RexNode key) {
     int index = findKeyIndex(key);
-    if (index >= 0) {
+    if (index >= 0 && !hasOtherSpelling(key, index)) {
       return index;
     }
-    keys.add(key);
+    keys.add(index < 0 ? key : tagSpelling(key));
     untaggedKeys.add(RexNodes.removeTags(key));
     return keys.size() - 1;
   }
@@ -140,6 +144,28 @@ final class Grouping {
    * the same key.
    */
   private int findKeyIndex(RexNode node) {
+    int index = findEqualKeyIndex(node);
+    return index >= 0 && hasOtherSpelling(node, index)
+        ? Math.max(index, keys.indexOf(tagSpelling(node)))
+        : index;
+  }
+
+  /** A column that {@code *} selects has no written operands, so it matches any spelling. */
+  private boolean hasOtherSpelling(RexNode node, int keyIndex) {
+    if (!distinguishesKeySpellings) {
+      return false;
+    }
+    List<RexNode> operands = ColumnReference.listWrittenOperands(node);
+    List<RexNode> keyOperands = ColumnReference.listWrittenOperands(keys.get(keyIndex));
+    return !operands.isEmpty() && !keyOperands.isEmpty() && !operands.equals(keyOperands);
+  }
+
+  private static RexNode tagSpelling(RexNode key) {
+    return RexNodes.addTag(
+        new Operation.KeySpelling(ColumnReference.listWrittenOperands(key)), key);
+  }
+
+  private int findEqualKeyIndex(RexNode node) {
     int index = keys.indexOf(node);
     if (index >= 0 || (keys.equals(untaggedKeys) && !isTaggedOutput(node))) {
       return index;
@@ -273,7 +299,12 @@ final class Grouping {
   private Optional<RexNode> regroupOperands(RexCall call) {
     for (RexNode key : keys) {
       List<RexNode> terms = key.isA(call.getKind()) ? ((RexCall) key).getOperands() : List.of();
-      int start = Collections.indexOfSubList(call.getOperands(), terms);
+      int start =
+          terms.isEmpty()
+              ? -1
+              : Collections.indexOfSubList(
+                  call.getOperands().stream().map(RexNodes::removeTags).toList(),
+                  terms.stream().map(RexNodes::removeTags).toList());
       if (terms.size() > 1
           && start >= 0
           && !isOtherExpression(

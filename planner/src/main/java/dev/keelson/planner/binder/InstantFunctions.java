@@ -3,11 +3,14 @@ package dev.keelson.planner.binder;
 import dev.keelson.execution.expression.function.DateTimeFormats;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.spi.function.SqlVersions;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -43,7 +46,19 @@ final class InstantFunctions {
     if (call.operandCount() == 1) {
       return SqlTypeUtil.isNumeric(lastArgument.getType());
     }
-    return !(lastArgument instanceof RexLiteral pattern
-        && DateTimeFormats.isJavaPattern(String.valueOf(pattern.getValue2())));
+    return isTemplate(lastArgument);
+  }
+
+  /** Returns whether the query's text shows that each value of {@code pattern} is a template. */
+  private static boolean isTemplate(RexNode pattern) {
+    return switch (pattern) {
+      case RexLiteral literal ->
+          !DateTimeFormats.isJavaPattern(String.valueOf(literal.getValue2()));
+      case RexCall call when call.isA(Set.of(SqlKind.CASE, SqlKind.CAST)) ->
+          call.getOperands().stream()
+              .filter(operand -> !SqlTypeUtil.isBoolean(operand.getType()))
+              .allMatch(InstantFunctions::isTemplate);
+      default -> false;
+    };
   }
 }

@@ -22,19 +22,21 @@ import java.util.Map;
 final class EarlyLimit {
   private static final long MAX_TASK_ROW_COUNT = (1L << HeadOperator.ROW_INDEX_BITS) - 1;
 
+  private final LogicalPlan plan;
   private final TableStatistics statistics;
 
   /** Maps a nondeterministic view to the node that emits its rows with their positions. */
   private final Map<LogicalNode, LogicalNode> numberedViews = new HashMap<>();
 
-  private EarlyLimit(TableStatistics statistics) {
+  private EarlyLimit(LogicalPlan plan, TableStatistics statistics) {
+    this.plan = plan;
     this.statistics = statistics;
   }
 
   static void addHeads(LogicalPlan plan, TableStatistics statistics) {
     List<LogicalNode> limits =
         plan.listNodes().stream().filter(EarlyLimit::isUnorderedTableLimit).toList();
-    EarlyLimit rewrite = new EarlyLimit(statistics);
+    EarlyLimit rewrite = new EarlyLimit(plan, statistics);
     limits.forEach(node -> rewrite.sortByPosition(node, plan.findConsumers()));
   }
 
@@ -54,9 +56,13 @@ final class EarlyLimit {
     return chain;
   }
 
-  private static boolean isDeterministicChain(LogicalNode node) {
-    return listProjectChain(node).stream()
-        .allMatch(part -> Nodes.isDeterministic(part.getOperator()));
+  /** A chain ends with a HEAD once {@link #numberScan} has rewritten its source. */
+  private boolean isDeterministicChain(LogicalNode node) {
+    List<LogicalNode> chain = listProjectChain(node);
+    return chain.getLast().getOperator().hasScan()
+        && statistics.getSplits(chain.getLast()).stream()
+            .noneMatch(split -> split.getSplit().getIsNondeterministic())
+        && chain.stream().allMatch(part -> Nodes.isDeterministic(part.getOperator()));
   }
 
   private void sortByPosition(LogicalNode node, LogicalPlan.Consumers consumers) {
@@ -80,11 +86,15 @@ final class EarlyLimit {
   /**
    * Returns at least the first {@code rowCount} rows of {@code node}, with their positions. A
    * shared node may be stored and read in any order, so the positions come from a separate scan. A
-   * nondeterministic view must be computed once, so it passes the positions of all its rows on.
+   * nondeterministic view or source must be computed once, so it passes the positions of all its
+   * rows on.
    */
   private LogicalNode numberSharedRows(LogicalNode node, long rowCount) {
     if (isDeterministicChain(node)) {
       return addHead(copyChain(node), rowCount);
+    }
+    if (node.getOperator().hasScan()) {
+      return numberScan(node);
     }
     LogicalNode rows = numberedViews.get(node);
     if (rows == null) {
@@ -100,6 +110,21 @@ final class EarlyLimit {
       node.replaceWith(rows.addProject(node.getColumns()));
       numberedViews.put(node, rows);
     }
+    return rows;
+  }
+
+  /** Returns all rows of {@code scan} with their positions, and makes its consumers read those. */
+  private LogicalNode numberScan(LogicalNode scan) {
+    LogicalNode rows = addHead(scan, MAX_TASK_ROW_COUNT);
+    LogicalNode view = rows.addProject(scan.getColumns());
+    for (LogicalNode consumer : plan.listNodes()) {
+      for (int index = 0; index < consumer.getInputs().size(); index++) {
+        if (consumer.getInput(index).equals(scan)) {
+          consumer.setInput(index, view);
+        }
+      }
+    }
+    numberedViews.put(view, rows);
     return rows;
   }
 

@@ -53,6 +53,9 @@ public sealed interface Operation {
   /** Marks an output of the select list, and each reference to it by its alias or ordinal. */
   record Output(int index) implements Tag {}
 
+  /** Marks a key of grouping sets that Calcite finds equal to a key with other written operands. */
+  record KeySpelling(List<RexNode> writtenOperands) implements Tag {}
+
   record Frame(WindowCall.FrameUnit unit, Bound start, Bound end, WindowCall.Exclusion exclusion) {}
 
   record Bound(FrameBound.Kind kind, Optional<RexNode> offset) {}

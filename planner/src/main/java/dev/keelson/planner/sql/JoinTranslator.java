@@ -11,12 +11,15 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
 
 /** Translates one join. Within a correlated subquery, its inputs also match on the domain. */
 final class JoinTranslator {
@@ -95,9 +98,15 @@ final class JoinTranslator {
         RexNodes.findCalls(List.of(join.condition()), Operation.Subquery.class)) {
       List<Integer> fieldIndexes = RexNodes.findFields(List.of(subquery));
       if (fieldIndexes.stream().allMatch(field -> field < leftFields.size())) {
-        leftValues.put(subquery, left.resolveReference(subquery, Guard.NONE));
+        leftValues.put(
+            subquery,
+            left.resolveReference(
+                subquery, findGuard(subquery, left, field -> field < leftFields.size())));
       } else if (fieldIndexes.stream().allMatch(field -> field >= leftFields.size())) {
-        rightValues.put(subquery, right.resolveReference(subquery, Guard.NONE));
+        rightValues.put(
+            subquery,
+            right.resolveReference(
+                subquery, findGuard(subquery, right, field -> field >= leftFields.size())));
       } else {
         translator
             .getExpressions()
@@ -109,6 +118,40 @@ final class JoinTranslator {
                 });
       }
     }
+  }
+
+  /**
+   * Returns the guard of {@code subquery} from the earlier operands that read only {@code input}.
+   */
+  private Guard findGuard(RexCall subquery, RowScope input, Predicate<Integer> isInputField) {
+    Guard guard = Guard.NONE;
+    RexNode node = join.condition();
+    while (translator.getSqlVersion() > SqlVersions.INITIAL && node instanceof RexCall call) {
+      List<RexNode> enclosingOperands =
+          call.getOperands().stream()
+              .filter(operand -> !RexNodes.findNodes(List.of(operand), subquery::equals).isEmpty())
+              .toList();
+      if (enclosingOperands.size() != 1) {
+        break;
+      }
+      node = enclosingOperands.getFirst();
+      int count = call.getOperands().indexOf(node);
+      List<Expression> earlierOperands = new ArrayList<>();
+      for (RexNode operand : call.getOperands().subList(0, count)) {
+        if (!RelTranslator.hasSubquery(operand)
+            && RexNodes.findFields(List.of(operand)).stream().allMatch(isInputField)) {
+          earlierOperands.add(input.translateExpression(operand));
+        } else {
+          // The substitute lets every row reach the subquery.
+          earlierOperands.add(
+              call.isA(SqlKind.CASE) && earlierOperands.size() == count - 1
+                  ? Expressions.TRUE
+                  : Expressions.createNull(Expressions.BOOLEAN));
+        }
+      }
+      guard = guard.enterOperand(call.getKind(), earlierOperands);
+    }
+    return guard;
   }
 
   private Expression shiftRight(Expression expression) {

@@ -5,6 +5,7 @@ import static dev.keelson.planner.logical.Expressions.BOOLEAN;
 import static dev.keelson.planner.logical.Expressions.createCall;
 
 import dev.keelson.planner.expression.Comparisons;
+import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -26,12 +27,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 
 /** Turns the subqueries of one operator into joins with its input row. See {@link Domain}. */
 final class SubqueryTranslator {
+  /** Each such field triples the number of joins; see {@link #joinPossiblyEqualRows}. */
+  private static final int MAX_SEPARATE_FIELD_COUNT = 2;
+
   /**
    * A subquery's rows for all outer rows.
    *
@@ -135,8 +140,7 @@ final class SubqueryTranslator {
     if (body instanceof Filter filter
         && !filter.input().isCorrelated()
         && (operands.isEmpty() || !outputs.isEmpty())
-        && RexNodes.splitConjuncts(filter.condition()).stream()
-            .noneMatch(term -> isCorrelated(term) && RelTranslator.hasSubquery(term))) {
+        && canApplySubqueriesFirst(filter)) {
       joinFilter(type, filter, operands, outputs, scope.translateExpressions(subquery.arguments()));
     } else {
       joinSubquery(
@@ -144,6 +148,39 @@ final class SubqueryTranslator {
           planSubquery(subquery.relation(), subquery.arguments()),
           fields -> createEqualities(operands, fields));
     }
+  }
+
+  /** Returns whether each conjunct with a subquery can be evaluated before the correlated ones. */
+  private boolean canApplySubqueriesFirst(Filter filter) {
+    boolean followsCorrelatedTerm = false;
+    for (RexNode term : RexNodes.splitConjuncts(filter.condition())) {
+      if (RelTranslator.hasSubquery(term)
+          && (isCorrelated(term) || (followsCorrelatedTerm && usesGuards() && needsGuard(term)))) {
+        return false;
+      }
+      followsCorrelatedTerm |= isCorrelated(term);
+    }
+    return true;
+  }
+
+  /** Returns whether {@code term} can fail outside the relations of its subqueries. */
+  private boolean needsGuard(RexNode term) {
+    List<RexNode> references = new ArrayList<>();
+    Expression expression =
+        translator
+            .getExpressions()
+            .translateExpression(
+                term,
+                (reference, _) ->
+                    Expressions.createColumn(
+                        Nodes.findOrAdd(references, reference),
+                        TypeMapping.toDescriptor(reference.getType())));
+    return Predicates.needsGuard(expression)
+        || references.stream()
+            .anyMatch(
+                reference ->
+                    reference instanceof RexCall subquery
+                        && subquery.getOperands().stream().anyMatch(this::needsGuard));
   }
 
   /** Joins without a domain: the correlated conjuncts of {@code filter} are the join condition. */
@@ -333,7 +370,12 @@ final class SubqueryTranslator {
             innerColumns.subList(operands.size(), innerColumns.size()));
     LogicalNode pairs =
         kind == SqlKind.EQUALS && areScalar(operands) && !translator.isStream()
-            ? joinPossiblyEqualRows(outerRows, subquery.node(), operands.size(), domainEqualities)
+            ? Nodes.createUnion(
+                joinPossiblyEqualRows(
+                    outerRows,
+                    Nodes.createDistinct(subquery.node()),
+                    Nodes.listRange(0, operands.size()),
+                    domainEqualities))
             : Joins.createJoin(JoinNode.Type.INNER, outerRows, subquery.node(), domainEqualities);
     Expression comparison =
         Comparisons.compareFields(
@@ -361,33 +403,51 @@ final class SubqueryTranslator {
   }
 
   /**
-   * Returns, at least once, each pair of rows whose first {@code fieldCount} columns are equal or
-   * include a NULL. Only the rows with a NULL are compared with all rows of the other input.
+   * Returns, at least once, each pair of rows whose {@code fields} are equal or include a NULL. A
+   * right field may be NULL instead of its value if the left one is NULL.
+   *
+   * <p>Each of the first fields has three cases: both values are equal, the left is NULL, or the
+   * right is NULL. Each combination of cases is a hash join. A row with a NULL in the remaining
+   * fields is compared with all rows that match on the first ones.
    */
-  private static LogicalNode joinPossiblyEqualRows(
-      LogicalNode left, LogicalNode right, int fieldCount, List<Expression> conjuncts) {
-    LogicalNode candidates = Nodes.createDistinct(right);
-    List<Expression> columns = Joins.listInputColumns(left, candidates);
+  private static List<LogicalNode> joinPossiblyEqualRows(
+      LogicalNode left, LogicalNode right, List<Integer> fields, List<Expression> conjuncts) {
+    if (fields.isEmpty()) {
+      return List.of(Joins.createJoin(JoinNode.Type.INNER, left, right, conjuncts));
+    }
+    int count = fields.getFirst() < MAX_SEPARATE_FIELD_COUNT ? 1 : fields.size();
+    List<Integer> compared = fields.subList(0, count);
+    List<Integer> remaining = fields.subList(count, fields.size());
+    List<Expression> columns = Joins.listInputColumns(left, right);
     List<Expression> equalities =
         createEqualities(
-            columns.subList(0, fieldCount), columns.subList(left.getColumnCount(), columns.size()));
-    return Nodes.createUnion(
-        List.of(
-            Joins.createJoin(
-                JoinNode.Type.INNER, left, candidates, Nodes.concatenate(equalities, conjuncts)),
-            Joins.createJoin(
-                JoinNode.Type.INNER, selectRowsWithNull(left, fieldCount), candidates, conjuncts),
-            Joins.createJoin(
-                JoinNode.Type.INNER, left, selectRowsWithNull(candidates, fieldCount), conjuncts)));
+            compared.stream().map(columns::get).toList(),
+            compared.stream().map(field -> columns.get(left.getColumnCount() + field)).toList());
+    return Stream.of(
+            joinPossiblyEqualRows(left, right, remaining, Nodes.concatenate(conjuncts, equalities)),
+            joinPossiblyEqualRows(
+                selectRowsWithNull(left, compared),
+                count == 1 ? clearField(right, fields.getFirst()) : right,
+                remaining,
+                conjuncts),
+            joinPossiblyEqualRows(left, selectRowsWithNull(right, compared), remaining, conjuncts))
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private static LogicalNode selectRowsWithNull(LogicalNode node, int fieldCount) {
+  /** Returns the distinct rows of {@code node} with NULL in {@code field}. */
+  private static LogicalNode clearField(LogicalNode node, int field) {
+    List<Expression> columns = node.getColumns();
+    columns.set(field, Expressions.createNull(columns.get(field).getType()));
+    return Nodes.createDistinct(node.addProject(columns));
+  }
+
+  private static LogicalNode selectRowsWithNull(LogicalNode node, List<Integer> fields) {
     return node.addFilter(
         List.of(
             Expressions.combineDisjuncts(
-                node.getColumns().stream()
-                    .limit(fieldCount)
-                    .map(field -> createCall(BuiltInScalar.IS_NULL, BOOLEAN, field))
+                fields.stream()
+                    .map(field -> createCall(BuiltInScalar.IS_NULL, BOOLEAN, node.getColumn(field)))
                     .toList())));
   }
 
