@@ -123,6 +123,20 @@ class KeelsonCommandTest {
     assertThat(errorOutput.toString()).contains("--trusted-network");
   }
 
+  @Test
+  void keepsTemporaryFilesIfNodeDoesNotStart() throws IOException {
+    Path jar =
+        Files.createFile(
+            Files.createDirectories(directory.resolve("w/jvm-temporary")).resolve("job.jar"));
+
+    assertThat(
+            execute(
+                "worker --id w --directory DIR/w --masters m=127.0.0.1:1 --storage DIR/s --credentials DIR --listen 127.0.0.1:0"))
+        .isNotZero();
+
+    assertThat(jar).exists();
+  }
+
   private int execute(String arguments) {
     return KeelsonCommand.execute(
         new PrintWriter(output),

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The {@code java.io.tmpdir} of a node. Compression libraries extract their native code there under
@@ -22,8 +23,15 @@ public final class JvmTemporaryDirectory {
     return "-Djava.io.tmpdir=" + Files.createDirectories(path);
   }
 
-  void deleteContents() throws IOException {
-    MoreFiles.deleteDirectoryContents(
-        Files.createDirectories(path), RecursiveDeleteOption.ALLOW_INSECURE);
+  List<Path> listContents() throws IOException {
+    return MoreFiles.listFiles(Files.createDirectories(path));
+  }
+
+  static void deleteFiles(List<Path> files) throws IOException {
+    for (Path file : files) {
+      if (Files.exists(file)) {
+        MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
   }
 }

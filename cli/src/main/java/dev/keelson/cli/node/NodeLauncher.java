@@ -100,8 +100,10 @@ abstract class NodeLauncher implements Callable<Integer> {
           "--id is '%s'; expected 1 to 63 letters, digits, '_', '.' or '-'".formatted(nodeId));
     }
     Files.createDirectories(directory);
-    new JvmTemporaryDirectory(directory).deleteContents();
+    List<Path> earlierFiles = new JvmTemporaryDirectory(directory).listContents();
     AutoCloseable node = startNode();
+    // Only a successful start proves that no running node uses these files, such as its jobs' JARs.
+    JvmTemporaryDirectory.deleteFiles(earlierFiles);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "node-shutdown"));
     if (readyFile != null) {
       Files.writeString(readyFile, "");
