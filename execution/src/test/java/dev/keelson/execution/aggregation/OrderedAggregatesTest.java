@@ -53,11 +53,11 @@ public class OrderedAggregatesTest {
     }
 
     @Override
-    public Object getResult() {
+    public Long getResult() {
       if (values.size() == 1) {
         throw new IllegalStateException("Too few rows");
       }
-      return values.get(values.size() / 2);
+      return (Long) values.get(values.size() / 2);
     }
   }
 
