@@ -6,4 +6,4 @@ Found by an independent model tester who checked client histories against the pr
 
 **Fix.** An overwrite that reads its own table keeps the marker, as the equivalent `DELETE` does.
 
-**Test.** `PostgresCommitTest.streamContinuesAfterAJobHasFilteredItsTable`.
+**Test.** `PostgresCommitTest.streamContinuesOnlyAfterAnOverwriteThatReadsItsTable`.

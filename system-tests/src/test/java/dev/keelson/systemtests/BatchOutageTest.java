@@ -48,6 +48,7 @@ class BatchOutageTest extends ServiceClusterFixture {
   private String inputTables;
   // Of the Delta table, the topic and the PostgreSQL table that the current test writes.
   private String name;
+  private boolean readsDeltaOutput;
 
   BatchOutageTest() {
     super(
@@ -75,6 +76,7 @@ class BatchOutageTest extends ServiceClusterFixture {
 
   @BeforeEach
   void chooseOutputName() {
+    readsDeltaOutput = false;
     name = "output_" + UUID.randomUUID().toString().replace("-", "");
   }
 
@@ -91,13 +93,17 @@ class BatchOutageTest extends ServiceClusterFixture {
     assertOutputsHoldInputOnce(jobId);
   }
 
-  /** The Delta table is published first, so the others are down after the decision. */
+  /** The service goes down after the decision, and before its table is published. */
   @ParameterizedTest
   @EnumSource
   void commitOutlastsAnOutage(Service service) throws Exception {
+    if (service == Service.POSTGRES) {
+      makeJobReadItsDeltaOutput();
+    }
     Breakpoint publication = storage.addBreakpoint(name + "/_delta_log/0", Phase.BEFORE_WRITE);
     String jobId = submitJob();
     publication.waitUntilReached();
+    assertPublicationOrder();
 
     stopService(service);
     publication.dropConnection();
@@ -109,9 +115,13 @@ class BatchOutageTest extends ServiceClusterFixture {
   @ParameterizedTest
   @ValueSource(strings = {"kafka_output", "postgres_output"})
   void readerWaitsForACommitThatHasChangedAnotherTable(String table) throws Exception {
+    if (table.equals("postgres_output")) {
+      makeJobReadItsDeltaOutput();
+    }
     Breakpoint publication = storage.addBreakpoint(name + "/_delta_log/0", Phase.AFTER_WRITE);
     String jobId = submitJob();
     publication.waitUntilReached();
+    assertPublicationOrder();
 
     CompletableFuture<List<List<String>>> read =
         CompletableFuture.supplyAsync(
@@ -126,6 +136,27 @@ class BatchOutageTest extends ServiceClusterFixture {
     assertOutputsHoldInputOnce(jobId);
   }
 
+  /** A table that the job reads is published before PostgreSQL. This one is empty. */
+  private void makeJobReadItsDeltaOutput() {
+    cluster
+        .getRunner()
+        .runJob(
+            SubmitJobRequest.forScript(
+                DELTA_TABLE.formatted("delta_output", MinioServer.BUCKET, name)
+                    + "INSERT INTO delta_output SELECT 1 WHERE FALSE"));
+    readsDeltaOutput = true;
+  }
+
+  private void assertPublicationOrder() throws SQLException {
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT FROM %s LIMIT 1".formatted(name))) {
+      assertThat(rows.next())
+          .as("PostgreSQL is published before Delta")
+          .isEqualTo(!readsDeltaOutput);
+    }
+  }
+
   private String submitJob() throws SQLException {
     kafka.createTopic(name, 2);
     try (Connection connection = postgres.openConnection();
@@ -138,10 +169,11 @@ class BatchOutageTest extends ServiceClusterFixture {
                 + declareOutputTables()
                 + """
         CREATE VIEW matches AS SELECT id FROM delta_input JOIN kafka_input USING (id);
-        INSERT INTO delta_output SELECT id FROM matches;
+        INSERT INTO delta_output SELECT id FROM matches %s;
         INSERT INTO kafka_output SELECT id FROM matches;
         INSERT INTO postgres_output SELECT id FROM matches
-        """));
+        """
+                    .formatted(readsDeltaOutput ? "UNION ALL SELECT id FROM delta_output" : "")));
   }
 
   private void stopService(Service service) throws IOException {

@@ -44,10 +44,12 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
     // The start time distinguishes a server from its physical copies, which have the same identity.
     return Optional.of(
         runQuery(
-            session ->
-                session.queryText(
-                    "SELECT format('PostgreSQL role %I in database %s, started at %s', current_user, CAST(? AS text), extract(epoch FROM pg_postmaster_start_time()))",
-                    TableName.readDatabaseIdentity(session))));
+                session ->
+                    session.queryText(
+                        "SELECT format('PostgreSQL role %I in database %s, started at %s', current_user, CAST(? AS text), extract(epoch FROM pg_postmaster_start_time()))",
+                        TableName.readDatabaseIdentity(session)))
+            + ", with settings "
+            + definition.database().getSettingsDigest());
   }
 
   @Override
@@ -80,15 +82,14 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
       return Optional.empty();
     }
     return runQuery(
-            session -> {
-              TableName name = resolveName(session);
-              return session.tableExists(name.getQualifiedName())
-                  ? input.trackTable(
-                      name,
-                      name.listOverlapIdentities(session),
-                      TableName.readDatabaseIdentity(session))
-                  : Optional.<String>empty();
-            })
-        .map(uri -> ReadSet.Scan.newBuilder().setFingerprintUri(uri).build());
+        session -> {
+          TableName name = resolveName(session);
+          return session.tableExists(name.getQualifiedName())
+              ? input.trackTable(
+                  name,
+                  name.listOverlapIdentities(session),
+                  TableName.readDatabaseIdentity(session))
+              : Optional.empty();
+        });
   }
 }

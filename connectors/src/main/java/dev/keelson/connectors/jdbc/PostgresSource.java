@@ -17,6 +17,7 @@ import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.TableCopySplit;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
@@ -124,9 +125,9 @@ final class PostgresSource implements TableSource.Copied {
 
   /**
    * If this source's scans read {@code table}, makes the copy record its fingerprint, and returns
-   * the URI of that.
+   * the scan with its URI.
    */
-  Optional<String> trackTable(
+  Optional<ReadSet.Scan> trackTable(
       TableName table, List<String> tableIdentities, String databaseIdentity) {
     if (!TableIdentities.haveOverlap(identities, tableIdentities)
         && !functionDatabase.equals(Optional.of(databaseIdentity))) {
@@ -134,9 +135,13 @@ final class PostgresSource implements TableSource.Copied {
     }
     trackedTableNames.add(table.getQualifiedName());
     return Optional.of(
-        new CopyDirectory(context.objectStore(), getCopyUri())
-            .locateFingerprint(table.getQualifiedName())
-            .uri());
+        ReadSet.Scan.newBuilder()
+            .setIsAssumed(!TableIdentities.haveOverlap(identities, tableIdentities))
+            .setFingerprintUri(
+                new CopyDirectory(context.objectStore(), getCopyUri())
+                    .locateFingerprint(table.getQualifiedName())
+                    .uri())
+            .build());
   }
 
   @Override

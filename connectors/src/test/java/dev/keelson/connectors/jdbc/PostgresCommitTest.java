@@ -253,6 +253,60 @@ class PostgresCommitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"currentSchema=public", "options=-c%20app.tenant=south"})
+  void sharesNoTransactionWithOtherSessionSettings(String parameter) {
+    TableDefinition table =
+        defineTable("other").toBuilder()
+            .putOptions("url", server.getJdbcUrl() + "?" + parameter)
+            .build();
+
+    assertThat(tables.createSink(table, Mode.APPEND).resolveTransactionGroup())
+        .isNotEqualTo(createSink("target").resolveTransactionGroup());
+  }
+
+  @Test
+  void refusesRestoredMarkersWithoutTheirTable() throws SQLException {
+    GroupMember member = stageBatch("target", Mode.APPEND, 1);
+    member
+        .committer()
+        .publishCommit(new SinkCommit("job", 1, true, member.commit().pendingWrites()));
+
+    execute(
+        "CREATE TABLE markers AS TABLE keelson_commits_v1; DROP TABLE target, keelson_commits_v1; ALTER TABLE markers RENAME TO keelson_commits_v1");
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> member.committer().publishCommit(new SinkCommit("job", 2, true, List.of())),
+        "holds commit 0");
+  }
+
+  @Test
+  void renamedTableKeepsItsOwner() throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    execute("ALTER TABLE target RENAME TO renamed");
+    GroupMember member = stageUpserts(defineTable("renamed"), 2, 2);
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> member.committer().verifySubmission(new SinkCommit("second", 1, true, List.of())),
+        "stream job job");
+    publish(member);
+    assertThat(execute("SELECT id FROM renamed")).hasSize(2);
+  }
+
+  @Test
+  void lockOnAnotherRowDoesNotBlockAnUpsert() throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1, 2));
+    try (Connection connection = server.openConnection()) {
+      connection.setAutoCommit(false);
+      new SqlSession(connection).execute("SELECT FROM target WHERE id = 1 FOR UPDATE");
+
+      publish(stageUpserts(defineTable("target"), 2, 3));
+    }
+    assertThat(execute("SELECT id FROM target")).hasSize(3);
+  }
+
   @Test
   void refusesToOverwriteAllPartitions() throws SQLException {
     execute(CREATE_PARTITIONS);
@@ -305,6 +359,7 @@ class PostgresCommitTest {
         "DROP TABLE target; " + CREATE_TARGET + "; INSERT INTO target TABLE old_rows|false",
         "TRUNCATE target; INSERT INTO target TABLE current_rows|true",
         "VACUUM FULL target|true",
+        "ALTER TABLE target ALTER id TYPE numeric(24, 2)|true",
         "DELETE FROM target WHERE id = 2|true",
         // This is the effect of restoring a dump that lacks the table of a batch job.
         "DROP TABLE report, target; "
@@ -349,13 +404,16 @@ class PostgresCommitTest {
     assertThat(execute("SELECT DISTINCT table_id FROM keelson_commits_v1")).containsExactly("-");
   }
 
-  @Test
-  void streamContinuesAfterAJobHasFilteredItsTable() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"target", "function_view"})
+  void streamContinuesOnlyAfterAnOverwriteThatReadsItsTable(String sourceName) throws SQLException {
     GroupMember member = stageBatch("target", Mode.APPEND, 1, 2);
     member
         .committer()
         .publishCommit(new SinkCommit("job", 1, true, member.commit().pendingWrites()));
-    TableSource.Copied source = (TableSource.Copied) tables.createSource(defineTable("target"));
+    execute(
+        "CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS 'SELECT 2'; CREATE VIEW function_view AS SELECT get_id() AS id, 'row' AS name");
+    TableSource.Copied source = (TableSource.Copied) tables.createSource(defineTable(sourceName));
     source.listSplits(new int[] {0}, List.of());
     ReadSet.Scan scan =
         tables.createSink(defineTable("target"), Mode.OVERWRITE).trackScan(source).orElseThrow();
@@ -372,6 +430,13 @@ class PostgresCommitTest {
 
     try (SinkCommitter committer = tables.createSink(rewrite).createCommitter(TOKEN)) {
       committer.publishCommit(stageBatch("target", Mode.OVERWRITE, 2).commit());
+    }
+    if (!sourceName.equals("target")) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> member.committer().publishCommit(new SinkCommit("job", 2, true, List.of())),
+          "holds commit 0");
+      return;
     }
     member
         .committer()

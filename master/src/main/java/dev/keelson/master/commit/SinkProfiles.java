@@ -90,7 +90,7 @@ public final class SinkProfiles {
           && TableIdentities.haveOverlap(referencedIdentities, otherIdentities)) {
         throw new KeelsonException(
             ErrorCode.INVALID_SQL,
-            "%s references %s, which the script replaces in another transaction; give both tables the same 'username'"
+            "%s references %s, which the script replaces in another transaction; give both tables the same 'username' and 'url'"
                 .formatted(sink.getTableIdentity(), other.getTableIdentity()));
       }
     }

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import com.google.common.hash.Hashing;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
@@ -67,8 +68,16 @@ public final class PostgresDatabase {
         .anyMatch(name -> PASSWORD_PARAMETER.matcher(parameters.getProperty(name)).find());
   }
 
-  public boolean hasSameUrl(PostgresDatabase other) {
-    return url.equals(other.url);
+  /**
+   * Returns a digest of the URL's parameters that triggers, defaults and policies can depend on.
+   */
+  public String getSettingsDigest() {
+    Properties parsed = Objects.requireNonNull(Driver.parseURL(url, null));
+    String settings =
+        PGProperty.CURRENT_SCHEMA.getOrDefault(parsed)
+            + "\0"
+            + PGProperty.OPTIONS.getOrDefault(parsed);
+    return Hashing.sha256().hashUnencodedChars(settings).toString();
   }
 
   public Connection openConnection() throws SQLException {

@@ -159,6 +159,35 @@ final class CommitTable {
         + new TargetTable(session, new TableName(target.name().schema(), NAME)).readOid();
   }
 
+  /**
+   * Takes over the stream marker that the sink has under an earlier name, and returns whether there
+   * is one.
+   */
+  boolean followRename() throws SQLException {
+    List<List<String>> names =
+        session.execute(
+            "SELECT substr(kind, 8) FROM %s WHERE kind LIKE 'origin %%' AND kind <> ? AND counter = ? AND digest = ?"
+                .formatted(qualifiedName),
+            formatKind(Kind.ORIGIN),
+            target.readOid(),
+            readOrigin());
+    if (names.isEmpty()) {
+      return false;
+    }
+    releaseStreamOwner();
+    CommitTable earlier =
+        new CommitTable(
+            new TargetTable(
+                session, new TableName(target.name().schema(), names.getFirst().getFirst())));
+    for (Kind kind : List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE)) {
+      session.execute(
+          "UPDATE %s SET kind = ? WHERE table_id = 0 AND kind = ?".formatted(qualifiedName),
+          formatKind(kind),
+          earlier.formatKind(kind));
+    }
+    return true;
+  }
+
   void writeOrigin() throws SQLException {
     writeEntry(Kind.ORIGIN, "", target.readOid(), readOrigin(), false);
   }

@@ -119,16 +119,24 @@ public final class PostgresCommitter implements SinkCommitter {
   @Override
   public void publishGroup(List<GroupMember> members) {
     int yieldCount = 0;
-    while (!tryPublishGroup(members, yieldCount < MAX_YIELD_COUNT)) {
+    while (!tryPublishGroup(members, yieldCount)) {
       yieldCount++;
     }
   }
 
-  private boolean tryPublishGroup(List<GroupMember> members, boolean mayYield) {
+  private boolean tryPublishGroup(List<GroupMember> members, int yieldCount) {
     return runTransaction(
         Lists.transform(members, PostgresCommitter::getSink),
         (session, targets) -> {
           new TableLocks(session, token).lockTables(targets, true);
+          if (yieldCount > 0) {
+            // This waits for a DELETE of all rows that the previous attempt has blocked.
+            for (TargetTable target : targets) {
+              if (target.exists()) {
+                target.lockAnyRow(false);
+              }
+            }
+          }
           List<TableCommit> tables = listPendingTables(members, targets, false);
           if (tables.size() == members.size()) {
             // The transaction of any earlier COMMIT has ended, because this one holds the locks.
@@ -143,7 +151,7 @@ public final class PostgresCommitter implements SinkCommitter {
           applyCommits(session, tables, false);
           // A DELETE of all rows that has begun meanwhile would spare the new keys, and go
           // unnoticed.
-          if (mayYield
+          if (yieldCount < MAX_YIELD_COUNT
               && tables.stream().anyMatch(TableCommit::isStreamUpsert)
               && isBlockingAnotherTransaction(session)) {
             return false;
@@ -274,15 +282,8 @@ public final class PostgresCommitter implements SinkCommitter {
       throws SQLException {
     List<TargetTable> targets = new ArrayList<>();
     for (PostgresSinkDefinition member : sinks) {
-      PostgresDatabase.Query<TableName> query =
-          anySession -> TableName.resolveName(anySession, member.tableName());
-      // Another URL may select another search path.
       TargetTable target =
-          new TargetTable(
-              session,
-              member.database().hasSameUrl(sink.database())
-                  ? query.execute(session)
-                  : member.database().runQuery("write " + member.getTableIdentity(), query));
+          new TargetTable(session, TableName.resolveName(session, member.tableName()));
       if (new CommitTable(target).createIfAbsent()) {
         session.connection().commit();
         configureTransaction(session);

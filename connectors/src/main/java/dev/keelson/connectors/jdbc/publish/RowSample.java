@@ -6,7 +6,8 @@ package dev.keelson.connectors.jdbc.publish;
  *
  * @param keyHashes the hashes of some keys that the upsert wrote or deleted, as an array literal
  * @param checksum the sum of the hashes of the rows with those keys
+ * @param typeDigest identifies the column types, on which the hashes depend
  */
-record RowSample(String keyHashes, long checksum) {
+record RowSample(String keyHashes, long checksum, long typeDigest) {
   static final int MAX_KEY_COUNT = 32;
 }

@@ -96,15 +96,18 @@ final class RowStatements {
     for (KeyFilter filter : createKeyFilters(rows)) {
       checksum += computeChecksum(filter);
     }
-    return new RowSample(keyHashes, checksum);
+    return new RowSample(keyHashes, checksum, createHash(columns).hashCode());
   }
 
   /** Scans the table, and returns whether the sample's keys still have the same rows. */
   boolean matchesSample(RowSample sample) throws SQLException {
-    return sample.checksum()
-        == computeChecksum(
-            new KeyFilter(
-                createHash(keys) + " = ANY (CAST(? AS integer[]))", List.of(sample.keyHashes())));
+    // ALTER TABLE rewrites all rows too, and can change the text of their values.
+    return sample.typeDigest() != createHash(columns).hashCode()
+        || sample.checksum()
+            == computeChecksum(
+                new KeyFilter(
+                    createHash(keys) + " = ANY (CAST(? AS integer[]))",
+                    List.of(sample.keyHashes())));
   }
 
   private long computeChecksum(KeyFilter filter) throws SQLException {

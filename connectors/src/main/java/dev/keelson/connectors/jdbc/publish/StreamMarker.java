@@ -76,12 +76,21 @@ record StreamMarker(TargetTable target, CommitTable commits) {
    */
   private Optional<Entry> findEntry() throws SQLException {
     Optional<Entry> origin = commits.findEntry(Kind.ORIGIN, "");
-    // A table that was restored together with its marker has another OID too.
-    boolean isReplaced =
-        origin.isPresent()
-            && origin.get().counter() != target.readOid()
-            && origin.get().digest() == commits.readOrigin();
-    return isReplaced ? Optional.empty() : commits.findEntry(Kind.STREAM, "");
+    boolean hasSameOid = origin.isPresent() && origin.get().counter() == target.readOid();
+    if (!hasSameOid && commits.followRename()) {
+      return commits.findEntry(Kind.STREAM, "");
+    }
+    Optional<Entry> entry = commits.findEntry(Kind.STREAM, "");
+    if (entry.isEmpty() || origin.isEmpty()) {
+      return entry;
+    }
+    // The OID is meaningless once the markers are restored, but their dump may have lacked the
+    // table.
+    boolean isSameTable =
+        origin.get().digest() == commits.readOrigin()
+            ? hasSameOid
+            : !entry.get().hadRows() || target.hasRows();
+    return isSameTable ? entry : Optional.empty();
   }
 
   private void checkOwner(SinkCommit commit, String tableDescription) throws SQLException {
@@ -92,7 +101,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
   }
 
   private boolean hasCommittedRows(Entry entry, RowStatements statements) throws SQLException {
-    if (!target.lockAnyRow()) {
+    if (!target.lockAnyRow(true)) {
       return !entry.hadRows();
     }
     if (!target.isRewrittenAfter(entry.transactionId())) {
@@ -100,7 +109,8 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     }
     Optional<Entry> sample = commits.findEntry(Kind.SAMPLE, "");
     return sample.isEmpty()
-        || statements.matchesSample(new RowSample(sample.get().ownerId(), sample.get().digest()));
+        || statements.matchesSample(
+            new RowSample(sample.get().ownerId(), sample.get().digest(), sample.get().counter()));
   }
 
   void writeMarker(SinkCommit commit, Optional<RowSample> sample) throws SQLException {
@@ -119,12 +129,18 @@ record StreamMarker(TargetTable target, CommitTable commits) {
         CommitMarker.ofCommit(commit).digest(),
         target.hasRows());
     if (sample.isPresent()) {
-      commits.writeEntry(Kind.SAMPLE, sample.get().keyHashes(), 0, sample.get().checksum(), false);
+      commits.writeEntry(
+          Kind.SAMPLE,
+          sample.get().keyHashes(),
+          sample.get().typeDigest(),
+          sample.get().checksum(),
+          false);
     }
   }
 
   /** Stops the stream jobs that write any of the table's rows, at their next commit. */
   void releaseOwners() throws SQLException {
+    commits.followRename();
     commits.releaseStreamOwner();
     for (StreamMarker other : listOverlappingMarkers()) {
       other.commits.releaseStreamOwner();

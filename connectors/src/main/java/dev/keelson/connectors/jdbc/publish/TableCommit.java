@@ -105,7 +105,7 @@ final class TableCommit {
     if (replacesRows()) {
       new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
       // A job that computes the new rows from the old ones acts like a DELETE or an UPDATE.
-      if (sink.readSet().getScansCount() == 0) {
+      if (sink.readSet().getScansList().stream().allMatch(ReadSet.Scan::getIsAssumed)) {
         new StreamMarker(target).releaseOwners();
       }
     }

@@ -99,10 +99,11 @@ record TargetTable(SqlSession session, TableName name) {
   }
 
   /** Returns whether the table has a row that no running transaction deletes, and keeps it so. */
-  boolean lockAnyRow() throws SQLException {
+  boolean lockAnyRow(boolean skipsLockedRows) throws SQLException {
     return testCatalog(
             "has_any_column_privilege(oid, 'UPDATE') AND pg_relation_is_updatable(oid, false) > 0")
-        ? session.hasRows(getQualifiedName() + " FOR KEY SHARE")
+        ? (skipsLockedRows && session.hasRows(getQualifiedName() + " FOR KEY SHARE SKIP LOCKED"))
+            || session.hasRows(getQualifiedName() + " FOR KEY SHARE")
         : hasRows();
   }
 
