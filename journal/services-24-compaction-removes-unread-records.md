@@ -6,8 +6,7 @@
 
 **Cause.** Only the batch reader looked for gaps between offsets.
 
-**Fix.** A gap is lost input under `scan.on-data-loss`, unless it precedes the partition's end at the job's first start. Removed aborted
-records and transaction markers count too, because a gap does not show what it held. Positions of earlier releases have no such end, so
-every gap counts for them.
+**Fix.** A gap is lost input under `scan.on-data-loss`, unless it precedes the partition's end at the job's first start. See also
+[aborted records](publish-4-cleaned-aborted-records.md) and [positions of earlier releases](publish-5-upgrade-in-compacted-backlog.md).
 
 **Test.** `KafkaClusterTest.skipsOnlyCompactedRecordsThatPrecedeTheJob`.

@@ -28,13 +28,17 @@ import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -144,12 +148,7 @@ class KafkaClusterTest {
 
   @Test
   void skipsOnlyCompactedRecordsThatPrecedeTheJob() throws Exception {
-    Map<String, String> compaction =
-        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
-    admin
-        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))).configs(compaction)))
-        .all()
-        .get();
+    createCompactedTopic();
     List<String> keys = List.of("a", "b", "a", "a", "c");
     for (int id = 0; id < keys.size(); id++) {
       sendRecord(keys.get(id), id);
@@ -165,6 +164,13 @@ class KafkaClusterTest {
 
     assertThat(ids).containsExactly(1, 3, 4);
     ids.clear();
+    // A position of an earlier release does not tell where the partition ended at the job's start.
+    position.clearInitialEndOffset();
+    try (StreamReader reader = openReader(PASSWORD)) {
+      pollUntil(reader, 4);
+    }
+    assertThat(ids).containsExactly(1, 3, 4);
+    ids.clear();
     position.setInitialEndOffset(2);
     try (StreamReader reader = openReader(PASSWORD)) {
       assertFailure(
@@ -173,6 +179,60 @@ class KafkaClusterTest {
           "compaction has removed 1 unread",
           "scan.on-data-loss");
     }
+  }
+
+  @Test
+  void acceptsAbortedBatchThatCompactionHasEmptied() throws Exception {
+    // Under version 2 a marker starts a producer epoch, and the cleaner keeps no earlier batch.
+    admin
+        .updateFeatures(
+            Map.of(
+                "transaction.version",
+                new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE)),
+            new UpdateFeaturesOptions())
+        .all()
+        .get();
+    createCompactedTopic();
+    Map<String, Object> configuration =
+        Map.of("bootstrap.servers", first.getBootstrapServers(), "transactional.id", topic);
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, "aborted", "{}")).get();
+      producer.abortTransaction();
+    }
+    sendRecord("a", 0);
+    sendRecord("b", 1);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", first.getBootstrapServers()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      TopicPartition partition = new TopicPartition(topic, 0);
+      consumer.assign(List.of(partition));
+      do {
+        consumer.seek(partition, 0);
+      } while (consumer.poll(Duration.ofSeconds(1)).records(partition).stream()
+          .limit(1)
+          .allMatch(record -> record.offset() == 0));
+    }
+    position.setInitialEndOffset(0);
+
+    try (StreamReader reader = openReader(PASSWORD)) {
+      pollUntil(reader, 1);
+    }
+
+    assertThat(ids).containsExactly(0, 1);
+  }
+
+  private void createCompactedTopic() throws Exception {
+    Map<String, String> compaction =
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0");
+    admin
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))).configs(compaction)))
+        .all()
+        .get();
   }
 
   @Test

@@ -102,7 +102,8 @@ final class FetchedBatches {
 
   /**
    * Returns how many records compaction has removed before and in the next batch, from {@code
-   * minOffset} on, which must not be inside a batch.
+   * minOffset} on, which must not be inside a batch. An emptied marker or aborted batch does not
+   * count, but a gap between batches does not show what it held.
    */
   long countRemovedRecords(long minOffset) {
     RecordBatch batch = batches.element();
@@ -111,7 +112,9 @@ final class FetchedBatches {
       return 0;
     }
     return Math.max(0, batch.baseOffset() - Math.max(nextOffset, minOffset))
-        + (recordCount == null ? 0 : batch.nextOffset() - batch.baseOffset() - recordCount);
+        + (recordCount == null || batch.isControlBatch() || isAborted(batch)
+            ? 0
+            : batch.nextOffset() - batch.baseOffset() - recordCount);
   }
 
   int getByteCount() {
@@ -153,13 +156,18 @@ final class FetchedBatches {
   /**
    * An aborted transaction has its producer's batches from its first offset to its abort marker.
    */
-  private boolean isCommittedData(RecordBatch batch) {
+  private boolean isAborted(RecordBatch batch) {
     while (!abortedTransactions.isEmpty()
         && abortedTransactions.element().firstOffset() <= batch.lastOffset()) {
       abortedProducerIds.add(abortedTransactions.remove().producerId());
     }
+    return batch.isTransactional() && abortedProducerIds.contains(batch.producerId());
+  }
+
+  private boolean isCommittedData(RecordBatch batch) {
+    boolean isAborted = isAborted(batch);
     if (!batch.isControlBatch()) {
-      return !batch.isTransactional() || !abortedProducerIds.contains(batch.producerId());
+      return !isAborted;
     }
     for (Record marker : batch) {
       if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {

@@ -31,7 +31,10 @@ final class PartitionCursor {
 
   private Optional<KafkaBatchIdentity> lastBatch;
 
-  /** See {@code KafkaRange.initial_end_offset}. */
+  /**
+   * See {@code KafkaRange.initial_end_offset}. If the position lacks it, -1 until the first
+   * response.
+   */
   private long initialEndOffset;
 
   private long stableOffset = -1;
@@ -51,7 +54,7 @@ final class PartitionCursor {
     name = partition.toString();
     topicId = Uuid.fromString(position.getTopicId());
     nextOffset = position.getStartOffset();
-    initialEndOffset = position.getInitialEndOffset();
+    initialEndOffset = position.hasInitialEndOffset() ? position.getInitialEndOffset() : -1;
     lastBatch = position.hasLastBatch() ? Optional.of(position.getLastBatch()) : Optional.empty();
     leaderEpoch =
         position.hasLeaderEpoch() ? Optional.of(position.getLeaderEpoch()) : Optional.empty();
@@ -61,6 +64,7 @@ final class PartitionCursor {
     return KafkaRange.newBuilder()
         .setPartition(partitionIndex)
         .setStartOffset(offset)
+        .setInitialEndOffset(0)
         .setTopicId(topicId.toString())
         .build();
   }
@@ -70,7 +74,9 @@ final class PartitionCursor {
         createPosition(topicId, partition.partition(), nextOffset).toBuilder();
     leaderEpoch.ifPresent(position::setLeaderEpoch);
     lastBatch.ifPresent(position::setLastBatch);
-    if (initialEndOffset > nextOffset) {
+    if (initialEndOffset < 0) {
+      position.clearInitialEndOffset();
+    } else if (initialEndOffset > nextOffset) {
       position.setInitialEndOffset(initialEndOffset);
     }
     return position.build();
@@ -152,6 +158,9 @@ final class PartitionCursor {
       FetchResponseData.PartitionData response, long logEndOffset, long timeMillis) {
     responseTimeNanos = System.nanoTime();
     highWatermark = response.highWatermark();
+    if (initialEndOffset < 0) {
+      initialEndOffset = highWatermark;
+    }
     stableOffset = response.lastStableOffset();
     latestEnd = new EndOffset(Math.max(response.highWatermark(), logEndOffset), timeMillis);
     advanceCompleteTime();

@@ -227,7 +227,7 @@ public final class TopicReader implements AutoCloseable {
       handleLoss(
           cursor,
           ErrorCode.OFFSET_OUT_OF_RANGE,
-          "%s: compaction has removed %d unread records of partition %d between the offsets %d and %d"
+          "%s: compaction has removed %d unread records of partition %d between the offsets %d and %d, and nothing shows that they were aborted"
               .formatted(
                   table,
                   removedCount,
