@@ -7,7 +7,6 @@
 **Cause.** A bounded table was retained only for operators with stores, although a keyed sink is state too.
 
 **Fix.** A table is also retained if it decides the key or the existence of updated rows in a sink. A changed key expression is refused for
-the same reason. An inner join before a keyed sink therefore no longer sees new rows at a resume; a `LEFT JOIN` that supplies only other
-columns does.
+the same reason. [An exception](resume-4-changed-file-blocks-resume.md) applies to tables that do not decide the key.
 
 **Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.

@@ -12,6 +12,7 @@ import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -283,6 +284,36 @@ final class StreamPlanTest {
 
     assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
         .hasMessageContaining("expected TIMESTAMP");
+  }
+
+  @Test
+  void storedPlanThatTakesDaysAsMicrosecondsKeepsOpenDay() {
+    String script =
+        tables.defineTables(true).replace("TIMESTAMP(3)", "DATE")
+            + APPEND_SINK
+            + "INSERT INTO sink SELECT 1, COUNT(*) FROM a GROUP BY t";
+    JobPlan.Builder plan = LocalJobRunner.planScript(script, Map.of(), directory).toBuilder();
+    for (Stage.Builder stage : plan.getStreamBuilder().getStagesBuilderList()) {
+      for (PlanNode.Builder node : stage.getFragmentBuilder().getNodesBuilderList()) {
+        if (node.getStream().hasSource()) {
+          node.getStreamBuilder().getSourceBuilder().clearIsTimeInDays();
+        } else if (node.getStream().hasKeyExpiry()) {
+          node.getStreamBuilder().getKeyExpiryBuilder().setUnitMicros(1);
+        }
+      }
+    }
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan.build(), directory, random)) {
+      runner.addRows(
+          "a",
+          new RowBatch(
+              1,
+              Collections.nCopies(7, new LongColumn(1, new long[] {30}, null))
+                  .toArray(Column[]::new)));
+      runner.takeCheckpoint();
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0)).isEmpty();
+    }
   }
 
   @Test

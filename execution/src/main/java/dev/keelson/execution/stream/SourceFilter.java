@@ -118,16 +118,12 @@ public final class SourceFilter implements MalformedRecordHandler {
   /** Returns microseconds. The event time of a DATE is its midnight. */
   private LongColumn getEventTimes(RowBatch batch) {
     LongColumn times = batch.getLongColumn(source.getTimeColumn());
-    if (!isTimeColumnDate()) {
+    if (!source.getIsTimeInDays()) {
       return times;
     }
     long[] micros = new long[batch.getRowCount()];
     Arrays.setAll(micros, rowIndex -> TimeUnit.DAYS.toMicros(times.getLong(rowIndex)));
     return new LongColumn(micros.length, micros, times.getNulls());
-  }
-
-  private boolean isTimeColumnDate() {
-    return columns.get(source.getTimeColumn()).type().equals(DataType.DATE);
   }
 
   private RowBatch removeLateRows(RowBatch batch) {
@@ -185,7 +181,7 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   private @Nullable String formatTime(long micros) {
     return ColumnValues.getText(
-        isTimeColumnDate() ? DataType.TIMESTAMP : columns.get(source.getTimeColumn()).type(),
+        source.getIsTimeInDays() ? DataType.TIMESTAMP : columns.get(source.getTimeColumn()).type(),
         new LongColumn(1, new long[] {micros}, null),
         0);
   }

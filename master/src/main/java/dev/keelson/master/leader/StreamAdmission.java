@@ -73,7 +73,24 @@ final class StreamAdmission {
   }
 
   private Predecessor readPredecessor(SubmitJobRequest request, StreamCheckpoint checkpoint) {
-    JobRecord job = getResumableJob(requireNonNull(request.resumeJobId()));
+    return readPredecessor(
+        getResumableJob(requireNonNull(request.resumeJobId())),
+        checkpoint,
+        resumesUnchangedScript(request));
+  }
+
+  /** Skips the failed attempts to reload a retained table. */
+  private Predecessor findTableOwner(Predecessor predecessor) {
+    return context
+        .state()
+        .findJob(predecessor.job().getSubmission().getResumedJobId())
+        .filter(_ -> predecessor.hasUnverifiedTables())
+        .map(earlier -> findTableOwner(readPredecessor(earlier, predecessor.checkpoint(), false)))
+        .orElse(predecessor);
+  }
+
+  private Predecessor readPredecessor(
+      JobRecord job, StreamCheckpoint checkpoint, boolean isScriptUnchanged) {
     Optional<JobPlan> plan =
         Optional.of(job.getSubmission())
             .filter(Submission::hasPlan)
@@ -81,7 +98,7 @@ final class StreamAdmission {
                 submission ->
                     context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()))
             .map(stored -> StoredStreams.upgradePlan(job.getSubmission(), stored, checkpoint));
-    return new Predecessor(job, plan, checkpoint, resumesUnchangedScript(request));
+    return new Predecessor(job, plan, checkpoint, isScriptUnchanged);
   }
 
   /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
@@ -111,7 +128,7 @@ final class StreamAdmission {
     ResumedStream stream = adaptStream(plan, predecessor);
     StreamCheckpoint checkpoint = stream.checkpoint();
     addStateDescription(stream.plan(), submission);
-    if (submission.getHasRetainedTables() && ResumedStream.getReloadMode(plan).equals("false")) {
+    if (submission.getHasRetainedTables() && !ResumedStream.getReloadMode(plan).equals("true")) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
@@ -179,9 +196,18 @@ final class StreamAdmission {
     }
   }
 
-  private static ResumedStream adaptStream(JobPlan plan, Predecessor predecessor) {
+  private ResumedStream adaptStream(JobPlan plan, Predecessor predecessor) {
+    if (predecessor.mayHaveRelabeledState(
+        predecessor.job().getPredecessorJobIdsList().stream()
+            .flatMap(id -> context.state().findJob(id).stream())
+            .toList())) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "Job %s may run a plan of f316c2a; resume it under the encryption.key that it was submitted with"
+              .formatted(predecessor.job().getJobId()));
+    }
     try {
-      return ResumedStream.resumeJob(plan, predecessor);
+      return ResumedStream.resumeJob(plan, predecessor, findTableOwner(predecessor));
     } catch (IncompatibleResumeException e) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,

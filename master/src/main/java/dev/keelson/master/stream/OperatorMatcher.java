@@ -99,6 +99,13 @@ final class OperatorMatcher {
     if (unmatchedNew.size() == 1) {
       matchesByNewId.put(unmatchedNew.getFirst().getOperatorId(), unmatchedOld.getFirst());
     }
+    // Another order may be an edit that gives one operator the former filter of another.
+    for (int index = 0; index < newGroup.size(); index++) {
+      String id = newGroup.get(index).getOperatorId();
+      if (!oldGroup.get(index).equals(matchesByNewId.get(id))) {
+        matchesByNewId.remove(id);
+      }
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StateDescription;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -40,5 +41,27 @@ public record Predecessor(
         && plan.stream()
             .flatMap(stored -> stored.getTableCopiesList().stream())
             .anyMatch(copy -> copy.getTable().getName().equals(tableName));
+  }
+
+  /**
+   * Returns whether the job has reloaded a retained table, and ended before it verified the rows.
+   */
+  public boolean hasUnverifiedTables() {
+    return !hasOwnCheckpoint()
+        && findDescription()
+            .filter(description -> description.getVerifiedTableNamesCount() > 0)
+            .isPresent();
+  }
+
+  /**
+   * Returns whether only operator ids describe the state, which 272d3c3b may have given to a plan
+   * of f316c2a among {@code earlierJobs}.
+   */
+  public boolean mayHaveRelabeledState(List<JobRecord> earlierJobs) {
+    return !isFromFirstRelease()
+        && findDescription().isEmpty()
+        && earlierJobs.stream()
+            .map(JobRecord::getSubmission)
+            .anyMatch(StoredStreams::isFromFirstRelease);
   }
 }

@@ -10,14 +10,21 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The plan of a job that resumes another, and the checkpoint that it starts from. */
 public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
-  /** Adapts the new plan {@code job} and the predecessor's checkpoint to each other. */
-  public static ResumedStream resumeJob(JobPlan job, Predecessor predecessor)
+  /**
+   * Adapts the new plan {@code job} and the predecessor's checkpoint to each other.
+   *
+   * @param tableOwner the last job of the chain whose retained tables match the checkpoint
+   */
+  public static ResumedStream resumeJob(
+      JobPlan job, Predecessor predecessor, Predecessor tableOwner)
       throws IncompatibleResumeException {
     StreamPlan plan = choosePlan(job.getStream(), predecessor);
     StreamCheckpoint.Builder checkpoint = predecessor.checkpoint().toBuilder().clearOperators();
@@ -32,6 +39,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
                           "that job has neither a checkpoint nor a readable plan"))
               .getStartPositionsList());
     }
+    convertDayWatermark(plan, checkpoint);
     Map<String, String> newIdsByOldId = ResumeCompatibility.matchState(plan, predecessor);
     for (OperatorSnapshot store : predecessor.checkpoint().getOperatorsList()) {
       String oldId = StatefulOperator.getOperatorId(store.getOperatorId());
@@ -41,7 +49,20 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
           store.toBuilder().setOperatorId(newId + store.getOperatorId().substring(oldId.length())));
     }
     return new ResumedStream(
-        RetainedTables.applyRetention(plan, predecessor, getReloadMode(job)), checkpoint.build());
+        RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job)), checkpoint.build());
+  }
+
+  /** Earlier releases stored the watermark of a DATE without a delay as a day number. */
+  private static void convertDayWatermark(StreamPlan plan, StreamCheckpoint.Builder checkpoint) {
+    long watermark = checkpoint.getEffectiveWatermarkMicros();
+    if (watermark > 0
+        && watermark <= LocalDate.of(9999, 12, 31).toEpochDay()
+        && plan.getStagesList().stream()
+            .anyMatch(
+                stage ->
+                    stage.getFragment().getNodes(0).getStream().getSource().getIsTimeInDays())) {
+      checkpoint.setEffectiveWatermarkMicros(TimeUnit.DAYS.toMicros(watermark));
+    }
   }
 
   public static String getReloadMode(JobPlan job) {

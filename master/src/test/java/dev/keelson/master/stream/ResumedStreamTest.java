@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.planner.ScriptRequest;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +67,8 @@ final class ResumedStreamTest {
   private static final String BALANCES =
       TABLES + "SELECT k, c.n - r.n FROM charges c JOIN refunds r USING (k)";
   private static final String PRICED =
-      TABLES + "SELECT k, n * rate FROM charges JOIN prices USING (k)";
+      TABLES.replace("KEY (k)", "KEY (k, n)")
+          + "SELECT k, n * rate FROM charges JOIN prices USING (k)";
   private static final String DAILY =
       APPEND_TABLES + "SELECT k, SUM(v) FROM events GROUP BY k, CAST(t AS DATE), CAST(u AS DATE)";
 
@@ -101,6 +104,45 @@ final class ResumedStreamTest {
         BALANCES.replace("kind =", "kind <>"),
         createPredecessor(BALANCES, false),
         "cannot be identified");
+  }
+
+  @Test
+  void refusesFilterThatAnotherOperatorHad() {
+    String script =
+        APPEND_TABLES
+            + "SELECT DISTINCT k, v FROM events WHERE v >= %d UNION ALL SELECT DISTINCT k, v FROM events WHERE v >= %d";
+
+    assertRefusal(
+        script.formatted(500, 1000),
+        createPredecessor(script.formatted(100, 500), false),
+        "cannot be identified");
+  }
+
+  @Test
+  void exactCastContinuesStateOfPlainCast() throws Exception {
+    JobPlan plain = planScript(TABLES + "SELECT k, SUM(CAST(x AS BIGINT)) FROM events GROUP BY k");
+    JobPlan exact =
+        TextFormat.parse(
+            TextFormat.printer().printToString(plain).replace("\"cast\"", "\"exact_cast\""),
+            JobPlan.class);
+
+    assertThat(resumePlan(exact, createPredecessor(plain, false)).plan())
+        .isEqualTo(exact.getStream())
+        .isNotEqualTo(plain.getStream());
+  }
+
+  @Test
+  void convertsWatermarkThatIsDayNumber() throws Exception {
+    String script = DAILY.replace("t TIMESTAMP(3)", "t DATE");
+    Predecessor stopped = createPredecessor(script, true);
+    StreamCheckpoint checkpoint =
+        stopped.checkpoint().toBuilder().setEffectiveWatermarkMicros(2).build();
+
+    assertThat(
+            resumeJob(script, new Predecessor(stopped.job(), stopped.plan(), checkpoint, true))
+                .checkpoint()
+                .getEffectiveWatermarkMicros())
+        .isEqualTo(TimeUnit.DAYS.toMicros(2));
   }
 
   @Test
@@ -168,8 +210,7 @@ final class ResumedStreamTest {
         .getStreamBuilder()
         .setOperatorId(StatefulOperator.listIds(replanned.getStream()).getFirst());
 
-    StreamPlan resumed =
-        ResumedStream.resumeJob(replanned, createPredecessor(stored.build(), true)).plan();
+    StreamPlan resumed = resumePlan(replanned, createPredecessor(stored.build(), true)).plan();
 
     assertThat(resumed.getStagesList()).isEqualTo(stored.getStream().getStagesList());
     assertThat(resumed.getSettings().getWatermarkResetMicros()).isEqualTo(1_000_000);
@@ -184,7 +225,7 @@ final class ResumedStreamTest {
     JobPlan replanned = planScript(retyped.replace("SUM(v)", "SUM(v + 1)"));
 
     SourceNode source =
-        ResumedStream.resumeJob(replanned, predecessor)
+        resumePlan(replanned, predecessor)
             .plan()
             .getStages(0)
             .getFragment()
@@ -203,10 +244,12 @@ final class ResumedStreamTest {
   @Test
   void keyedSinkRetainsTableThatDecidesItsRows() throws Exception {
     Predecessor inner = createPredecessor(PRICED, false);
+    String keyedByStream = PRICED.replace("KEY (k, n)", "KEY (k)");
+    Predecessor filtered = createPredecessor(keyedByStream, false);
     addRate(2);
 
     assertThat(countRateFiles(resumeJob(PRICED, inner))).isEqualTo(1);
-    assertThat(countRateFiles(resumeJob(PRICED.replace("JOIN", "LEFT JOIN"), inner))).isEqualTo(2);
+    assertThat(countRateFiles(resumeJob(keyedByStream, filtered))).isEqualTo(2);
   }
 
   @Test
@@ -222,6 +265,9 @@ final class ResumedStreamTest {
     assertThat(verified.plan().getSettings().getVerifiedTableNamesList()).containsExactly("rates");
     Predecessor failed =
         createPredecessor(planScript(PRICED).toBuilder().setStream(verified.plan()).build(), true);
+    assertThat(failed.hasUnverifiedTables()).isTrue();
+    assertThat(ResumedStream.resumeJob(planScript(PRICED), failed, predecessor).plan())
+        .isEqualTo(predecessor.plan().orElseThrow().getStream());
     assertThat(resumeJob(PRICED, failed).plan().getSettings().getVerifiedTableNamesList())
         .containsExactly("rates");
   }
@@ -385,7 +431,7 @@ final class ResumedStreamTest {
 
   private ResumedStream resumeJob(String script, Predecessor predecessor)
       throws IncompatibleResumeException {
-    return ResumedStream.resumeJob(planScript(script), predecessor);
+    return resumePlan(planScript(script), predecessor);
   }
 
   private static long countRateFiles(ResumedStream resumed) {
@@ -456,5 +502,10 @@ final class ResumedStreamTest {
             sqlVersion),
         new ConnectorContext(
             objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
+  }
+
+  private static ResumedStream resumePlan(JobPlan plan, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    return ResumedStream.resumeJob(plan, predecessor, predecessor);
   }
 }

@@ -118,6 +118,9 @@ final class Sources {
 
             source
                 .setTimeColumn(columns.headSet(timeColumn).size())
+                .setIsTimeInDays(
+                    Expressions.getTypeKind(table.getColumns(timeColumn).getType())
+                        == TypeKind.DATE)
                 .setIdleTimeoutMillis(idleTimeout.toMillis())
                 .setMaxClockSkewMillis(maxClockSkew.toMillis())
                 .setWatermarkDelayMicros(

@@ -35,6 +35,10 @@ public final class StateDescriber {
   private final Map<String, List<String>> filtersByOperatorId = new HashMap<>();
   private final Map<String, String> tableNamesByDigest = new HashMap<>();
   private final Set<String> retractionTableNames = new TreeSet<>();
+
+  /** The tables that decide which rows reach a keyed sink. A reload acts like an edited filter. */
+  private final Set<String> filteringTableNames = new TreeSet<>();
+
   private final StateDescription.Builder description = StateDescription.newBuilder();
 
   private StateDescriber(StreamPlan plan) {
@@ -261,7 +265,7 @@ public final class StateDescriber {
                 .toList());
     description.putSinkKeyDigests(sink.getSinkIndex(), key.digest());
     retractionTableNames.addAll(key.tableNames());
-    retractionTableNames.addAll(input.rows().tableNames());
+    filteringTableNames.addAll(input.rows().tableNames());
   }
 
   private void addScan(Stage stage, int nodeIndex) {
@@ -286,7 +290,17 @@ public final class StateDescriber {
                                     consumer.getProject().getCondition(), table.columns())
                                 .digest())
                     .collect(Collectors.joining()));
-    if (retractionTableNames.contains(tableName)
+    // Keelson cannot keep plain files, so retaining them would fail the job after any change.
+    boolean canKeepRows =
+        !stage
+            .getFragment()
+            .getNodes(nodeIndex)
+            .getScan()
+            .getTable()
+            .getOptionsOrDefault("connector", "")
+            .equals("filesystem");
+    if ((canKeepRows && filteringTableNames.contains(tableName))
+        || retractionTableNames.contains(tableName)
         || plan.getSettings().getRetainedTableNamesList().contains(tableName)) {
       scan.setIsRetained(true).addAllSplits(listSplits(stage, nodeIndex));
     }
