@@ -7,6 +7,7 @@ import dev.keelson.protocol.transport.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -48,6 +49,8 @@ public final class ReplicatedLog implements AutoCloseable {
   private long lastOwnEpoch;
   private long lastPollNanos = System.nanoTime();
   private long lastPauseEndNanos = lastPollNanos;
+  // The age of the batch in flight, without the pauses of this process.
+  private long appendMillis;
 
   /**
    * Loads the log and restores {@code application} from its latest snapshot. The caller serves
@@ -196,7 +199,14 @@ public final class ReplicatedLog implements AutoCloseable {
   private void detectSilence(PositionReport report) {
     long timeoutMillis = RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS;
     long nowNanos = System.nanoTime();
-    if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPollNanos) > MIN_PAUSE_MILLIS) {
+    long gapMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPollNanos);
+    appendMillis =
+        leaderLog == null
+            ? 0
+            : Math.min(
+                leaderLog.getBatchAgeMillis(),
+                appendMillis + Math.min(gapMillis, MIN_PAUSE_MILLIS));
+    if (gapMillis > MIN_PAUSE_MILLIS) {
       lastPauseEndNanos = nowNanos;
     }
     lastPollNanos = nowNanos;
@@ -206,17 +216,8 @@ public final class ReplicatedLog implements AutoCloseable {
     if (leaderLog != null
         && 2 * (getResponsiveFollowerIds(timeoutMillis).size() + 1) <= getMembers().size()) {
       leaderLog.close();
-    } else if (leaderLog != null
-        && getMembers().size() > 1
-        && Math.min(
-                leaderLog.getBatchAgeMillis(),
-                TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPauseEndNanos))
-            > MAX_APPEND_MILLIS) {
-      logger.error(
-          "Resigning, because an append has taken over {} ms; check this master's disk",
-          MAX_APPEND_MILLIS);
-      rpc.muteTerm(leaderLog.getEpoch());
-      leaderLog.close();
+    } else if (leaderLog != null && getMembers().size() > 1 && appendMillis > MAX_APPEND_MILLIS) {
+      resignAfterHungAppend(leaderLog);
     } else if (leaderLog != null) {
       reachability.checkLeader(
           leaderLog,
@@ -224,6 +225,14 @@ public final class ReplicatedLog implements AutoCloseable {
     } else if (report.getLeaderSilenceMillis() >= timeoutMillis) {
       member.getLeaderId().ifPresent(earlyElection::handleSilence);
     }
+  }
+
+  private void resignAfterHungAppend(LeaderLog log) {
+    logger.error(
+        "Resigning, because an append has taken over {} ms; check this master's disk",
+        MAX_APPEND_MILLIS);
+    rpc.muteTerm(log.getEpoch());
+    log.close();
   }
 
   private void updateLeadership(LeadershipListener listener) {
@@ -246,7 +255,15 @@ public final class ReplicatedLog implements AutoCloseable {
     lastOwnEpoch = term;
     LeaderLog candidateLog = new LeaderLog(term, member::replicateBatch);
     // The first batch of the epoch proves that `term` is the term of this member's leadership.
-    if (candidateLog.confirmLeadership().handle((_, error) -> error == null).join()) {
+    CompletableFuture<Boolean> confirmation =
+        candidateLog.confirmLeadership().handle((_, error) -> error == null);
+    if (getMembers().size() > 1
+        && !confirmation
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, MAX_APPEND_MILLIS, TimeUnit.MILLISECONDS)
+            .join()) {
+      resignAfterHungAppend(candidateLog);
+    } else if (confirmation.join()) {
       logger.info("This master leads epoch {}", term);
       leaderLog = candidateLog;
       listener.handleLeadershipGained(candidateLog);
