@@ -308,6 +308,28 @@ public class UserFunctionTest {
         .containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LEFT JOIN b ON x > 0 AND f(x, 'k') = y",
+        "FULL JOIN b ON z > 0 AND x > 0 AND f(x, 'k') IS NOT DISTINCT FROM f(z, 'k') WHERE x = z OR x IS NULL AND z > 0 OR z IS NULL",
+        "JOIN b ON x = z WHERE f(x, 'k') = y",
+        ", b WHERE x = z AND f(x, 'k') = y",
+        ", b WHERE f(x + 1, 'k') <> '0:k' AND f(x, 'k') = y"
+      })
+  void skipsFunctionInJoinEqualityForExcludedRows(String join) {
+    LocalJobRunner.JobResult job =
+        runScript(
+            Describe.class,
+            "WITH b(y, z) AS (VALUES ('2:k', 2), ('', -2)) SELECT COUNT(y) FROM (VALUES (-1), (2)) a(x) "
+                + join);
+
+    assertThat(job.getRows()).containsExactly(List.of(1L));
+    assertThat(job.listNodes(PlanNode.KindCase.JOIN))
+        .extracting(node -> node.getJoin().getProbeKeyColumnsCount())
+        .containsExactly(1);
+  }
+
   @Test
   void callsFunctionOnlyForRowsThatPassEarlierSubquery() {
     assertThat(

@@ -4,6 +4,7 @@ import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
@@ -46,8 +47,18 @@ final class JoinKeys {
     JoinNode original = node.getOperator().getJoin();
     JoinNode.Builder join = JoinNode.newBuilder().setType(original.getType());
     List<Expression> residual = new ArrayList<>();
-    for (Expression conjunct : Joins.listConjuncts(node)) {
+    List<Expression> conjuncts = Joins.listConjuncts(node);
+    boolean hasDeterministicKey =
+        hasKey(conjuncts.stream().filter(Expressions::isDeterministic).toList(), probeCount);
+    for (Expression conjunct : conjuncts) {
       Optional<Equality> key = findKey(conjunct, probeCount);
+      if (!Expressions.isDeterministic(conjunct)) {
+        // A Java function may fail for the rows that another key excludes.
+        key =
+            hasDeterministicKey || join.getProbeKeyColumnsCount() > 0
+                ? Optional.empty()
+                : key.map(equality -> moveGuardsIntoKey(equality, residual, probeCount));
+      }
       if (key.isEmpty()) {
         residual.add(conjunct);
         continue;
@@ -69,6 +80,38 @@ final class JoinKeys {
     }
     node.replaceWith(
         Joins.createJoin(join, probe.addProject(probeColumns), build.addProject(buildColumns)));
+  }
+
+  /**
+   * Returns {@code key} with operands that are NULL, and not evaluated, for the rows that a
+   * conjunct of {@code residual} on their input excludes. Removes the conjuncts that the result
+   * implies.
+   */
+  private static Equality moveGuardsIntoKey(
+      Equality key, List<Expression> residual, int probeCount) {
+    List<Expression> probeGuards = new ArrayList<>();
+    List<Expression> buildGuards = new ArrayList<>();
+    boolean followsPairCondition = false;
+    for (Expression conjunct : List.copyOf(residual)) {
+      BitSet columns = Expressions.findColumns(conjunct);
+      boolean readsOnlyProbe = columns.length() <= probeCount;
+      if ((!readsOnlyProbe && columns.nextSetBit(0) < probeCount) || !canEvaluatePerRow(conjunct)) {
+        followsPairCondition = true;
+      } else if (!followsPairCondition || !Predicates.needsGuard(conjunct)) {
+        (readsOnlyProbe ? probeGuards : buildGuards).add(conjunct);
+        if (!key.matchesNulls()) {
+          residual.remove(conjunct);
+        }
+      }
+    }
+    return new Equality(
+        Expressions.maskValue(key.left(), Expressions.combineConjuncts(probeGuards)),
+        Expressions.maskValue(key.right(), Expressions.combineConjuncts(buildGuards)),
+        key.matchesNulls());
+  }
+
+  static boolean hasKey(List<Expression> conjuncts, int probeCount) {
+    return conjuncts.stream().anyMatch(conjunct -> findKey(conjunct, probeCount).isPresent());
   }
 
   /** Returns {@code conjunct} as the equality of a probe key and a build key, if it is one. */
