@@ -12,7 +12,9 @@ import java.util.Objects;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -42,6 +44,9 @@ public final class Convertlets implements SqlRexConvertletTable {
 
   private static final SqlOperator OVERLAPS =
       new SqlSpecialOperator(BuiltInScalar.OVERLAPS.name(), SqlKind.OTHER_FUNCTION);
+
+  private static final SqlOperator ROUND_TIME_TEXT =
+      new SqlSpecialOperator(BuiltInScalar.ROUND_TIME_TEXT.name(), SqlKind.OTHER_FUNCTION);
 
   private final int sqlVersion;
 
@@ -176,6 +181,22 @@ public final class Convertlets implements SqlRexConvertletTable {
         && call.operand(1).getParserPosition().equals(SqlParserPos.ZERO)) {
       return ((ExactRexBuilder) context.getRexBuilder())
           .createImplicitCast(call.getParserPosition(), type, operand);
+    }
+    // Only a declared precision rounds. Without one, a cast truncates text as the readers do.
+    if (sqlVersion > SqlVersions.INITIAL
+        && SqlTypeUtil.isCharacter(operand.getType())
+        && SqlTypeSystem.hasFractionalSeconds(type.getSqlTypeName())
+        && call.operand(1) instanceof SqlDataTypeSpec target
+        && target.getTypeNameSpec() instanceof SqlBasicTypeNameSpec typeName
+        && typeName.getPrecision() == SqlTypeSystem.MICROSECOND_PRECISION) {
+      operand =
+          context
+              .getRexBuilder()
+              .makeCall(
+                  call.getParserPosition(),
+                  TypeMapping.toCalciteType(DataType.VARCHAR),
+                  ROUND_TIME_TEXT,
+                  List.of(operand));
     }
     return context
         .getRexBuilder()

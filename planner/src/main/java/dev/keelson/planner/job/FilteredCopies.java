@@ -12,11 +12,13 @@ import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -37,17 +39,6 @@ import java.util.stream.IntStream;
  * refused, so a case that cannot be decided counts as such a copy.
  */
 record FilteredCopies(LogicalPlan.Consumers consumers, SinkDefinition sink, LogicalNode scanNode) {
-  /** With these functions, a query states that it writes rows to other partitions. */
-  private static final List<BuiltInScalar> SHIFTING_FUNCTIONS =
-      List.of(
-          BuiltInScalar.ADD,
-          BuiltInScalar.SUBTRACT,
-          BuiltInScalar.TIMESTAMPADD,
-          BuiltInScalar.DATE_ADD,
-          BuiltInScalar.ADD_MONTHS,
-          BuiltInScalar.CONCAT,
-          BuiltInScalar.CONCATENATE);
-
   /** The rows of the scan at {@code node}, where {@code columns} may hold its partition values. */
   private record Lineage(
       LogicalNode node,
@@ -179,6 +170,7 @@ record FilteredCopies(LogicalPlan.Consumers consumers, SinkDefinition sink, Logi
     BitSet comparedColumns =
         Expressions.findColumns(conjuncts).get(offset, offset + rows.node.getColumnCount());
     // As in `day IN (SELECT day FROM updates)`, such a join selects the partitions to rewrite.
+    // EmptiedPartitionCheck verifies those while the job runs.
     if (dropsUnmatchedRows
         && !comparedColumns.isEmpty()
         && comparedColumns.stream().allMatch(rows.columns::contains)) {
@@ -233,14 +225,59 @@ record FilteredCopies(LogicalPlan.Consumers consumers, SinkDefinition sink, Logi
         rows.isFiltered || filtersRows);
   }
 
-  private static boolean mayEqualColumn(Expression value, Set<Integer> columns) {
+  static boolean mayEqualColumn(Expression value, Set<Integer> columns) {
     if (value.hasColumnIndex()) {
       return columns.contains(value.getColumnIndex());
     }
-    return Expressions.getTypeKind(value.getType()) != TypeKind.BOOLEAN
-        && SHIFTING_FUNCTIONS.stream().noneMatch(function -> Expressions.isCall(value, function))
+    if (Expressions.getTypeKind(value.getType()) == TypeKind.BOOLEAN) {
+      return false;
+    }
+    int offsetSign = getOffsetSign(value);
+    // Offsets with opposite signs may cancel, as in `day + 1 - 1`.
+    if (offsetSign != 0 && containsOffset(value, -offsetSign)) {
+      return Expressions.findColumns(value).stream().anyMatch(columns::contains);
+    }
+    return !isShift(value)
         && Expressions.getArguments(value).stream()
             .anyMatch(argument -> mayEqualColumn(argument, columns));
+  }
+
+  /** With a constant offset other than zero, a query writes rows to other partitions. */
+  private static boolean isShift(Expression value) {
+    List<Expression> arguments = Expressions.getArguments(value);
+    if (Expressions.isCall(value, BuiltInScalar.CONCAT)
+        || Expressions.isCall(value, BuiltInScalar.CONCATENATE)) {
+      return arguments.stream()
+          .map(Expression::getLiteral)
+          .anyMatch(literal -> literal.hasLongValue() || !literal.getBytesValue().isEmpty());
+    }
+    return getOffsetSign(value) != 0;
+  }
+
+  /** Returns whether {@code value} or a nested call adds a constant with the sign {@code sign}. */
+  private static boolean containsOffset(Expression value, int sign) {
+    return getOffsetSign(value) == sign
+        || Expressions.getArguments(value).stream()
+            .anyMatch(argument -> containsOffset(argument, sign));
+  }
+
+  /** Returns the sign of the constant that {@code value} adds to its operand, or 0 without one. */
+  private static int getOffsetSign(Expression value) {
+    List<Expression> arguments = Expressions.getArguments(value);
+    return switch (BuiltInScalar.getFunction(value.getCall())) {
+      case ADD -> getLiteralSign(arguments.get(arguments.getFirst().hasLiteral() ? 0 : 1));
+      case TIMESTAMPADD, DATE_ADD, ADD_MONTHS -> getLiteralSign(arguments.get(1));
+      case SUBTRACT, DATE_SUB -> -getLiteralSign(arguments.get(1));
+      default -> 0;
+    };
+  }
+
+  /** Returns 0 if {@code value} is not a literal. */
+  private static int getLiteralSign(Expression value) {
+    Literal literal = value.getLiteral();
+    return literal.getBytesValue().isEmpty()
+        ? Long.signum(literal.getLongValue())
+        : new BigInteger(literal.getBytesValue().toByteArray()).signum();
   }
 
   private static <T> Set<Integer> findIndexes(List<T> elements, Predicate<T> predicate) {

@@ -291,6 +291,10 @@ public final class JobCompiler {
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
     new CallVersions(catalog.getSqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
+    if (!readsUnboundedTable()
+        && new EmptiedPartitionCheck(connectors, scanSources).addChecks(plan)) {
+      Optimizer.simplifyPlan(plan, false);
+    }
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
     boolean isBounded =
         plan.listNodes().stream()

@@ -57,6 +57,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   REQUIRE_NOT_NULL(declareInternal()),
   /** Takes a string, a maximum length and its column's name, and is true or fails. */
   REQUIRE_MAX_LENGTH(declareInternal()),
+  /** Fails with its argument as the message, unless that is NULL. */
+  RAISE_UNSUPPORTED(declareInternal().setProperties(PARTIAL)),
 
   // Conversions
   CAST(declareStandard()),
@@ -67,6 +69,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   LOCAL_TIME_CAST(declareInternal().setProperties(PARTIAL)),
   /** As {@link #LOCAL_TIME_CAST}, but invalid text gives NULL. */
   TRY_EXACT_CAST(declareInternal()),
+  /** Rounds the text of a time or timestamp to six fractional digits. Other text is unchanged. */
+  ROUND_TIME_TEXT(declareStandard()),
   /**
    * A cast to a DECIMAL of larger scale. A value out of range becomes one just outside the range.
    */

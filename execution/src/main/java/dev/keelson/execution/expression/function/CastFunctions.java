@@ -24,6 +24,7 @@ final class CastFunctions {
       case EXACT_CAST, LOCAL_TIME_CAST -> bindCall(call, true);
       case TRY_CAST -> bindTryCast(call, false);
       case TRY_EXACT_CAST -> bindTryCast(call, true);
+      case ROUND_TIME_TEXT -> TextCasts.bindTimeRounding(call);
       case SATURATING_CAST -> ComparisonKeys.bindSaturatingCast(call);
       case NUMBER_KEY -> ComparisonKeys.bindNumberKey(call);
       default -> null;
@@ -111,10 +112,7 @@ final class CastFunctions {
         : bindRoundingCast(call.getType(0), call.resultType());
   }
 
-  /**
-   * Unlike {@link #bindCast}, rounds the text of a time to microseconds, and accepts an offset
-   * without a colon.
-   */
+  /** Unlike {@link #bindCast}, accepts the text of a time with an offset without a colon. */
   static Kernel bindRoundingCast(DataType source, DataType target) {
     Kernel cast = bindCast(source, target);
     if (Types.isNested(source) && Types.isNested(target) && !cast.equals(Kernel.IDENTITY)) {

@@ -34,6 +34,13 @@ final class ComparisonFunctions {
       case NULLIF -> bindNullIf(call);
       case OVERLAPS -> new OverlapsKernel(call);
       case REQUIRE_MAX_LENGTH -> bindLengthCheck(call);
+      case RAISE_UNSUPPORTED ->
+          RowKernels.writeRows(
+              DataType.BOOLEAN,
+              (arguments, rowIndex, _) -> {
+                throw new KeelsonException(
+                    ErrorCode.UNSUPPORTED, ((BytesColumn) arguments[0]).getString(rowIndex));
+              });
       case IN -> new InKernel(call);
       case LEAST -> bindExtremum(call, false);
       case GREATEST -> bindExtremum(call, true);

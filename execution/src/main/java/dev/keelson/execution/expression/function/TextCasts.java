@@ -15,11 +15,13 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.FastValueWriter;
-import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -33,6 +35,12 @@ final class TextCasts {
   private static final Pattern COMPACT_OFFSET =
       Pattern.compile("(:[\\d.]++ ?[+-]\\d\\d)(\\d\\d)\\s*$");
 
+  /** Group 1 is a time or timestamp up to its microseconds. The remaining digits round it up. */
+  private static final Pattern ROUNDED_UP_TIME =
+      Pattern.compile("([^.]+:\\d\\d\\.\\d{6})[5-9]\\d{0,2}(?!\\d)");
+
+  private static final LocalDateTime YEAR_10000 = LocalDateTime.of(10_000, 1, 1, 0, 0);
+
   private TextCasts() {}
 
   static Kernel bindParser(DataType target) {
@@ -41,15 +49,34 @@ final class TextCasts {
 
   static Kernel bindDateTimeParser(DataType target) {
     // The column drops the digits below a microsecond.
-    return bindParser(
-        target,
-        text -> {
-          Object value =
-              ValueText.parseValue(target, COMPACT_OFFSET.matcher(text).replaceFirst("$1:$2"));
-          return value instanceof LocalDate
-              ? value
-              : ((Temporal) value).plus(500, ChronoUnit.NANOS);
-        });
+    return bindParser(target, text -> COMPACT_OFFSET.matcher(text).replaceFirst("$1:$2"));
+  }
+
+  static Kernel bindTimeRounding(CallSignature call) {
+    call.checkArguments("s");
+    return RowKernels.writeBytes(
+        (arguments, rowIndex, output) ->
+            output.appendString(roundTimeText(((BytesColumn) arguments[0]).getString(rowIndex))));
+  }
+
+  /** Does not round up the maximum TIME, or the maximum TIMESTAMP of the year 9999. */
+  private static String roundTimeText(String text) {
+    Matcher matcher = ROUNDED_UP_TIME.matcher(text);
+    if (!matcher.lookingAt()) {
+      return text;
+    }
+    String truncated = text.substring(0, matcher.end(1)).strip();
+    DataType type = truncated.indexOf(':') <= 2 ? DataType.TIME : DataType.TIMESTAMP;
+    try {
+      Temporal rounded =
+          ((Temporal) ValueText.parseValue(type, truncated)).plus(1, ChronoUnit.MICROS);
+      return rounded.equals(LocalTime.MIDNIGHT) || rounded.equals(YEAR_10000)
+          ? text
+          : ValueText.formatValue(rounded) + text.substring(matcher.end());
+    } catch (KeelsonException _) {
+      // The enclosing cast fails or returns NULL for invalid text.
+      return text;
+    }
   }
 
   /** {@code convertText} receives each text that has no fast path. */
