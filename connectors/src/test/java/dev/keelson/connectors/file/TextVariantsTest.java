@@ -62,18 +62,53 @@ class TextVariantsTest {
             readText(
                 "1.csv",
                 "Depot,Hamburg,,\nid,depot,amount,note\n1,HH,5,a\n",
-                List.of(DEPOT),
-                HEADER))
-        .isEqualTo("[[HH]]");
-    assertThat(
-            readText(
-                "1.csv",
-                "Depot,Hamburg,,\nid,depot,amount,note\n1,HH,5,a\n",
                 List.of(ID, DEPOT),
                 HEADER))
         .isEqualTo("[[1, HH]]");
     assertRefusal(
         "csv.skip-lines", "1.csv", "Depot,Hamburg\nid,depot\n1,HH\n", List.of(ID, DEPOT), HEADER);
+  }
+
+  @Test
+  void keepsRowThatRepeatsNameOfPaddedHeader() {
+    for (String text : List.of("depot,\nHH,\ndepot,note\n", ",depot\n0,HH\n1,depot\n")) {
+      assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH], [depot]]");
+    }
+  }
+
+  @Test
+  void asksWhichOfTwoRecordsWithAllColumnsIsHeader() {
+    String text = "Depot,Hamburg,,\nid,depot,amount,note\n1,HH,5,a\n";
+
+    assertRefusal("csv.skip-lines", "1.csv", text, List.of(DEPOT), HEADER);
+    assertThat(readText("1.csv", text, List.of(DEPOT), "csv.header", "true", "csv.skip-lines", "1"))
+        .isEqualTo("[[HH]]");
+    assertThat(readText("1.csv", text, List.of(DEPOT), "csv.header", "true", "csv.skip-lines", "0"))
+        .isEqualTo("[[id], [1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Report,January\nid,depot\n", "Depot,Hamburg\nid,depot\n"})
+  void refusesInferredFileThatDoesNotStartWithHeader(String firstLines) {
+    readText("1.csv", "id,depot\n1,HH\n", List.of(), HEADER);
+
+    assertRefusal("2.csv", "2.csv", firstLines + "2,B\n3,M\n", List.of(), HEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readsOtherEventTypeThatNestsColumnName(int recordCount) {
+    String text = "{'type':'heartbeat','host':{'id':'h1'}}\n".repeat(recordCount);
+
+    assertThat(readText("1.json", text, List.of(ID))).startsWith("[[null]");
+    assertThat(readText("1.json", text, List.of(ID, DEPOT))).startsWith("[[null, null]");
+    assertRefusal(
+        "UNNEST",
+        "1.json",
+        "{'op':'c','after':{'id':1,'depot':'HH'}}\n".repeat(recordCount),
+        List.of(ID, DEPOT));
+    assertRefusal(
+        "UNNEST", "1.json", "{'page':1,'data':[{'id':1}]}\n".repeat(recordCount), List.of(ID));
   }
 
   @Test
@@ -92,6 +127,24 @@ class TextVariantsTest {
         .isEqualTo("[[1]]");
     assertThat(readText("1.csv", "1\n\n", List.of(ID), "csv.skip-empty-records", "false"))
         .isEqualTo("[[1], [null]]");
+  }
+
+  @Test
+  void readsOwnOutputWithoutFurtherOptions() {
+    String name = "part-s1-t0-e1-a1-r0-n2-0.csv";
+
+    assertThat(readText(name, "a\n\n", List.of(DEPOT))).isEqualTo("[[a], [null]]");
+    assertThat(readText(name, "id\n\n1\n", List.of(ID), HEADER)).isEqualTo("[[null], [1]]");
+    assertThat(readText(name, "id,depot\n,\n", List.of(ID, DEPOT), HEADER))
+        .isEqualTo("[[null, null]]");
+    assertThat(
+            readText(
+                name,
+                "1.125\n",
+                List.of(new Field("amount", DataType.DOUBLE)),
+                "csv.field-delimiter",
+                ";"))
+        .isEqualTo("[[1.125]]");
   }
 
   @Test
@@ -161,6 +214,12 @@ class TextVariantsTest {
             Bytes.concat(stream.toByteArray(), stream.toByteArray()));
     TableDefinition table = TestTables.defineFiles(List.of(ID), file, "csv");
     assertThat(new TestTables(directory).readRows(table)).hasSize(2);
+
+    Files.write(
+        file,
+        Bytes.concat(new byte[512], stream.toByteArray(), new byte[70_000], new byte[] {'\n'}),
+        StandardOpenOption.APPEND);
+    assertThat(new TestTables(directory).readRows(table)).hasSize(3);
 
     Files.writeString(file, "8\n", StandardOpenOption.APPEND);
 

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The {@code csv.*} options. Where an optional flag is absent, the reader fails if the file shows
@@ -19,6 +21,7 @@ import java.util.Optional;
  * @param skipsInitialSpace whether spaces at the start of a field are not part of it
  * @param allowsQuotedNulls whether the NULL literal is NULL in quotes too
  * @param skipsEmptyRecords whether a record of only delimiters is ignored
+ * @param isKeelsonOutput whether the file is known to have the spellings of {@link CsvEncoder}
  */
 record CsvDialect(
     byte delimiter,
@@ -31,7 +34,12 @@ record CsvDialect(
     long skippedLineCount,
     Optional<Boolean> skipsInitialSpace,
     Optional<Boolean> allowsQuotedNulls,
-    Optional<Boolean> skipsEmptyRecords) {
+    Optional<Boolean> skipsEmptyRecords,
+    boolean isKeelsonOutput) {
+  /** A task names its files by its stage, index, epoch and attempt, and further numbers. */
+  private static final Pattern OUTPUT_FILE_NAME =
+      Pattern.compile("part-s\\d+-t\\d+-e\\d+-a\\d+-.*");
+
   /** Stands for a disabled quote character. UTF-8 never has this byte. */
   static final byte NO_QUOTE = -1;
 
@@ -63,7 +71,8 @@ record CsvDialect(
         options.findLong("csv.skip-lines").orElse(0L),
         options.findBoolean("csv.skip-initial-space"),
         options.findBoolean("csv.allow-quoted-nulls"),
-        options.findBoolean("csv.skip-empty-records"));
+        options.findBoolean("csv.skip-empty-records"),
+        false);
   }
 
   static boolean isLineBreak(int value) {
@@ -81,6 +90,28 @@ record CsvDialect(
   }
 
   CsvDialect withSyntax(byte newDelimiter, byte newQuote, Optional<Boolean> newSkipsInitialSpace) {
+    return copyDialect(newDelimiter, newQuote, newSkipsInitialSpace, isKeelsonOutput);
+  }
+
+  /** Returns this dialect with what the name of the file at {@code uri} shows about its writer. */
+  CsvDialect detectWriter(String uri) {
+    return copyDialect(
+        delimiter,
+        quote,
+        skipsInitialSpace,
+        OUTPUT_FILE_NAME.matcher(ObjectUris.getFileName(uri)).matches());
+  }
+
+  /** Returns whether an empty record may be padding. Keelson writes one only for a row of NULLs. */
+  boolean mayHavePadding() {
+    return skipsEmptyRecords.orElse(!isKeelsonOutput);
+  }
+
+  private CsvDialect copyDialect(
+      byte newDelimiter,
+      byte newQuote,
+      Optional<Boolean> newSkipsInitialSpace,
+      boolean newIsKeelsonOutput) {
     return new CsvDialect(
         newDelimiter,
         detectsDelimiter,
@@ -92,7 +123,8 @@ record CsvDialect(
         skippedLineCount,
         newSkipsInitialSpace,
         allowsQuotedNulls,
-        skipsEmptyRecords);
+        skipsEmptyRecords,
+        newIsKeelsonOutput);
   }
 
   /** Returns this dialect, and then one for each other delimiter that a file may have. */

@@ -28,7 +28,9 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Delimited text. With a header, fields map to columns by name; otherwise by position. */
 public final class CsvFormat implements FileFormat {
@@ -42,7 +44,9 @@ public final class CsvFormat implements FileFormat {
   public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
     this.files = new TextFiles(store, options, CsvDialect.MAX_RECORD_BYTES);
     this.dialect = CsvDialect.parseOptions(options);
-    this.preambles = new PreambleReader(files, dialect, storedColumns);
+    this.preambles =
+        new PreambleReader(
+            files, dialect, storedColumns, options.findLong("csv.skip-lines").isPresent());
     for (Field column : storedColumns) {
       if (!column.type().fields().isEmpty()) {
         throw new KeelsonException(
@@ -60,9 +64,17 @@ public final class CsvFormat implements FileFormat {
 
   @Override
   public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
-    return ParallelRequests.mapInParallel(sampledFiles, this::readHeader).stream()
-        .reduce(SchemaUnion::mergeColumns)
-        .orElseThrow();
+    List<List<Field>> headers = ParallelRequests.mapInParallel(sampledFiles, this::readHeader);
+    Map<List<Field>, ObjectMetadata> filesByHeader = new LinkedHashMap<>();
+    for (int index = 0; index < headers.size(); index++) {
+      filesByHeader.putIfAbsent(headers.get(index), sampledFiles.get(index));
+    }
+    if (filesByHeader.size() > 1) {
+      ParallelRequests.runInParallel(
+          List.copyOf(filesByHeader.values()),
+          file -> preambles.verifyInferredHeader(file, filesByHeader));
+    }
+    return headers.stream().reduce(SchemaUnion::mergeColumns).orElseThrow();
   }
 
   private List<Field> readHeader(ObjectMetadata file) {
@@ -166,15 +178,16 @@ public final class CsvFormat implements FileFormat {
       return false;
     }
     int fieldCount = preamble.fieldNames().size();
-    if (tokenizer.hasOnlyDelimiters() && dialect.skipsEmptyRecords().orElse(dialect.hasHeader())) {
+    boolean mayHavePadding = preamble.dialect().mayHavePadding();
+    if (mayHavePadding
+        && tokenizer.hasOnlyDelimiters()
+        && dialect.skipsEmptyRecords().orElse(dialect.hasHeader())) {
       if (dialect.skipsEmptyRecords().isEmpty()) {
         throw CsvDialect.createAmbiguityError(
             "the record has only delimiters, so it may be a row of NULLs or spreadsheet padding",
             "csv.skip-empty-records");
       }
-    } else if (fieldCount == 1
-        && tokenizer.isBlankRecord()
-        && dialect.skipsEmptyRecords().orElse(true)) {
+    } else if (fieldCount == 1 && tokenizer.isBlankRecord() && mayHavePadding) {
       if (dialect.skipsEmptyRecords().isEmpty()) {
         throw CsvDialect.createAmbiguityError(
             "the line is blank, so it may be an empty value of the only column or padding",

@@ -41,7 +41,7 @@ final class CsvTokenizer {
     this.dialect = dialect;
     this.input = input;
     // Spreadsheets separate fields by semicolons where the comma starts a fraction.
-    mayGroupWithPoints = dialect.delimiter() == ';';
+    mayGroupWithPoints = dialect.delimiter() == ';' && !dialect.isKeelsonOutput();
     acceptsCommonText = !mayGroupWithPoints && !dialect.values().hasOptions();
   }
 

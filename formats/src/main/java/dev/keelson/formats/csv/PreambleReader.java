@@ -12,15 +12,20 @@ import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the header of a file. The names of {@code storedColumns}, which is empty for a table
  * without a column list, show its delimiter and tell it from a title.
+ *
+ * @param isHeaderLineDeclared whether the table sets {@code csv.skip-lines}, also to 0
  */
-record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedColumns) {
+record PreambleReader(
+    TextFiles files, CsvDialect dialect, List<Field> storedColumns, boolean isHeaderLineDeclared) {
   private static final int MAX_TITLE_RECORD_COUNT = 32;
 
   /** Throws unless the file has {@code columns}, or no records. */
@@ -50,6 +55,30 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
     return best != null
         ? readRecords(file, best.dialect(), this::isTitle, columns)
         : readRecords(file, dialect, _ -> false, columns);
+  }
+
+  /**
+   * Throws if the headers of the other sampled files show that {@code file} starts with a title or
+   * a row. Its values would otherwise become columns, and its rows would be NULL in the real ones.
+   */
+  void verifyInferredHeader(ObjectMetadata file, Map<List<Field>, ObjectMetadata> filesByHeader) {
+    CsvPreamble preamble = readPreamble(file, List.of());
+    List<List<String>> records = readNextRecords(file, preamble);
+    filesByHeader.forEach(
+        (header, otherFile) -> {
+          long matchCount = countMatches(header, preamble.fieldNames());
+          if (matchCount == 0
+              || records.stream().anyMatch(texts -> countMatches(header, texts) > matchCount)) {
+            throw new KeelsonException(
+                ErrorCode.MALFORMED_INPUT,
+                "CSV file %s starts with %s and %s with %s, so one of them has a title or no header, or belongs to another table; correct that file, or declare the columns"
+                    .formatted(
+                        file.uri(),
+                        Excerpts.getExcerpt(preamble.fieldNames().toString()),
+                        otherFile.uri(),
+                        Excerpts.getExcerpt(header.stream().map(Field::name).toList().toString())));
+          }
+        });
   }
 
   /**
@@ -113,12 +142,45 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
     if (storedColumns.isEmpty() || (countMatches(names) == storedColumns.size() && !isPadded)) {
       return Optional.empty();
     }
-    Comparator<List<String>> fit =
-        Comparator.<List<String>>comparingLong(this::countMatches)
-            .thenComparingLong(texts -> isPadded ? countValues(texts) : 0);
-    return readNextRecords(file, preamble).stream()
-        .max(fit)
-        .filter(texts -> fit.compare(texts, names) > 0);
+    List<List<String>> records = readNextRecords(file, preamble);
+    Optional<List<String>> betterHeader =
+        records.stream()
+            .max(Comparator.<List<String>>comparingLong(this::countMatches))
+            .filter(texts -> countMatches(texts) > countMatches(names));
+    if (betterHeader.isEmpty() && isPadded && !isHeaderLineDeclared) {
+      for (int index = 0; index < records.size(); index++) {
+        if (mayBeHeaderAfter(names, records.get(index), index)) {
+          throw files.addLocation(
+              file,
+              0,
+              TextValues.createRecordError(
+                  "both %s and the later record %s may be the header; set 'csv.skip-lines' to the number of lines before the header, which may be 0"
+                      .formatted(
+                          Excerpts.getExcerpt(names.toString()),
+                          Excerpts.getExcerpt(records.get(index).toString()))));
+        }
+      }
+    }
+    return betterHeader;
+  }
+
+  /**
+   * Returns whether the mostly empty {@code names} may be a title above the header {@code texts}. A
+   * record that only repeats a name in that name's own field is a row.
+   */
+  private boolean mayBeHeaderAfter(List<String> names, List<String> texts, int recordIndex) {
+    long addedValueCount = countValues(texts) - countValues(names);
+    if (addedValueCount <= 0 || countMatches(texts) < countMatches(names)) {
+      return false;
+    }
+    return addedValueCount > 1
+        || (recordIndex == 0 && !names.getFirst().isEmpty())
+        || texts.size() != names.size()
+        || IntStream.range(0, names.size())
+            .anyMatch(
+                index ->
+                    !names.get(index).isEmpty()
+                        && !names.get(index).equalsIgnoreCase(texts.get(index)));
   }
 
   private Optional<CsvPreamble> findHeader(ObjectMetadata file, CsvDialect candidate) {
@@ -135,9 +197,10 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
 
   private CsvPreamble readRecords(
       ObjectMetadata file,
-      CsvDialect candidate,
+      CsvDialect syntax,
       Predicate<List<String>> isTitle,
       List<Field> columns) {
+    CsvDialect candidate = syntax.detectWriter(file.uri());
     try (TextInput input = files.openFile(file, 0, 0)) {
       try {
         input.skipByteOrderMark();
@@ -220,11 +283,13 @@ record PreambleReader(TextFiles files, CsvDialect dialect, List<Field> storedCol
   }
 
   private long countMatches(List<String> names) {
-    return storedColumns.isEmpty()
-        ? names.size()
-        : storedColumns.stream()
-            .filter(column -> names.stream().anyMatch(column.name()::equalsIgnoreCase))
-            .count();
+    return storedColumns.isEmpty() ? names.size() : countMatches(storedColumns, names);
+  }
+
+  private static long countMatches(List<Field> columns, List<String> names) {
+    return columns.stream()
+        .filter(column -> names.stream().anyMatch(column.name()::equalsIgnoreCase))
+        .count();
   }
 
   private List<String> getDeclaredNames(CsvTokenizer tokenizer) {

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +58,12 @@ final class EnvelopeDetector {
   /** Returns whether the record has a value for one of the columns. */
   private boolean scanRecord(JsonParser parser) throws IOException {
     boolean hasColumnObjects = false;
+    boolean hasScalars = false;
+    String fieldWithAnyName = null;
     int depth = parser.getParsingContext().getNestingDepth();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       JsonToken previous = parser.nextToken();
+      hasScalars |= previous.isScalarValue();
       DataType type = typesByName.get(name);
       if (type != null) {
         // By default, pandas writes each column as an object with one member per row.
@@ -69,18 +74,33 @@ final class EnvelopeDetector {
         }
         fieldWithColumnNames = name;
       }
+      Set<String> nestedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+      int matchCount = 0;
+      boolean hasArray = false;
       while (parser.getParsingContext().getNestingDepth() > depth) {
         JsonToken token = parser.nextToken();
         boolean mayBeName =
             token == JsonToken.FIELD_NAME
                 || (token == JsonToken.VALUE_STRING && parser.getParsingContext().inArray());
         if (mayBeName && typesByName.containsKey(parser.getText())) {
-          fieldWithColumnNames = name;
+          nestedNames.add(parser.getText());
+          matchCount++;
+          hasArray |=
+              parser.getParsingContext().inArray()
+                  || parser.getParsingContext().getParent().inArray();
+          fieldWithAnyName = name;
         } else if (previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT) {
           fieldWithObjects = name;
         }
         previous = token;
       }
+      if (2 * nestedNames.size() > typesByName.size() && (matchCount > 1 || hasArray)) {
+        fieldWithColumnNames = name;
+      }
+    }
+    // An event of another type has values of its own, and may nest a common name such as "id".
+    if (!hasScalars && fieldWithAnyName != null) {
+      fieldWithColumnNames = fieldWithAnyName;
     }
     return false;
   }

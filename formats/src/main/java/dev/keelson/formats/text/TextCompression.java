@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdOutputStream;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
-import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,13 +56,9 @@ enum TextCompression {
 
   InputStream decompress(InputStream input) throws IOException {
     return switch (this) {
-      case GZIP ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(input)
-              .setDecompressConcatenated(true)
-              .get();
+      case GZIP -> new ConcatenatedInputStream(input, GzipCompressorInputStream::new);
       case ZSTD -> new ZstdInputStream(input);
-      case BZIP2 -> new BZip2CompressorInputStream(new BufferedInputStream(input), true);
+      case BZIP2 -> new ConcatenatedInputStream(input, BZip2CompressorInputStream::new);
       case DEFLATE -> new ConcatenatedInflaterInputStream(input);
       case LZ4 ->
           new CheckedInputStream(
@@ -113,12 +108,19 @@ enum TextCompression {
           throw new IOException("the stream needs a preset dictionary");
         }
         int remainingCount = inf.getRemaining();
-        if (remainingCount == 0) {
-          len = in.readNBytes(buf, 0, buf.length);
-          remainingCount = len;
-        }
-        if (remainingCount == 0) {
-          break;
+        while (remainingCount == 0
+            || ConcatenatedInputStream.isPadding(buf[len - remainingCount])) {
+          if (remainingCount > 0) {
+            remainingCount--;
+          } else {
+            len = in.readNBytes(buf, 0, buf.length);
+            remainingCount = len;
+            if (len == 0) {
+              // A further call must not find the padding as remaining input.
+              inf.setInput(buf, 0, 0);
+              return -1;
+            }
+          }
         }
         inf.reset();
         inf.setInput(buf, len - remainingCount, remainingCount);
