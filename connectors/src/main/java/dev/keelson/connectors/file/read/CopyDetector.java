@@ -120,16 +120,45 @@ final class CopyDetector {
         copiesByName.put(name, copy);
         // The original of a complete copy cannot be deleted any more if it is already missing.
         Duration timeout =
-            copy.comparison == Comparison.SHORTER || copy.wasOriginalPresent
+            copy.comparison == Comparison.SHORTER
+                    || (copy.wasOriginalPresent && !extendsShortFile(copy))
                 ? timeouts.apply(key)
                 : SHORT_COPY_TIMEOUT;
-        return listingTimeMillis - copy.startMillis > timeout.toMillis()
-            ? applyPolicy(copy, start)
-            : Optional.empty();
+        if (listingTimeMillis - copy.startMillis <= timeout.toMillis()) {
+          return Optional.empty();
+        }
+        return directory.repeatedTextPolicy() == RepeatedTextPolicy.FAIL
+                && repeatsOnlyHeader(name, head, copy, candidates)
+            ? Optional.of(start)
+            : applyPolicy(copy, start);
       }
     }
     copiesByName.remove(name);
     return Optional.of(start);
+  }
+
+  /**
+   * Returns whether {@code copy} has lines that its short original with an unrelated name lacks.
+   * Copying alone cannot produce it, so a much later deletion of the original is no sign of a move.
+   */
+  private boolean extendsShortFile(Copy copy) {
+    return copy.comparison == Comparison.EXTENDED
+        && isShortAndUnrelated(copy.file, copy.original)
+        && isUnchanged(copy.original);
+  }
+
+  /**
+   * Returns whether the repeated text is one line with which different files start, such as a
+   * header record. Two equal files alone do not show that.
+   */
+  private boolean repeatsOnlyHeader(
+      String name, FileHead head, Copy copy, List<String> candidateKeys) {
+    List<FilePosition> candidates = candidateKeys.stream().map(positions::getPosition).toList();
+    return head.hasSingleLineBefore(copy.original.getOffset())
+        && candidates.stream().noneMatch(other -> hasSameStem(name, other.getName()))
+        && (copy.comparison != Comparison.EQUAL
+            || candidates.stream()
+                .anyMatch(other -> other.getOffset() > copy.original.getOffset()));
   }
 
   /** Returns why {@link #findStartPosition} lets the file with {@code name} wait. */
@@ -230,12 +259,16 @@ final class CopyDetector {
    */
   private Duration getCopyTimeout(ObjectMetadata file, FilePosition original, int matchCount) {
     if (directory.repeatedTextPolicy() != RepeatedTextPolicy.READ
-        || original.getOffset() >= FileHead.MAX_LENGTH
-        || hasSameStem(
-            ObjectUris.getFileName(file.uri()), ObjectUris.getFileName(original.getName()))) {
+        || !isShortAndUnrelated(file, original)) {
       return COPY_TIMEOUT;
     }
     return matchCount <= 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+  }
+
+  private static boolean isShortAndUnrelated(ObjectMetadata file, FilePosition original) {
+    return original.getOffset() < FileHead.MAX_LENGTH
+        && !hasSameStem(
+            ObjectUris.getFileName(file.uri()), ObjectUris.getFileName(original.getName()));
   }
 
   private static boolean mayBeMoving(FilePosition position) {

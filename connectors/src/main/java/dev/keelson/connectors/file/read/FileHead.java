@@ -68,6 +68,15 @@ final class FileHead {
             Arrays.copyOf(text, text.length + BufferPool.PADDING_BYTES), start, text.length);
   }
 
+  /** Returns whether the file's text before {@code endOffset} is one short line. */
+  boolean hasSingleLineBefore(long endOffset) {
+    int end = (int) Math.min(endOffset, text.length);
+    int lineEnd = Math.min(findFirstLineEnd(), end);
+    return end < MAX_LENGTH
+        && hasFirstLine()
+        && new String(text, lineEnd, end - lineEnd, UTF_8).isBlank();
+  }
+
   int getFirstLineChecksum() {
     int end = findFirstLineEnd();
     while (end > 0 && Character.isWhitespace(text[end - 1])) {

@@ -452,6 +452,44 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void readsFileThatStartsLikeOneLineFileDeletedLater() throws IOException {
+    writeAtomically("a.json", "{\"id\":1}\n");
+    startReaders(1);
+    writeAtomically("b.json", "{\"id\":1}\n{\"id\":2}\n");
+    waitForScans();
+    nowMillis.addAndGet(20_000);
+    waitForScans();
+    Files.delete(directory.resolve("a.json"));
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void stopsAtExtensionOfShortFileWithoutWaitingForItsDeletion() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 2);
+    startReaders(1);
+    writeAtomically("b.json", Files.readString(file) + "{\"id\":2}\n");
+    waitForScans();
+    nowMillis.addAndGet(20_000);
+
+    assertThatThrownBy(this::waitForScans).hasMessageContaining("b.json repeats text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readsFilesWithOnlyHeaderRecord(int eventFileIndex) {
+    startReaders(2);
+    for (int index = 0; index < 4; index++) {
+      writeAtomically(
+          index + ".json", "{\"id\":-1}\n" + (index == eventFileIndex ? "{\"id\":7}\n" : ""));
+      advanceClock();
+    }
+
+    assertThat(ids).containsExactlyInAnyOrder(-1L, -1L, -1L, -1L, 7L);
+  }
+
+  @Test
   void recognizesFileThatIsRestoredWithWholeSeconds() throws IOException {
     Path file = appendEvents(directory.resolve("a.json"), 5);
     Files.setLastModifiedTime(file, FileTime.fromMillis(5678));
