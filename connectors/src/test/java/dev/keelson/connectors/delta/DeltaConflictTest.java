@@ -1,9 +1,11 @@
 package dev.keelson.connectors.delta;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.FileAction;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeltaConflictTest extends DeltaTableFixture {
   private static final Expression IN_REGION_1 = TestTables.compareColumn(1, "equal", 1);
@@ -276,6 +279,46 @@ class DeltaConflictTest extends DeltaTableFixture {
     table = table.toBuilder().putOptions("sink.on-data-loss", "skip").build();
     createCommitter(Mode.APPEND).publishCommit(commit);
     assertIds(103, 200, 300, 302);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verifiesCompactionWhileStreamIsIdle(boolean isRolledBack) {
+    table =
+        table.toBuilder()
+            .putOptions("log.retention", "0 s")
+            .putOptions("vacuum.retention", "0 s")
+            .build();
+    SinkCommit firstCommit = stageStreamCommit(Mode.APPEND, 1, 300);
+    createCommitter(Mode.APPEND).publishCommit(firstCommit);
+    FileAction file = listLiveFiles().getLast();
+    FileAction compacted =
+        new FileAction(
+            file.uri() + ".parquet",
+            file.action()
+                .<ObjectNode>deepCopy()
+                .put("path", file.action().path("path").asText() + ".parquet"),
+            true);
+    store.writeObject(compacted.uri(), store.readObject(file.uri()).orElseThrow());
+    replaceFiles("OPTIMIZE", List.of(file), List.of(compacted));
+
+    createCommitter(Mode.APPEND).renewMarker(firstCommit);
+    if (isRolledBack) {
+      replaceFiles("RESTORE", List.of(compacted), List.of());
+    }
+    writeIds(Mode.OVERWRITE, 102);
+    assertThat(store.getMetadata(getCommitUri(2))).isEmpty();
+
+    SinkCommit commit = stageStreamCommit(Mode.APPEND, 2, 301);
+    if (isRolledBack) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> createCommitter(Mode.APPEND).publishCommit(commit),
+          "Cannot verify");
+    } else {
+      createCommitter(Mode.APPEND).publishCommit(commit);
+      assertIds(102, 200, 300, 301);
+    }
   }
 
   @Test

@@ -200,6 +200,15 @@ class DeltaSharedTableTest extends DeltaTableFixture {
 
     writeIds(Mode.OVERWRITE, 2);
     assertThat(store.getMetadata(ownUri)).isEmpty();
+    // The next cleanup finds a checkpoint that is older than the log retention.
+    String hourAgoMillis = Long.toString(System.currentTimeMillis() - 3_600_000);
+    for (long version = readSnapshot().getVersion(); version >= 0; version--) {
+      String uri = getCommitUri(version);
+      String content = new String(store.readObject(uri).orElseThrow(), UTF_8);
+      store.writeObject(
+          uri, content.replaceAll("(?<=\"timestamp\":)\\d+", hourAgoMillis).getBytes(UTF_8));
+    }
+    writeIds(Mode.OVERWRITE, 4);
     assertThat(store.getMetadata(foreignUri)).isPresent();
     assertThat(store.getMetadata(getCommitUri(1))).isPresent();
 

@@ -20,6 +20,7 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -99,19 +100,30 @@ public final class DeltaCommitter implements SinkCommitter {
     if (lastCommit.sequenceNumber() == 0 || System.currentTimeMillis() < nextRenewalCheckMillis) {
       return;
     }
+    SinkCommit nextCommit =
+        new SinkCommit(lastCommit.ownerId(), lastCommit.sequenceNumber() + 1, true, List.of());
     retryOnNewVersion(
         snapshot -> {
-          List<ObjectNode> entries = DeltaTransactions.createRenewalEntries(snapshot, lastCommit);
-          if (entries.isEmpty()) {
-            return true;
+          List<ObjectNode> entries =
+              new ArrayList<>(DeltaTransactions.createRenewalEntries(snapshot, lastCommit));
+          if (!entries.isEmpty()) {
+            // The new marker would hide an earlier rollback.
+            rollbacks.checkPredecessors(nextCommit);
           }
-          // The new marker would hide an earlier rollback.
-          rollbacks.checkPredecessors(
-              new SinkCommit(
-                  lastCommit.ownerId(), lastCommit.sequenceNumber() + 1, true, List.of()));
-          return tryCommit("RENEW MARKER", false, entries::forEach);
+          rollbacks.createLastFileUpdate(nextCommit).ifPresent(entries::add);
+          return entries.isEmpty() || tryCommit("RENEW MARKER", false, entries::forEach);
         });
-    nextRenewalCheckMillis = System.currentTimeMillis() + RENEWAL_CHECK_INTERVAL.toMillis();
+    nextRenewalCheckMillis = System.currentTimeMillis() + getRenewalCheckInterval().toMillis();
+  }
+
+  /** The versions of other writers must be checked before their commit files expire. */
+  private Duration getRenewalCheckInterval() {
+    return target
+        .retention()
+        .findLogRetention(log.getSnapshot())
+        .map(retention -> retention.dividedBy(2))
+        .filter(interval -> interval.compareTo(RENEWAL_CHECK_INTERVAL) < 0)
+        .orElse(RENEWAL_CHECK_INTERVAL);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.CommitFile;
@@ -30,6 +31,9 @@ final class RollbackDetector {
   /** The version of this committer's last commit, or -1. */
   private long ownVersion = -1;
 
+  /** The latest version that needed no update of the last file, or -1. */
+  private long idleCheckVersion = -1;
+
   RollbackDetector(DeltaTarget target, DeltaLog log) {
     this.target = target;
     this.log = log;
@@ -48,13 +52,49 @@ final class RollbackDetector {
     if (!commit.isStream() || commit.sequenceNumber() <= 1) {
       return;
     }
+    checkChanges(commit, listChanges(commit));
+  }
 
+  /**
+   * If another writer has removed the last file of an idle stream, as a compaction does, checks the
+   * versions while their commit files exist. Returns the entry that names a successor of the file,
+   * which a rollback would remove as well.
+   */
+  Optional<ObjectNode> createLastFileUpdate(SinkCommit nextCommit) {
+    long version = log.getSnapshot().getVersion();
+    if (version == ownVersion
+        || version == idleCheckVersion
+        || !DeltaTransactions.getStreamOwnerIds(log.getSnapshot()).contains(nextCommit.ownerId())
+        || !isLastFileRemoved(List.of())) {
+      idleCheckVersion = version;
+      return Optional.empty();
+    }
+    List<Change> changes = listChanges(nextCommit);
+    checkChanges(nextCommit, changes);
+    AtomicLong fileId = new AtomicLong();
+    for (Change change : changes) {
+      // Only a new file can be the successor, not one that a RESTORE or a deletion vector re-adds.
+      if (!change.summary.isRestore()) {
+        forEachFile(change, true, file -> fileId.set(DeltaTransactions.computeFileId(file.uri())));
+      }
+      forEachFile(
+          change,
+          false,
+          file -> fileId.compareAndSet(DeltaTransactions.computeFileId(file.uri()), 0));
+    }
+    if (fileId.get() == 0) {
+      idleCheckVersion = version;
+      return Optional.empty();
+    }
+    return Optional.of(DeltaTransactions.createLastFileEntry(fileId.get()));
+  }
+
+  private void checkChanges(SinkCommit commit, List<Change> changes) {
     // A state is the XOR of the hashes of the files that differ from the stream's last commit.
     // A RESTORE to an intact state undoes only the changes of other writers.
     Set<Long> intactStates = new HashSet<>(Set.of(0L));
     long state = 0;
     Change rollback = null;
-    List<Change> changes = listChanges(commit);
     for (Change change : changes) {
       state ^= change.fileHash;
       if (intactStates.contains(state)) {
@@ -128,9 +168,18 @@ final class RollbackDetector {
    * them was a rollback if the file that the stream added last has outlasted them.
    */
   private void checkDeletedVersions(long deletedVersion, List<Change> laterChanges) {
+    if (isLastFileRemoved(laterChanges)) {
+      checkCanSkipVerification(
+          "Another writer has removed the job's latest file, and the log up to version %d has been deleted"
+              .formatted(deletedVersion));
+    }
+  }
+
+  /** Returns whether the stream's last file was removed, other than by {@code laterChanges}. */
+  private boolean isLastFileRemoved(List<Change> laterChanges) {
     long lastFileId = DeltaTransactions.getLastFileId(log.getSnapshot());
     if (lastFileId == 0) {
-      return;
+      return false;
     }
     AtomicBoolean isFound = new AtomicBoolean();
     Consumer<FileAction> matcher =
@@ -138,11 +187,7 @@ final class RollbackDetector {
             isFound.compareAndSet(false, DeltaTransactions.computeFileId(file.uri()) == lastFileId);
     log.getSnapshot().getFiles().forEachFile(matcher);
     laterChanges.forEach(change -> forEachFile(change, false, matcher));
-    if (!isFound.get()) {
-      checkCanSkipVerification(
-          "Another writer has removed the job's latest file, and the log up to version %d has been deleted"
-              .formatted(deletedVersion));
-    }
+    return !isFound.get();
   }
 
   private void checkCanSkipVerification(String cause) {
