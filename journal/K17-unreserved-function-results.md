@@ -4,5 +4,7 @@
 - **Symptom:** Results of 1 MB that followed small ones failed the job with `OutOfMemoryError`, which can also hit other tasks.
 - **Cause:** The result column was reserved only after the last row of a batch.
 - **Fix:** It is reserved as it grows, as those of built-in functions are. The task fails with `OUT_OF_MEMORY` and the size.
-- **Remaining:** A Java aggregate is asked for its size only once per batch. Array caches are not reserved.
-- **Test:** `ExpressionMemoryTest.failsForLargeResultsOfJavaFunctionThatFollowSmallOnes`.
+  A Java aggregate is measured after its first row, and then about once per 2 MiB of growth.
+- **Remaining:** A Java aggregate that starts to grow fast after many small rows is measured too late. Array caches are not reserved.
+- **Test:** `ExpressionMemoryTest.failsForLargeResultsOfJavaFunctionThatFollowSmallOnes` and
+  `UserFunctionTest.reservesStateOfAggregateWithinABatch`.

@@ -26,7 +26,8 @@ public interface AggregateFunction {
   /**
    * Returns the approximate size of this instance's state. A function whose state grows with its
    * rows overrides it. The worker then leaves that memory free, and fails the job with {@code
-   * OUT_OF_MEMORY} instead of exhausting its heap. It is called once per few thousand rows.
+   * OUT_OF_MEMORY} instead of exhausting its heap. It is called once per few thousand rows, and
+   * more often at first or if the state grows fast.
    */
   default long getRetainedBytes() {
     return 0;

@@ -148,12 +148,19 @@ public final class OrderedStage implements CallStage {
         }
       }
       aggregator.addRow(arguments, row);
+      if (aggregator.needsReservation()) {
+        updateReservation();
+      }
     }
     previousRows = rows;
-    reservation.resize(aggregator.getRetainedBytes() + results.getRetainedBytes());
+    updateReservation();
     if (results.isFull() || results.getRetainedBytes() > RowBatch.TARGET_BYTE_COUNT) {
       output.addBatch(results.build());
     }
+  }
+
+  private void updateReservation() {
+    reservation.resize(aggregator.getRetainedBytes() + results.getRetainedBytes());
   }
 
   private void finishGroup(RowBatch rows, int rowIndex) {

@@ -10,6 +10,11 @@ interface RowAggregator {
   /** Appends the result of the rows since the last call, of which there is at least one. */
   void finishGroup(ColumnBuilder results);
 
+  /** Returns whether the caller must reserve {@link #getRetainedBytes} before the next row. */
+  default boolean needsReservation() {
+    return false;
+  }
+
   default long getRetainedBytes() {
     return 0;
   }

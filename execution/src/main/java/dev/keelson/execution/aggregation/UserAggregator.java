@@ -10,6 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ContextLoaderScope;
 import dev.keelson.execution.expression.function.JavaType;
 import dev.keelson.execution.expression.function.UserFunction;
+import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.lang.reflect.Constructor;
@@ -20,12 +21,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls a user's {@link AggregateFunction}, of which one instance exists at a time. */
 public final class UserAggregator implements RowAggregator {
+  private static final long RESERVATION_STEP_BYTES = 1 << 20;
+
   private final AggregateCall call;
   private final List<DataType> argumentTypes;
   private final DataType resultType;
   private final JavaType javaResultType;
   private final Constructor<? extends AggregateFunction> constructor;
   private @Nullable AggregateFunction function;
+
+  /** The faster the state grows, the fewer rows lie between two measurements of its size. */
+  private final PieceSizer pieceSizer = new PieceSizer();
+
+  private int unmeasuredRowCount;
+  private long measuredBytes;
+  private boolean needsReservation;
 
   public UserAggregator(AggregateCall call, ClassLoader loader) {
     this.call = call;
@@ -58,6 +68,20 @@ public final class UserAggregator implements RowAggregator {
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw createFailure(e);
     }
+    needsReservation = false;
+    if (++unmeasuredRowCount >= pieceSizer.getRowCount()) {
+      long byteCount = getRetainedBytes();
+      pieceSizer.recordPiece(unmeasuredRowCount, Math.max(0, byteCount - measuredBytes));
+      needsReservation =
+          byteCount / RESERVATION_STEP_BYTES > measuredBytes / RESERVATION_STEP_BYTES;
+      measuredBytes = byteCount;
+      unmeasuredRowCount = 0;
+    }
+  }
+
+  @Override
+  public boolean needsReservation() {
+    return needsReservation;
   }
 
   @Override
@@ -80,6 +104,7 @@ public final class UserAggregator implements RowAggregator {
 
   public void discardRows() {
     function = null;
+    measuredBytes = 0;
   }
 
   @Override

@@ -47,7 +47,7 @@ final class GrowingUserAggregate implements MovingAggregate {
       for (; end < frames.ends()[index]; end++) {
         int batchRow = enteringRows.seekRow(end);
         aggregator.addRow(enteringRows.getBatch(), batchRow);
-        if (batchRow == 0) {
+        if (batchRow == 0 || aggregator.needsReservation()) {
           reservation.resize(aggregator.getRetainedBytes());
         }
       }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.api.function.AggregateFunction;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.Operator;
@@ -58,6 +59,28 @@ public class OrderedAggregatesTest {
         throw new IllegalStateException("Too few rows");
       }
       return (Long) values.get(values.size() / 2);
+    }
+  }
+
+  /** Reports a state that no worker can reserve after its first row, and rejects a second row. */
+  public static final class HugeState implements AggregateFunction {
+    private long rowCount;
+
+    @Override
+    public void addRow(List<Object> arguments) {
+      if (++rowCount > 1) {
+        throw new IllegalStateException("The size was not reserved");
+      }
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return rowCount << 50;
+    }
+
+    @Override
+    public Long getResult() {
+      return rowCount;
     }
   }
 
@@ -150,6 +173,16 @@ public class OrderedAggregatesTest {
         .containsEntry(1L, "a");
     assertThat(aggregateRows(createAggregateCall("min_by", DataType.VARCHAR, TYPES, 1, 3), rows))
         .containsEntry(1L, "a");
+  }
+
+  @Test
+  void reservesStateOfUserFunctionWithinABatch() {
+    AggregateCall.Builder call =
+        createAggregateCall("median", DataType.BIGINT, TYPES, 3)
+            .setClassName(HugeState.class.getName());
+
+    assertThatThrownBy(() -> aggregateRows(call, ROWS))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_MEMORY);
   }
 
   @Test
