@@ -14,10 +14,14 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.RandomTable;
 import dev.keelson.execution.fragment.TaskContext;
+import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.execution.memory.TaskMemory;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SortKey;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 public class OrderedAggregatesTest {
   /** The key, a value, a separator, an order and a condition. */
@@ -87,10 +92,15 @@ public class OrderedAggregatesTest {
   /** Returns the result for each key, computed with so little memory that large inputs spill. */
   private static Map<Object, Object> aggregateRows(
       AggregateCall.Builder call, List<List<Object>> rows) {
+    return aggregateRows(call, rows, createContext(200_000));
+  }
+
+  private static Map<Object, Object> aggregateRows(
+      AggregateCall.Builder call, List<List<Object>> rows, TaskContext context) {
     List<DataType> types = List.of(DataType.BIGINT, TypeCodec.decodeType(call.getResultType()));
     AggregateNode node = AggregateNode.newBuilder().addKeyColumns(0).addCalls(call).build();
     Map<Object, Object> results = new HashMap<>();
-    try (TaskContext context = createContext(200_000);
+    try (context;
         Operator operator =
             AggregateOperator.create(
                 node,
@@ -176,12 +186,17 @@ public class OrderedAggregatesTest {
   }
 
   @Test
-  void reservesStateOfUserFunctionWithinABatch() {
+  void reservesStateOfUserFunctionWithinABatch(@TempDir Path directory) {
+    TaskMemory memory =
+        new MemoryManager(64 << 20, 1).createTaskMemory(MemoryManager.TaskKind.BATCH);
+    TaskContext context =
+        new TaskContext(
+            JobSettings.getDefaultInstance(), getClass().getClassLoader(), memory, directory);
     AggregateCall.Builder call =
         createAggregateCall("median", DataType.BIGINT, TYPES, 3)
             .setClassName(HugeState.class.getName());
 
-    assertThatThrownBy(() -> aggregateRows(call, ROWS))
+    assertThatThrownBy(() -> aggregateRows(call, ROWS, context))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_MEMORY);
   }
 
