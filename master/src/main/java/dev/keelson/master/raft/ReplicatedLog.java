@@ -200,12 +200,12 @@ public final class ReplicatedLog implements AutoCloseable {
     long timeoutMillis = RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS;
     long nowNanos = System.nanoTime();
     long gapMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastPollNanos);
-    appendMillis =
-        leaderLog == null
-            ? 0
-            : Math.min(
-                leaderLog.getBatchAgeMillis(),
-                appendMillis + Math.min(gapMillis, MIN_PAUSE_MILLIS));
+    // Ratis appends an entry of its own before a new leader is ready.
+    long ageMillis =
+        leaderLog != null
+            ? leaderLog.getBatchAgeMillis()
+            : report.getIsLeader() ? Long.MAX_VALUE : 0;
+    appendMillis = Math.min(ageMillis, appendMillis + Math.min(gapMillis, MIN_PAUSE_MILLIS));
     if (gapMillis > MIN_PAUSE_MILLIS) {
       lastPauseEndNanos = nowNanos;
     }
@@ -216,8 +216,8 @@ public final class ReplicatedLog implements AutoCloseable {
     if (leaderLog != null
         && 2 * (getResponsiveFollowerIds(timeoutMillis).size() + 1) <= getMembers().size()) {
       leaderLog.close();
-    } else if (leaderLog != null && getMembers().size() > 1 && appendMillis > MAX_APPEND_MILLIS) {
-      resignAfterHungAppend(leaderLog);
+    } else if (getMembers().size() > 1 && appendMillis > MAX_APPEND_MILLIS) {
+      resignAfterHungAppend(leaderLog != null ? leaderLog.getEpoch() : report.getTerm(), leaderLog);
     } else if (leaderLog != null) {
       reachability.checkLeader(
           leaderLog,
@@ -227,12 +227,15 @@ public final class ReplicatedLog implements AutoCloseable {
     }
   }
 
-  private void resignAfterHungAppend(LeaderLog log) {
+  private void resignAfterHungAppend(long term, @Nullable LeaderLog log) {
     logger.error(
         "Resigning, because an append has taken over {} ms; check this master's disk",
         MAX_APPEND_MILLIS);
-    rpc.muteTerm(log.getEpoch());
-    log.close();
+    appendMillis = 0;
+    rpc.muteTerm(term);
+    if (log != null) {
+      log.close();
+    }
   }
 
   private void updateLeadership(LeadershipListener listener) {
@@ -262,7 +265,7 @@ public final class ReplicatedLog implements AutoCloseable {
             .thenApply(_ -> true)
             .completeOnTimeout(false, MAX_APPEND_MILLIS, TimeUnit.MILLISECONDS)
             .join()) {
-      resignAfterHungAppend(candidateLog);
+      resignAfterHungAppend(term, candidateLog);
     } else if (confirmation.join()) {
       logger.info("This master leads epoch {}", term);
       leaderLog = candidateLog;
