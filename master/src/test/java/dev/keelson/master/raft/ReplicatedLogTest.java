@@ -62,10 +62,14 @@ class ReplicatedLogTest {
   private final List<String> acknowledgedRecords = new ArrayList<>();
 
   @BeforeEach
-  void startGroup() throws IOException {
+  void startGroup() throws IOException, InterruptedException {
     for (RaftMember member : group) {
       startMember(member);
     }
+    // A member whose gate is still closed counts as down, so a test's first fault would be the
+    // second.
+    waitUntil(
+        () -> running.values().stream().allMatch(member -> member.log.getWaitCause().isEmpty()));
   }
 
   @AfterEach
