@@ -29,6 +29,8 @@ final class ShellScript {
   private static final Pattern TABLE_DECLARATION =
       Pattern.compile("(?is).*?\\b(TABLE.*?WITH\\s*\\([\\s_]*=[^)]*\\))");
 
+  private static final Pattern QUOTES = Pattern.compile("[\"`]+");
+
   private static final Pattern STATEMENT_SET = Pattern.compile("(?i)\\s*(EXECUTE|BEGIN)\\b");
 
   private static final Pattern JOB_KIND_ERROR =
@@ -54,9 +56,20 @@ final class ShellScript {
   private final List<Definition> definitions = new ArrayList<>();
   private long definitionLineCount;
 
+  /** The number of leading definitions that existed when a table was last replaced. */
+  private int staleDefinitionCount;
+
   /** Creates a session whose {@code -D} options and variables are {@code commandOptions}. */
   ShellScript(Map<String, String> commandOptions) {
     this.commandOptions = commandOptions;
+  }
+
+  /** Returns the {@code -D} keys that are not job options. */
+  List<String> getVariableNames() {
+    return commandOptions.keySet().stream()
+        .filter(key -> !JobOptions.isOption(key))
+        .sorted()
+        .toList();
   }
 
   /** Returns whether {@code text} ends with a semicolon outside quotes and comments. */
@@ -89,7 +102,7 @@ final class ShellScript {
       JobOptions.validateOption(option.subject().value(), option.value());
       return Optional.empty();
     }
-    List<Definition> precedingDefinitions = definitions;
+    List<Definition> precedingDefinitions = selectDefinitions(text);
     String lastStatement = text;
     if (isReplacingDeclaration(statement)) {
       // The planner accepts OR REPLACE only together with an INSERT.
@@ -115,7 +128,57 @@ final class ShellScript {
   }
 
   /**
-   * Returns the job options and the variables that {@code script} uses. The planner refuses others.
+   * Returns the definitions that precede {@code text}. Replacing a table can invalidate an earlier
+   * view, so such a view is included only if {@code text} or an included view may refer to it.
+   */
+  private List<Definition> selectDefinitions(String text) {
+    List<Definition> selected = new ArrayList<>();
+    for (int index = definitions.size() - 1; index >= 0; index--) {
+      Definition definition = definitions.get(index);
+      if (index >= staleDefinitionCount
+          || !(parseStatement(definition.text()) instanceof Statement.CreateView view)
+          || isViewReferenced(view.subject().value(), selected, text)) {
+        selected.addFirst(definition);
+      }
+    }
+    return selected;
+  }
+
+  private boolean isViewReferenced(String name, List<Definition> laterDefinitions, String text) {
+    for (Definition definition : laterDefinitions) {
+      if (parseStatement(definition.text()) instanceof Statement.CreateView view) {
+        if (containsReference(definition.text(), name)) {
+          return true;
+        }
+        if (definition.hasName(name) && view.conflictPolicy() == Statement.ConflictPolicy.REPLACE) {
+          return false;
+        }
+      }
+    }
+    return containsReference(text, name);
+  }
+
+  /** Returns whether {@code name} is a word of {@code text}, except as the target of OR REPLACE. */
+  private boolean containsReference(String text, String name) {
+    String searchedText =
+        switch (parseStatement(text)) {
+          case Statement.CreateView view
+              when view.conflictPolicy() == Statement.ConflictPolicy.REPLACE ->
+              view.query().getSql();
+          case Statement.CreateTableAs table when isReplacingDeclaration(table.declaration()) ->
+              table.query().getSql();
+          default -> text;
+        };
+    // A quote within an identifier is doubled in the text, but not in the name.
+    return Pattern.compile(
+            "(?iu)(?<!\\w)" + Pattern.quote(QUOTES.matcher(name).replaceAll("`")) + "(?!\\w)")
+        .matcher(QUOTES.matcher(searchedText).replaceAll("`"))
+        .find();
+  }
+
+  /**
+   * Returns the job options and the variables that {@code script} uses. An unused key with the
+   * prefix of an option is included, so that the planner refuses a misspelled option.
    */
   private Map<String, String> selectOptions(String script) {
     Set<String> variableNames = new HashSet<>();
@@ -128,7 +191,9 @@ final class ShellScript {
             });
     Map<String, String> options = new HashMap<>(sessionOptions);
     options.putAll(commandOptions);
-    options.keySet().removeIf(key -> !JobOptions.isOption(key) && !variableNames.contains(key));
+    options
+        .keySet()
+        .removeIf(key -> !JobOptions.hasOptionPrefix(key) && !variableNames.contains(key));
     return options;
   }
 
@@ -164,6 +229,9 @@ final class ShellScript {
       definitions.removeIf(earlier -> earlier.hasName(name));
       definitions.add(
           index, new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
+      if (index + 1 < definitions.size()) {
+        staleDefinitionCount = definitions.size();
+      }
     } else if (isDefinition(text)) {
       boolean isRelation =
           statement instanceof Statement.CreateTable || statement instanceof Statement.CreateView;

@@ -92,6 +92,9 @@ final class SqlShell {
               .option(LineReader.Option.INSERT_TAB, true)
               .build();
       errorOutput.println("End a statement with ';'. Ctrl-C cancels it and Ctrl-D exits.");
+      for (String name : script.getVariableNames()) {
+        errorOutput.printf("-D %s is not a job option; it only defines ${%s}.%n", name, name);
+      }
       while (true) {
         try {
           String text = reader.readLine("keelson> ");

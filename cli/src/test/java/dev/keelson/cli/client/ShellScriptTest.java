@@ -143,6 +143,34 @@ class ShellScriptTest {
         .isEqualTo(Map.of("job.weight", "3"));
   }
 
+  @Test
+  void sendsMisspelledOptionSoThatThePlannerRefusesIt() {
+    ShellScript script = new ShellScript(Map.of("batch.task.timeot", "1 h", "input.path", "p"));
+    SubmitJobRequest request = script.buildRequest("SELECT 1;").orElseThrow();
+
+    assertThat(request.options()).containsOnlyKeys("batch.task.timeot");
+    assertThat(catchThrowable(() -> planRequest(request)))
+        .hasMessageContaining("batch.task.timeot");
+  }
+
+  @Test
+  void sendsViewsOfReplacedTableOnlyWithStatementsThatReadThem() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
+    script.recordStatement("CREATE VIEW v AS SELECT cents FROM t;");
+    script.recordStatement("CREATE VIEW \"w\"\"x\" AS TABLE V;");
+    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS amount;");
+
+    assertThat(buildScript(script, "INSERT INTO t VALUES (1);")).doesNotContain("VIEW");
+    assertThat(buildScript(script, "TABLE \"w\"\"x\";")).contains("cents", "TABLE V");
+    assertThat(buildScript(script, "CREATE VIEW v AS SELECT 1;")).contains("cents");
+    assertThat(buildScript(script, "CREATE OR REPLACE VIEW v AS TABLE v;")).contains("cents");
+    String replacement = "CREATE OR REPLACE VIEW v AS SELECT amount FROM t;";
+    assertThat(buildScript(script, replacement)).doesNotContain("cents");
+    script.recordStatement(replacement);
+    assertThat(buildScript(script, "TABLE v;")).contains(replacement).doesNotContain("cents");
+  }
+
   private static JobPlan planRequest(SubmitJobRequest request) {
     return ScriptPlanner.planScript(
         new ScriptRequest("job-1", request.script(), request.options(), "/", 0),

@@ -137,6 +137,12 @@ public final class JobOptions {
     return RULES.containsKey(key);
   }
 
+  /** Returns whether {@code key} starts like an option, up to and including its first dot. */
+  public static boolean hasOptionPrefix(String key) {
+    String prefix = key.substring(0, key.indexOf('.') + 1);
+    return !prefix.isEmpty() && RULES.keySet().stream().anyMatch(name -> name.startsWith(prefix));
+  }
+
   /** Returns {@code value}, or throws if {@code key} is no option or does not accept it. */
   public static String validateOption(String key, String value) {
     Rule rule = RULES.get(key);
