@@ -12,13 +12,21 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSource;
+import java.sql.Driver;
+import java.sql.DriverManager;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,11 +38,13 @@ public class JarClassLoader extends URLClassLoader {
   private static final Logger logger = LoggerFactory.getLogger(JarClassLoader.class);
   private static final ClassLoader NODE_LOADER = JarClassLoader.class.getClassLoader();
   private static final String KEELSON_PACKAGE_PREFIX = "dev.keelson.";
+  private static final String SERVICES_DIRECTORY = "META-INF/services/";
   private static final int MAX_CLASS_BYTES = 16 << 20;
 
   private record LocalJar(Path path, URL url, JarFile archive) {}
 
   private final List<LocalJar> jars = new CopyOnWriteArrayList<>();
+  private volatile Runnable driverDeregistration = () -> {};
 
   public JarClassLoader(String name) {
     super(name, new URL[0], getPlatformClassLoader());
@@ -70,6 +80,68 @@ public class JarClassLoader extends URLClassLoader {
           "Cannot copy a JAR of %s to the node's directory: %s".formatted(getName(), e),
           e);
     }
+  }
+
+  /**
+   * Registers the JDBC drivers that this loader finds, until it is closed. {@link DriverManager}
+   * searches for drivers only once per JVM. Runs user code, so only workers may call it.
+   */
+  public final void registerJdbcDrivers() {
+    // The single search of DriverManager must not run with a job's context class loader.
+    var _ = DriverManager.getDrivers();
+    driverDeregistration = createDriverDeregistration();
+    try (var _ = new ContextLoaderScope(driverDeregistration.getClass())) {
+      // A driver registers itself when it is loaded.
+      ServiceLoader.load(Driver.class, this).forEach(_ -> {});
+    } catch (ServiceConfigurationError | LinkageError e) {
+      // DriverManager also ignores this error, because the job may not need the driver.
+      logger.warn("Cannot load a JDBC driver of {}", getName(), e);
+    }
+  }
+
+  private Runnable createDriverDeregistration() {
+    Class<?> template = JdbcDriverDeregistration.class;
+    try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+      byte[] content = Objects.requireNonNull(input).readAllBytes();
+      return defineClass(template.getName(), content, 0, content.length)
+          .asSubclass(Runnable.class)
+          .getConstructor()
+          .newInstance();
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new IllegalStateException("Cannot define " + template.getName(), e);
+    }
+  }
+
+  @Override
+  public final @Nullable URL findResource(String name) {
+    URL url = super.findResource(name);
+    return url == null && isNodeResourceVisible(name) ? NODE_LOADER.getResource(name) : url;
+  }
+
+  @Override
+  public final Enumeration<URL> findResources(String name) throws IOException {
+    List<URL> urls = Collections.list(super.findResources(name));
+    if (isNodeResourceVisible(name)) {
+      urls.addAll(Collections.list(NODE_LOADER.getResources(name)));
+    }
+    return Collections.enumeration(urls);
+  }
+
+  @Override
+  public final @Nullable InputStream getResourceAsStream(String name) {
+    // URLClassLoader closes the JARs that it has read, and other threads share those of the node.
+    return super.findResource(name) == null && isNodeResourceVisible(name)
+        ? NODE_LOADER.getResourceAsStream(name)
+        : super.getResourceAsStream(name);
+  }
+
+  /** The node's service providers do not implement a JAR's copy of the service type. */
+  private boolean isNodeResourceVisible(String name) {
+    String overridingEntry =
+        name.startsWith(SERVICES_DIRECTORY)
+            ? name.substring(SERVICES_DIRECTORY.length()).replace('.', '/') + ".class"
+            : name;
+    return super.findResource(overridingEntry) == null;
   }
 
   /** Returns the class file to define in place of {@code original}. */
@@ -120,6 +192,11 @@ public class JarClassLoader extends URLClassLoader {
   /** Deletes the copies. Classes that are not loaded yet become unavailable. */
   @Override
   public final void close() {
+    try {
+      driverDeregistration.run();
+    } catch (RuntimeException | LinkageError e) {
+      logger.warn("Cannot deregister the JDBC drivers of {}", getName(), e);
+    }
     try {
       super.close();
       for (LocalJar jar : jars) {

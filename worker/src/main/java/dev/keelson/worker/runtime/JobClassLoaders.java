@@ -62,6 +62,7 @@ public final class JobClassLoaders {
           loader.addJar(input);
         }
       }
+      loader.registerJdbcDrivers();
       return loader;
     } catch (RuntimeException e) {
       loader.close();
