@@ -1,5 +1,7 @@
 package dev.keelson.columnar;
 
+import java.io.IOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -166,10 +168,7 @@ public final class NestedValues {
   static Object decodeObject(DataType type, byte[] bytes) {
     List<@Nullable Object> components = new ArrayList<>();
     for (ByteReader input = new ByteReader(bytes); input.hasRemaining(); ) {
-      DataType componentType = getComponentType(type, components.size());
-      ColumnBuilder builder = ColumnBuilder.create(componentType.getLayout(), 1);
-      readComponent(input, builder);
-      components.add(ColumnValues.getObject(componentType, builder.build(), 0));
+      components.add(readObject(getComponentType(type, components.size()), input));
     }
     if (type.kind() != TypeKind.MAP) {
       return Collections.unmodifiableList(components);
@@ -179,6 +178,34 @@ public final class NestedValues {
       map.put(components.get(index), components.get(index + 1));
     }
     return map;
+  }
+
+  /** Writes the text of {@link ColumnValues#getText}, decoding one scalar at a time. */
+  public static void writeText(DataType type, ByteReader input, Writer output) throws IOException {
+    boolean isMap = type.kind() == TypeKind.MAP;
+    output.write(isMap ? '{' : '[');
+    for (int index = 0; input.hasRemaining(); index++) {
+      if (index > 0) {
+        output.write(isMap && index % 2 == 1 ? "=" : ", ");
+      }
+      DataType componentType = getComponentType(type, index);
+      if (componentType.fields().isEmpty()) {
+        output.write(ValueText.formatValue(readObject(componentType, input)));
+      } else if (input.readUnsignedByte() == 0) {
+        output.write(ValueText.formatValue(null));
+      } else {
+        int start = input.skipBytes(input.readVarint());
+        writeText(
+            componentType, new ByteReader(input.getArray(), start, input.getPosition()), output);
+      }
+    }
+    output.write(isMap ? '}' : ']');
+  }
+
+  private static @Nullable Object readObject(DataType componentType, ByteReader input) {
+    ColumnBuilder builder = ColumnBuilder.create(componentType.getLayout(), 1);
+    readComponent(input, builder);
+    return ColumnValues.getObject(componentType, builder.build(), 0);
   }
 
   /** Returns the type of the component at {@code componentIndex} of a value of {@code type}. */

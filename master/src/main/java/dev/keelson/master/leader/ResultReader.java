@@ -9,11 +9,15 @@ import com.google.protobuf.ByteString;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.ResultPage;
+import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.io.RangeInput;
@@ -49,12 +53,10 @@ public final class ResultReader {
   private static final JsonFactory JSON = new JsonFactory();
 
   // Estimates of heap bytes: per encoded byte of a block, whose buffers grow by doubling; per
-  // decoded
-  // value; and per byte of a value that becomes text. A nested value becomes an object per element.
+  // decoded value; and per byte of a value that becomes text.
   private static final int BLOCK_EXPANSION = 4;
   private static final int DECODED_VALUE_BYTES = 17;
   private static final int STRING_EXPANSION = 4;
-  private static final int NESTED_EXPANSION = 24;
 
   /**
    * The JSON of a {@link ResultPage}.
@@ -146,12 +148,10 @@ public final class ResultReader {
     RowBatch batch;
     while (page.byteCount < TARGET_PAGE_BYTES + headerBytes
         && (batch = cursor.findBatch(reservation)) != null) {
-      page.setOtherBytes(cursor.blockBytes + estimateTextBytes(columns, batch, cursor.rowIndex));
+      page.setOtherBytes(cursor.blockBytes + estimateTextBytes(batch, cursor.rowIndex));
       json.writeStartArray();
       for (int index = 0; index < columns.size(); index++) {
-        json.writeString(
-            ColumnValues.getText(
-                columns.get(index).type(), batch.getColumn(index), cursor.rowIndex));
+        writeValue(json, columns.get(index).type(), batch.getColumn(index), cursor.rowIndex);
       }
       json.writeEndArray();
       cursor.advanceRow();
@@ -167,14 +167,28 @@ public final class ResultReader {
     return ByteString.copyFrom(page.chunks);
   }
 
+  private static void writeValue(JsonGenerator json, DataType type, Column column, int rowIndex)
+      throws IOException {
+    if (!type.fields().isEmpty()
+        && column instanceof BytesColumn values
+        && !values.isNull(rowIndex)) {
+      json.writeRawValue("\"");
+      NestedValues.writeText(
+          type,
+          new ByteReader(values.getData(), values.getStart(rowIndex), values.getEnd(rowIndex)),
+          new JsonEscapingWriter(json));
+      json.writeRaw('"');
+    } else {
+      json.writeString(ColumnValues.getText(type, column, rowIndex));
+    }
+  }
+
   /** Returns the heap that formatting the largest value of a row takes. */
-  private static long estimateTextBytes(List<Field> columns, RowBatch batch, int rowIndex) {
+  private static long estimateTextBytes(RowBatch batch, int rowIndex) {
     long maxBytes = 0;
-    for (int index = 0; index < columns.size(); index++) {
+    for (int index = 0; index < batch.getColumnCount(); index++) {
       if (batch.getColumn(index) instanceof BytesColumn values && !values.isNull(rowIndex)) {
-        long expansion =
-            columns.get(index).type().fields().isEmpty() ? STRING_EXPANSION : NESTED_EXPANSION;
-        maxBytes = Math.max(maxBytes, expansion * values.getLength(rowIndex));
+        maxBytes = Math.max(maxBytes, (long) STRING_EXPANSION * values.getLength(rowIndex));
       }
     }
     return maxBytes;

@@ -13,6 +13,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectStores;
@@ -20,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +85,37 @@ class ResultReaderTest {
     firstPage.memoryReleaser().run();
 
     assertThat(secondPage.get().json().toStringUtf8()).isEqualTo(firstPage.json().toStringUtf8());
+  }
+
+  @Test
+  void readsLargeArrayWithoutAnObjectPerElement() throws IOException {
+    assertTextIsReadable(DataType.ofArray(DataType.BIGINT), Collections.nCopies(200_000, 7L));
+  }
+
+  @Test
+  void escapesTextOfNestedValues() throws IOException {
+    assertTextIsReadable(
+        new DataType(
+            TypeKind.MAP,
+            0,
+            0,
+            List.of(
+                new Field("key", DataType.VARCHAR),
+                new Field("value", DataType.ofArray(DataType.VARCHAR)))),
+        Map.of(
+            "\"\\\n\0", Arrays.asList(null, "", "a\uD83D\uDE00".repeat(20_000)), "b", List.of()));
+  }
+
+  private static void assertTextIsReadable(DataType type, Object value) throws IOException {
+    Column column = ColumnValues.createConstant(type, value, 1);
+    ByteString json =
+        createReader(64, ResultFile.encode(List.of(new RowBatch(1, column, column))))
+            .readPage(JOB, 0, List.of(new Field("a", type), new Field("b", type)), "0-0")
+            .json();
+
+    String expectedText = ColumnValues.getText(type, column, 0);
+    assertThat(ApiJson.decode(json.toByteArray(), ResultPage.class).rows().getFirst())
+        .containsExactly(expectedText, expectedText);
   }
 
   private static byte[] encodeText(int rowCount, int valueLength) {
