@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -102,7 +103,7 @@ final class OperatorMatcher {
     // Another order may be an edit that gives one operator the former filter of another.
     for (int index = 0; index < newGroup.size(); index++) {
       String id = newGroup.get(index).getOperatorId();
-      if (!oldGroup.get(index).equals(matchesByNewId.get(id))) {
+      if (!Objects.equals(oldGroup.get(index), matchesByNewId.get(id))) {
         matchesByNewId.remove(id);
       }
     }
