@@ -15,7 +15,17 @@ final class SuspectTimeout {
   private static final long HOLD_MILLIS = 60_000;
   private static final int SILENCE_FACTOR = 2;
 
-  private record Sample(String workerId, long silenceMillis, long timeMillis) {}
+  private record Sample(String workerId, long silenceMillis, long timeMillis) {
+    long getStartMillis() {
+      return timeMillis - silenceMillis;
+    }
+
+    /** Silences that start together or end together are attributed to one fault. */
+    boolean hasSameCause(Sample other) {
+      return Math.abs(getStartMillis() - other.getStartMillis()) < MIN_SAMPLE_INTERVAL_MILLIS
+          || Math.abs(timeMillis - other.timeMillis) < MIN_SAMPLE_INTERVAL_MILLIS;
+    }
+  }
 
   private final MembershipSettings settings;
   private final Deque<Sample> samples = new ArrayDeque<>();
@@ -34,9 +44,9 @@ final class SuspectTimeout {
     samples.removeIf(
         sample ->
             nowMillis - sample.timeMillis() > WINDOW_MILLIS || sample.workerId().equals(workerId));
-    if (samples.isEmpty()
-        || nowMillis - samples.getLast().timeMillis() >= MIN_SAMPLE_INTERVAL_MILLIS) {
-      samples.addLast(new Sample(workerId, silenceMillis, nowMillis));
+    Sample newSample = new Sample(workerId, silenceMillis, nowMillis);
+    if (samples.stream().noneMatch(newSample::hasSameCause)) {
+      samples.addLast(newSample);
     }
     if (samples.size() >= MIN_SAMPLE_COUNT) {
       long maxSilenceMillis =

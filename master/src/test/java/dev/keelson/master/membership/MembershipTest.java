@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -62,6 +63,20 @@ class MembershipTest {
 
       assertThat(listSuspectIndexes()).containsExactly(9);
     }
+  }
+
+  @Test
+  void keepsTheTimeoutAfterOnePauseWhoseWorkersResumeAtDifferentTimes() {
+    Set<Integer> pausedIndexes = new HashSet<>(Set.of(0, 1, 2, 3, 4, 5, 6));
+    advanceTime(15_000, pausedIndexes);
+    for (int index = 0; index < 7; index++) {
+      pausedIndexes.remove(index);
+      advanceTime(900, pausedIndexes);
+    }
+
+    advanceTime(3_100, Set.of(9));
+
+    assertThat(listSuspectIndexes()).containsExactly(9);
   }
 
   @Test
