@@ -37,6 +37,15 @@ final class RestartPolicy {
   /** Of worker crashes with no progress between them. */
   private static final int MAX_CRASH_COUNT = 5;
 
+  /**
+   * The restart after the second crash waits until this long after the first. Each further crash
+   * quadruples the time, so that one fault that kills workers over several seconds cannot reach
+   * {@link #MAX_CRASH_COUNT}.
+   */
+  private static final long MIN_CRASH_BACKOFF_MILLIS = 1000;
+
+  private static final long MAX_CRASH_BACKOFF_MILLIS = 16_000;
+
   private static final long MIN_RESTART_DELAY_MILLIS = 50;
   private static final long MAX_RESTART_DELAY_MILLIS = 3000;
 
@@ -56,6 +65,7 @@ final class RestartPolicy {
   private final Set<String> silencedWorkerIds = new LinkedHashSet<>();
   private int relocationCountSinceProgress;
   private int crashCount;
+  private long crashBackoffStartMillis;
   private long outageStartMillis = Long.MAX_VALUE;
   private int restartCountSinceProgress;
   private long diskFailureStartMillis = Long.MAX_VALUE;
@@ -159,7 +169,15 @@ final class RestartPolicy {
     int doublingCount =
         Math.max(restartCountSinceProgress++, isOutageRestart ? outageRestartCount++ : 0);
     isOutageRestart = false;
-    return computeBackoff(MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, doublingCount);
+    long delayMillis =
+        computeBackoff(MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, doublingCount);
+    if (crashCount < 2) {
+      crashBackoffStartMillis = nowMillis;
+      return delayMillis;
+    }
+    long crashBackoffMillis =
+        computeBackoff(MIN_CRASH_BACKOFF_MILLIS, MAX_CRASH_BACKOFF_MILLIS, 2 * (crashCount - 2));
+    return Math.max(delayMillis, crashBackoffStartMillis + crashBackoffMillis - nowMillis);
   }
 
   /**

@@ -106,6 +106,21 @@ final class StreamRestartTest {
     assertRecovery();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 800, 1_500})
+  void survivesStaggeredCrashesOfMostWorkers(int crashIntervalMillis) {
+    cluster = new SimulatedStreamCluster(1, 12, 24);
+    reachSteadyState();
+    cluster.workers.forEach(worker -> worker.restoreDelayMillis = 2_000);
+
+    for (SimulatedStreamWorker worker : cluster.workers.subList(0, 10)) {
+      cluster.killWorker(worker, 600_000);
+      cluster.runFor(crashIntervalMillis);
+    }
+
+    assertRecovery();
+  }
+
   @Test
   void failsJobThatSilencesItsWorkers() {
     cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
