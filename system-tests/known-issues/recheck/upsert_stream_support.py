@@ -1,0 +1,1 @@
+../publish/upsert_stream_support.py

@@ -1,0 +1,1 @@
+../recheck/upgrade_support.py
