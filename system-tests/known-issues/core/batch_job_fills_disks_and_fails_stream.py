@@ -14,7 +14,7 @@ WORKER_COUNT = 3
 def check_behavior(directory, is_control):
     disk_sizes = {f"w{index}": "64m" for index in range(WORKER_COUNT)}
     with (Cluster(directory, WORKER_COUNT, master_count=1, slot_count=2, worker_memory="512m", disk_sizes=disk_sizes) as cluster,
-          EventWriter(directory) as writer):
+          EventWriter(directory)):
         stream_job_id = cluster.submit_job(COUNTING_SCRIPT)
         require_value(wait_until(lambda: count_visible_events(directory) > 1000, 90, 0.5), "the stream job publishes")
         script = f"""CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '{4_000_000 if is_control else 40_000_000}');

@@ -3,7 +3,8 @@
 The thresholds 100 and 500 become 500 and 1000. With --control, they become 100 and 1000.
 """
 
-from upgrade_support import IS_CONTROL, SETTINGS, read_rows, run_check, submit_stream, support, wait_for_checkpoints
+from node_support import IS_CONTROL, run_check, support
+from upgrade_support import SETTINGS, read_rows, submit_stream, wait_for_checkpoints
 
 
 def format_script(*thresholds):

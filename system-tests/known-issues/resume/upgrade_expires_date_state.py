@@ -4,7 +4,8 @@ The source now converts days to microseconds, but the stored plan still reads th
 With --control, both phases run KEELSON. SINK=append uses a table of final rows instead of a keyed table.
 """
 
-from upgrade_support import SETTINGS, os, read_rows, run_check, start_cluster, start_previous_release, submit_stream, support, wait_for_checkpoints
+from node_support import os, run_check, support
+from upgrade_support import SETTINGS, read_rows, start_cluster, start_previous_release, submit_stream, wait_for_checkpoints
 
 IS_KEYED = os.environ.get("SINK") != "append"
 SCRIPT = (SETTINGS + "SET 'stream.state.retention' = '30 d';" * IS_KEYED

@@ -6,7 +6,8 @@ With --control, both phases run KEELSON.
 
 import datetime
 
-from upgrade_support import SETTINGS, os, read_rows, run_check, start_cluster, start_previous_release, submit_stream, support, wait_for_checkpoints
+from node_support import os, run_check, support
+from upgrade_support import SETTINGS, read_rows, start_cluster, start_previous_release, submit_stream, wait_for_checkpoints
 
 DEPOT_COUNT = 2000
 SCRIPT = SETTINGS.replace("1 s", "400 ms") + support.declare_monitored_events(
