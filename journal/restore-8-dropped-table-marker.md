@@ -11,3 +11,6 @@ not see them. Sweeps delete those of dropped tables.
 
 **Test.** `PostgresCommitTest.leavesNoOidOfADroppedTableForADump` and
 `PostgresSinkTest.continuesFromEpochAndMarkerWithoutAttempt`.
+
+**Second cause.** A later run of the finder's script failed once. The sweep of the stopped job had created the marker table and its epoch row while `pg_restore` ran, so the restore
+skipped all markers. A sweep now does nothing until that table has its primary key (`PostgresCommitTest.sweepLeavesADatabaseThatIsBeingRestoredAlone`).

@@ -95,6 +95,17 @@ class PostgresCommitTest {
   }
 
   @Test
+  void sweepLeavesADatabaseThatIsBeingRestoredAlone() throws SQLException {
+    SinkCommitter committer = stageBatch("target", Mode.APPEND, 1).committer();
+
+    committer.deleteStagedData("job", List.of());
+
+    assertThat(
+            execute("SELECT relname FROM pg_class WHERE oid = to_regclass('keelson_commits_v1')"))
+        .isEmpty();
+  }
+
+  @Test
   void verifiesAndPublishesAGroupInOneTransaction() throws SQLException {
     execute(
         CREATE_TARGET

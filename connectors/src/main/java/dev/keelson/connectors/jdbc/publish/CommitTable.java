@@ -87,6 +87,13 @@ final class CommitTable {
     return true;
   }
 
+  /** Returns false until a restore, which adds the key after the rows, has filled the table. */
+  boolean hasPrimaryKey() throws SQLException {
+    return session.queryBoolean(
+        "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(?) AND contype = 'p')",
+        qualifiedName);
+  }
+
   /** Gives the sink's rows of an earlier release their current keys. They supersede any others. */
   void migrateEntries() throws SQLException {
     for (List<String> row :

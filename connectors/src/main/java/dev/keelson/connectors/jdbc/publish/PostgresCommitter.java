@@ -173,6 +173,17 @@ public final class PostgresCommitter implements SinkCommitter {
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     try {
+      // A table or a row that a sweep creates would make a running restore skip all markers.
+      if (!sink.database()
+          .runQuery(
+              "read the commit markers of " + sink.getTableIdentity(),
+              session ->
+                  new CommitTable(
+                          new TargetTable(
+                              session, TableName.resolveName(session, sink.tableName())))
+                      .hasPrimaryKey())) {
+        return;
+      }
       runTransaction(
           List.of(sink),
           (session, targets) -> {
