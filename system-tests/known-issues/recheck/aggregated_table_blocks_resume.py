@@ -5,7 +5,8 @@ TABLE=delta or TABLE=postgres: the job has retained rows, and loses them in a fa
 With --control, that attempt is left out.
 """
 
-from upgrade_support import IS_CONTROL, SETTINGS, json, os, print_step, read_rows, require_success, run_check, submit_stream, support, wait_for_checkpoints
+from node_support import IS_CONTROL, json, os, print_step, require_success, run_check, support
+from upgrade_support import SETTINGS, read_rows, submit_stream, wait_for_checkpoints
 
 TABLE = os.environ.get("TABLE", "file")
 

@@ -3,7 +3,8 @@
 SINK is keyed or append. DELAY is the watermark's delay in days.
 """
 
-from upgrade_support import SETTINGS, os, read_rows, run_check, start_cluster, start_previous_release, submit_stream, support, wait_for_checkpoints
+from node_support import os, run_check, support
+from upgrade_support import SETTINGS, read_rows, start_cluster, start_previous_release, submit_stream, wait_for_checkpoints
 
 IS_KEYED = os.environ.get("SINK") != "append"
 DELAY_DAYS = int(os.environ.get("DELAY", "1"))
