@@ -7,7 +7,8 @@
 **Cause.** The reader guessed where the directory gave no evidence.
 
 **Fix.** `CopyDetector` stops the job with both names, and `source.on-repeated-text` states the decision. Jobs whose producers write equal
-files now need `read`. A new file whose identical original is deleted within 60 s is still a move: the file operations are the same, so no
+files of 1 KiB or more now need `read`; files-1 has the rules for shorter ones.
+A new file whose identical original is deleted within 60 s is still a move: the file operations are the same, so no
 reader can tell them apart.
 
 **Test.** `DirectoryReaderTest.stopsAtRepeatedTextUntilPolicyIsSet`.

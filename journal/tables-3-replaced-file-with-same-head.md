@@ -7,8 +7,9 @@
 **Cause.** Under its old name, a file was identified by its first KiB and its length.
 
 **Fix.** `GrowthVerifier` compares the checksum of the text that was read, before a read and between its chunks. Rereading a large log at
-every scan would be quadratic, so a local file over 2 MiB that has kept its inode and has grown is verified by its last MiB. That misses
-only an earlier in-place edit of the same length. Local text is now read twice. A file that is deleted after it was listed as grown counts
+every scan would be quadratic, so a local file over 2 MiB that has kept its inode and has grown is verified by its last MiB at once, and
+whole at intervals that limit the reads to 10 MB/s. The position records a pending verification, so that it survives a restart.
+Local text is now read twice. A file that is deleted after it was listed as grown counts
 as partly read.
 
-**Test.** `DirectoryReaderTest.failsForReplacedFileWithSameHead`.
+**Test.** `DirectoryReaderTest.failsForReplacedFileWithSameHead` and `failsForEditFarBeforePositionOfGrowingFile`.

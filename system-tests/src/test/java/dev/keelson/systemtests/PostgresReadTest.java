@@ -239,8 +239,7 @@ class PostgresReadTest extends ServiceClusterFixture {
   private String declareEvents(String directoryName) throws IOException {
     return """
         SET 'execution.checkpointing.interval' = '500 ms';
-        CREATE TABLE events (id INT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms',
-          'source.on-repeated-text' = 'read');
+        CREATE TABLE events (id INT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
         """
         .formatted(Files.createDirectories(directory.resolve(directoryName)));
   }

@@ -290,8 +290,7 @@ class PublisherTest extends ServiceClusterFixture {
             + """
         SET 'execution.checkpointing.interval' = '200 ms';
         CREATE TABLE events (depot VARCHAR, weight INT) WITH (
-          'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms',
-          'source.on-repeated-text' = 'read');
+          'connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
         INSERT INTO items SELECT depot FROM events WHERE weight IS NULL
         """
                 .formatted(directory.resolve(name));

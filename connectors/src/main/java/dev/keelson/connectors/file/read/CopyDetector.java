@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +32,23 @@ final class CopyDetector {
   /** How long a copy waits for its original's deletion, or a partial copy for more text. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
 
-  /** The timeout for a short file with an unrelated name, if repeated text is declared as input. */
+  /** The timeout for a short file that is probably new input. It covers a rename on S3. */
   private static final Duration SHORT_COPY_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[a-zA-Z]+)+$");
-
-  /** {@code wasOriginalPresent} tells whether the original's deletion completes a move. */
+  /**
+   * A file that waits as a possible copy.
+   *
+   * @param wasOriginalPresent whether the original's deletion completes a move
+   * @param wasEqual whether a scan has found the file with exactly the original's text
+   */
   private record Copy(
       ObjectMetadata file,
       String key,
       FilePosition original,
       Comparison comparison,
       long startMillis,
-      boolean wasOriginalPresent) {}
+      boolean wasOriginalPresent,
+      boolean wasEqual) {}
 
   private final MonitoredPath directory;
   private final FilePositions positions;
@@ -67,22 +70,19 @@ final class CopyDetector {
   /**
    * Returns whether {@code file} continues the position {@code key}, whose file is not in the
    * listing.
-   *
-   * @param matchCount the number of known files that begin like {@code file}
    */
-  boolean isMovedFile(String name, ObjectMetadata file, String key, int matchCount) {
+  boolean isMovedFile(String name, ObjectMetadata file, FileHead head, String key) {
     FilePosition position = positions.getPosition(key);
     Copy copy = copiesByName.get(name);
     boolean isRenamed = !name.equals(position.getName());
-    boolean hasSameStem = hasSameStem(name, position.getName());
+    boolean hasSameStem = FileNames.hasSameStem(name, position.getName());
     // Equal text alone is no evidence: a periodic export may repeat one that was deleted.
     boolean hasEvidence =
         position.getCompletedVersion().isEmpty()
             || hasSameTime(file, position)
+            || (isRenamed && hasSameIdentity(file, position))
             || (copy != null && copy.key.equals(key) && copy.wasOriginalPresent)
-            || (isRenamed
-                && mayBeMoving(position)
-                && getCopyTimeout(file, position, matchCount).isPositive())
+            || (isRenamed && mayBeMoving(position) && getCopyTimeout(name, head, key).isPositive())
             || (isRenamed && hasSameStem && position.getOffset() >= FileHead.MAX_LENGTH);
     if (!hasEvidence && !hasSameStem) {
       return false;
@@ -100,8 +100,9 @@ final class CopyDetector {
   Optional<FilePosition> findStartPosition(
       String name, ObjectMetadata file, FileHead head, long listingTimeMillis) {
     List<String> keys = positions.findKeys(head);
+    Map<String, Duration> timeoutsByKey = new HashMap<>();
     Function<String, Duration> timeouts =
-        key -> getCopyTimeout(file, positions.getPosition(key), keys.size());
+        key -> timeoutsByKey.computeIfAbsent(key, _ -> getCopyTimeout(name, head, key));
     List<String> candidates =
         Stream.concat(keys.stream(), positions.findLongerKeys(head).stream())
             .filter(
@@ -109,6 +110,7 @@ final class CopyDetector {
                     timeouts.apply(key).isPositive() && positions.getPosition(key).getOffset() > 0)
             .sorted(
                 Comparator.comparing(timeouts)
+                    .thenComparing(key -> !isNewInput(name, head, key))
                     .thenComparingLong(key -> positions.getPosition(key).getOffset())
                     .thenComparing(key -> mayBeMoving(positions.getPosition(key)))
                     .reversed())
@@ -121,14 +123,14 @@ final class CopyDetector {
         // The original of a complete copy cannot be deleted any more if it is already missing.
         Duration timeout =
             copy.comparison == Comparison.SHORTER
-                    || (copy.wasOriginalPresent && !extendsShortFile(copy))
+                    || (copy.wasOriginalPresent && !extendsShortFile(name, copy))
                 ? timeouts.apply(key)
                 : SHORT_COPY_TIMEOUT;
         if (listingTimeMillis - copy.startMillis <= timeout.toMillis()) {
           return Optional.empty();
         }
         return directory.repeatedTextPolicy() == RepeatedTextPolicy.FAIL
-                && repeatsOnlyHeader(name, head, copy, candidates)
+                && (isNewInput(name, head, key) || repeatsOnlyHeader(name, head, copy, candidates))
             ? Optional.of(start)
             : applyPolicy(copy, start);
       }
@@ -139,11 +141,12 @@ final class CopyDetector {
 
   /**
    * Returns whether {@code copy} has lines that its short original with an unrelated name lacks.
-   * Copying alone cannot produce it, so a much later deletion of the original is no sign of a move.
+   * Unless it was equal before, a much later deletion of the original is no sign of a move.
    */
-  private boolean extendsShortFile(Copy copy) {
+  private boolean extendsShortFile(String name, Copy copy) {
     return copy.comparison == Comparison.EXTENDED
-        && isShortAndUnrelated(copy.file, copy.original)
+        && !copy.wasEqual
+        && isShortAndUnrelated(name, copy.original)
         && isUnchanged(copy.original);
   }
 
@@ -155,7 +158,7 @@ final class CopyDetector {
       String name, FileHead head, Copy copy, List<String> candidateKeys) {
     List<FilePosition> candidates = candidateKeys.stream().map(positions::getPosition).toList();
     return head.hasSingleLineBefore(copy.original.getOffset())
-        && candidates.stream().noneMatch(other -> hasSameStem(name, other.getName()))
+        && candidates.stream().noneMatch(other -> FileNames.hasSameStem(name, other.getName()))
         && (copy.comparison != Comparison.EQUAL
             || candidates.stream()
                 .anyMatch(other -> other.getOffset() > copy.original.getOffset()));
@@ -201,7 +204,10 @@ final class CopyDetector {
     boolean wasOriginalPresent =
         previous.filter(Copy::wasOriginalPresent).isPresent()
             || (mayBeMoving(original) && !name.equals(original.getName()));
-    return Optional.of(new Copy(file, key, original, comparison, startMillis, wasOriginalPresent));
+    boolean wasEqual =
+        comparison == Comparison.EQUAL || previous.filter(Copy::wasEqual).isPresent();
+    return Optional.of(
+        new Copy(file, key, original, comparison, startMillis, wasOriginalPresent, wasEqual));
   }
 
   private boolean mayBePartialCopy(
@@ -212,7 +218,7 @@ final class CopyDetector {
       // Only the checksums of the head are left, and many files may share their first line.
       return mayBeMoving(original)
           || head.matchesPosition(original)
-          || hasSameStem(name, original.getName())
+          || FileNames.hasSameStem(name, original.getName())
           || (original.getPrefixChecksumsCount() > 0 && !head.listPrefixChecksums().isEmpty());
     }
     Prefix text = ContentChecksums.readPrefix(directory, file, Prefix.EMPTY, Long.MAX_VALUE);
@@ -253,30 +259,70 @@ final class CopyDetector {
     }
   }
 
-  /**
-   * Returns for how long {@code file} waits as a possible copy of {@code original}. Where repeated
-   * text is input, short files are often equal by chance, especially once their text has repeated.
-   */
-  private Duration getCopyTimeout(ObjectMetadata file, FilePosition original, int matchCount) {
-    if (directory.repeatedTextPolicy() != RepeatedTextPolicy.READ
-        || !isShortAndUnrelated(file, original)) {
+  /** Returns for how long a file waits as a possible copy of the position {@code key}. */
+  private Duration getCopyTimeout(String name, FileHead head, String key) {
+    FilePosition original = positions.getPosition(key);
+    RepeatedTextPolicy policy = directory.repeatedTextPolicy();
+    if (policy == RepeatedTextPolicy.SKIP || !isShortAndUnrelated(name, original)) {
       return COPY_TIMEOUT;
     }
-    return matchCount <= 1 ? SHORT_COPY_TIMEOUT : Duration.ZERO;
+    if (isRecurringText(name, head, key)) {
+      return Duration.ZERO;
+    }
+    return policy == RepeatedTextPolicy.READ || FileNames.isSameSeries(name, original.getName())
+        ? SHORT_COPY_TIMEOUT
+        : COPY_TIMEOUT;
   }
 
-  private static boolean isShortAndUnrelated(ObjectMetadata file, FilePosition original) {
+  /**
+   * Returns whether a file that is no move of the position {@code key} is new input without a
+   * decision by the user. Producers often repeat a short text, and give each file a name of its
+   * own.
+   */
+  private boolean isNewInput(String name, FileHead head, String key) {
+    FilePosition original = positions.getPosition(key);
+    return FileNames.isSameSeries(name, original.getName())
+        ? Math.min(head.getLength(), original.getOffset()) < FileHead.MAX_LENGTH
+        : isShortAndUnrelated(name, original) && head.getLength() == original.getOffset();
+  }
+
+  /**
+   * Returns whether a third file has the text of the position {@code key} too. A move makes only
+   * one copy, so a producer repeats that text.
+   */
+  private boolean isRecurringText(String name, FileHead head, String key) {
+    FilePosition original = positions.getPosition(key);
+    boolean isSingleLine =
+        original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset());
+    return positions.hasOtherWithFirstLine(
+            key,
+            other ->
+                isSingleLine
+                    || (other.getOffset() == original.getOffset()
+                        && other.getHeadChecksum() == original.getHeadChecksum()))
+        || copiesByName.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().key.equals(key)
+                        && entry.getValue().comparison == Comparison.EQUAL
+                        && !entry.getKey().equals(name)
+                        && !FileNames.isDerivedFrom(entry.getKey(), original.getName())
+                        && !FileNames.isDerivedFrom(entry.getKey(), name)
+                        && !FileNames.isDerivedFrom(name, entry.getKey()));
+  }
+
+  private static boolean isShortAndUnrelated(String name, FilePosition original) {
     return original.getOffset() < FileHead.MAX_LENGTH
-        && !hasSameStem(
-            ObjectUris.getFileName(file.uri()), ObjectUris.getFileName(original.getName()));
+        && !FileNames.isDerivedFrom(name, original.getName());
   }
 
   private static boolean mayBeMoving(FilePosition position) {
     return !position.hasMissingSinceMillis() || position.getRemainingMoveListingCount() > 0;
   }
 
-  private static boolean hasSameStem(String name, String originalName) {
-    return (name + ".").startsWith(EXTENSIONS.matcher(originalName).replaceFirst("") + ".");
+  private static boolean hasSameIdentity(ObjectMetadata file, FilePosition position) {
+    return !position.getIdentity().isEmpty()
+        && position.getIdentity().equals(FilePositions.readIdentity(file));
   }
 
   /**

@@ -69,7 +69,7 @@ public final class DirectoryScanner implements AutoCloseable {
     this.directory = directory;
     this.clock = clock;
     positions = new FilePositions(readerIndex, readerCount, checkpoint, this::queueEvent);
-    verifier = new GrowthVerifier(directory);
+    verifier = new GrowthVerifier(directory, clock);
     sparkLog = new SparkCommitLog(directory.store(), directory.uri());
     matcher = new FileMatcher(directory, positions, verifier, this::queueEvent, clock);
     thread = Thread.ofPlatform().daemon().name("directory-scanner").start(this::scanRepeatedly);
@@ -192,6 +192,7 @@ public final class DirectoryScanner implements AutoCloseable {
     if (position == null) {
       return;
     }
+    String identity = FilePositions.readIdentity(file);
     try (TextInput input =
         directory
             .files()
@@ -200,7 +201,7 @@ public final class DirectoryScanner implements AutoCloseable {
           unread.key().orElseGet(FilePositions::createKey),
           file,
           input,
-          head.applyToPosition(position).clearCompletedVersion());
+          head.applyToPosition(position).clearCompletedVersion().setIdentity(identity));
     }
   }
 

@@ -77,6 +77,11 @@ final class FileHead {
         && new String(text, lineEnd, end - lineEnd, UTF_8).isBlank();
   }
 
+  /** Returns the length of the file's text, up to {@link #MAX_LENGTH}. */
+  int getLength() {
+    return text.length;
+  }
+
   int getFirstLineChecksum() {
     int end = findFirstLineEnd();
     while (end > 0 && Character.isWhitespace(text[end - 1])) {

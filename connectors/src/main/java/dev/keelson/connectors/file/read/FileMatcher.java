@@ -135,7 +135,8 @@ final class FileMatcher {
   private boolean matchByName(String key, ObjectMetadata file, List<UnreadFile> unreadFiles) {
     FilePosition position = positions.getPosition(key);
     if (position.hasFirstLineChecksum()
-        && position.getCompletedVersion().equals(FilePositions.getVersion(file))) {
+        && position.getCompletedVersion().equals(FilePositions.getVersion(file))
+        && !(position.getIsPartlyVerified() && verifier.isFullVerificationDue(key))) {
       return true;
     }
     AtomicBoolean isReplaced = new AtomicBoolean();
@@ -163,9 +164,8 @@ final class FileMatcher {
       positions.ignoreFile(name, file);
       return;
     }
-    List<String> keys = positions.findKeys(head);
-    for (String key : keys) {
-      if (absentKeys.contains(key) && copies.isMovedFile(name, file, key, keys.size())) {
+    for (String key : positions.findKeys(head)) {
+      if (absentKeys.contains(key) && copies.isMovedFile(name, file, head, key)) {
         absentKeys.remove(key);
         attachFile(key, name, file, head, unreadFiles);
         return;
@@ -188,6 +188,7 @@ final class FileMatcher {
     FilePosition.Builder builder =
         head.applyToPosition(position)
             .setName(name)
+            .setIsPartlyVerified(verifier.isPartlyVerified(key))
             .clearMissingSinceMillis()
             .clearRemainingMoveListingCount();
     if (directory.files().isSplittable(file) && file.length() > position.getOffset()) {

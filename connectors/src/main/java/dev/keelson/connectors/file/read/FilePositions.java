@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectMetadata;
 import java.time.Duration;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -95,6 +97,13 @@ final class FilePositions {
     return file.length() + ":" + file.version();
   }
 
+  /** Returns what a rename keeps and a copy does not, or an empty string for an S3 object. */
+  static String readIdentity(ObjectMetadata file) {
+    // A file system reuses the inode number of a deleted file at once.
+    Map<String, Object> attributes = LocalFiles.readUnixAttributes(file.uri(), "ino,creationTime");
+    return attributes.isEmpty() ? "" : attributes.get("ino") + ":" + attributes.get("creationTime");
+  }
+
   /** Returns a key that no other file has, also in another reader. */
   static String createKey() {
     return "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -127,6 +136,16 @@ final class FilePositions {
     return keysByFirstLine.get(head.getFirstLineChecksum()).stream()
         .filter(key -> head.mayBeStartOf(getPosition(key)))
         .toList();
+  }
+
+  /**
+   * Returns whether another position with the first line of {@code key} meets {@code condition}.
+   */
+  boolean hasOtherWithFirstLine(String key, Predicate<FilePosition> condition) {
+    FilePosition position = getPosition(key);
+    return position.hasFirstLineChecksum()
+        && keysByFirstLine.get(position.getFirstLineChecksum()).stream()
+            .anyMatch(otherKey -> !otherKey.equals(key) && condition.test(getPosition(otherKey)));
   }
 
   /** Skips this version of the file in later listings. */

@@ -25,7 +25,9 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -175,7 +177,6 @@ final class DirectoryReaderTest {
 
   @Test
   void readsRepeatedShortTextAtOnceWhileOldFilesAreDeleted() throws IOException {
-    repeatedTextPolicy = RepeatedTextPolicy.READ;
     startReaders(2);
     for (int index = 0; index < 12; index++) {
       Path file = Files.writeString(outsideDirectory.resolve("next"), "{\"id\":1}\n");
@@ -449,6 +450,112 @@ final class DirectoryReaderTest {
     appendEvents(directory.resolve(name), 1);
     waitForScans();
     assertThat(ids).hasSize(expectedCount + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "00009.json,00010.json,2001",
+    "day=2027-01-08/part-0.json,day=2027-01-09/part-0.json,2001",
+    "3f2b8c1e-abcd-4e0f-9a7b-5d6c7e8f9a0b.json,7c9e6679-7425-40de-beef-e07fc1f90ae7.json,2001",
+    "monday.json,tuesday.json,60001"
+  })
+  void readsEqualShortFileByDefault(String firstName, String secondName, long delayMillis) {
+    writeAtomically(firstName, "{\"id\":1}\n{\"id\":2}\n");
+    startReaders(1);
+    writeAtomically(secondName, "{\"id\":1}\n{\"id\":2}\n");
+    waitForScans();
+    nowMillis.addAndGet(delayMillis - 1);
+    waitForScans();
+    assertThat(ids).hasSize(2);
+    nowMillis.incrementAndGet();
+    waitForScans();
+    assertThat(ids).hasSize(4);
+
+    writeAtomically("third.json", "{\"id\":1}\n{\"id\":2}\n");
+    waitForScans();
+    assertThat(ids).containsExactly(1L, 2L, 1L, 2L, 1L, 2L);
+  }
+
+  @Test
+  void readsThreeEqualShortFilesAtOnce() {
+    List.of("a.json", "b.json", "c.json").forEach(name -> writeAtomically(name, "{\"id\":1}\n"));
+    startReaders(2);
+    waitForScans();
+    assertThat(ids).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void readsNumberedFilesThatRepeatOneEvent() {
+    startReaders(1);
+    for (int lineCount : List.of(3, 2, 500, 4)) {
+      writeAtomically(lineCount + ".json", "{\"id\":1}\n".repeat(lineCount));
+      advanceClock();
+    }
+    assertThat(ids).hasSize(509);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.json.bak", "archive/1.json"})
+  void stopsAtShortCopyWithNameOfOriginal(String name) {
+    writeAtomically("1.json", "{\"id\":1}\n");
+    writeAtomically("2.json", "{\"id\":1}\n");
+    startReaders(1);
+    advanceClock();
+    writeAtomically(name, "{\"id\":1}\n");
+    assertThatThrownBy(this::advanceClock).hasMessageContaining(name + " repeats text");
+    assertThat(ids).hasSize(2);
+  }
+
+  @Test
+  void continuesRenamedAndGrownFileWhoseTextHasRepeated() throws IOException {
+    writeAtomically("open-1.json", "{\"id\":-1}\n");
+    writeAtomically("open-2.json", "{\"id\":-1}\n");
+    startReaders(1);
+    advanceClock();
+    stopReaders();
+    Files.move(appendEvents(directory.resolve("open-2.json"), 1), directory.resolve("closed.json"));
+    Files.delete(directory.resolve("open-1.json"));
+    writeAtomically("open-3.json", "{\"id\":-1}\n{\"id\":7}\n");
+    startReaders(1);
+    advanceClock();
+    assertThat(ids).containsExactly(-1L, -1L, 0L, -1L, 7L);
+  }
+
+  @Test
+  void continuesOneLineCopyThatGrowsBeforeDeletionOfOriginal() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 1);
+    startReaders(1);
+    writeAtomically("b.json", Files.readString(file));
+    waitForScans();
+    appendEvents(directory.resolve("b.json"), 1);
+    waitForScans();
+    nowMillis.addAndGet(20_000);
+    waitForScans();
+    Files.delete(file);
+    advanceClock();
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void failsForEditFarBeforePositionOfGrowingFile() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 300_000);
+    startReaders(1);
+    appendEvents(file, 1);
+    waitForScans();
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      int offset = Files.readString(file).indexOf(":500}");
+      // No listing may show the edit without the appended line.
+      afterNextListing.set(
+          () -> {
+            try {
+              channel.write(UTF_8.encode(":-50}"), offset);
+              channel.write(UTF_8.encode("{\"id\":-1}\n"), channel.size());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+      assertThatThrownBy(this::advanceClock).hasMessageContaining("a.json was replaced");
+    }
   }
 
   @Test
