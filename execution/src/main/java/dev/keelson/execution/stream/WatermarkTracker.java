@@ -42,8 +42,8 @@ public final class WatermarkTracker {
   private static final long MIN_CLOCK_STEP_MILLIS = 500;
 
   private static final class Partition {
-    /** The latest event time that is not ahead of the clock. */
-    long maxTimeMicros = NO_TIME;
+    /** Gets the event times that are not ahead of the clock. */
+    final EventTimeOutliers outliers;
 
     /** The event times that were ahead of the clock since the last event that was not. */
     final DeferredEventTimes deferredTimes = new DeferredEventTimes();
@@ -61,7 +61,8 @@ public final class WatermarkTracker {
     /** The last time at which the partition was seen to be writable and empty. */
     long emptyTimeMillis = NO_TIME;
 
-    Partition(long activeTimeMillis) {
+    Partition(long activeTimeMillis, EventTimeOutliers outliers) {
+      this.outliers = outliers;
       this.activeTimeMillis = activeTimeMillis;
     }
 
@@ -76,7 +77,7 @@ public final class WatermarkTracker {
         long timeMicros = times.getLong(rowIndex);
         lastTimeMicros = timeMicros;
         if (timeMicros <= clockMicros) {
-          maxTimeMicros = Math.max(maxTimeMicros, timeMicros);
+          outliers.addTime(timeMicros);
           hasPlausibleTime = true;
           maxDeferredMicros = NO_TIME;
         } else if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
@@ -120,7 +121,11 @@ public final class WatermarkTracker {
   }
 
   private long computeClockOffset(long nowMillis) {
-    return nowMillis - TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong());
+    return nowMillis - getMonotonicMillis();
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong());
   }
 
   /** Restarts the timers after a step of the wall clock, which would lengthen or shorten them. */
@@ -163,6 +168,7 @@ public final class WatermarkTracker {
       }
       Partition partition = getPartition(name);
       partition.activeTimeMillis = nowMillis;
+      partition.outliers.recordRead(getMonotonicMillis());
       partition.addEventTimes(
           times, start, end, toEventTimeMicros(nowMillis), source.getWatermarkDelayMicros());
     }
@@ -189,6 +195,11 @@ public final class WatermarkTracker {
                 partition.activeTimeMillis = nowMillis;
               }
             });
+    partitions.forEach(
+        (name, partition) ->
+            partition.outliers.recordState(
+                status.partitions().getOrDefault(name, PartitionState.CAUGHT_UP),
+                getMonotonicMillis()));
     isIdlenessOutdated =
         status.discoveryTimeMillis() < nowMillis - IDLE_DISCOVERY_INTERVAL_MILLIS
             && partitions.values().stream().anyMatch(partition -> isIdle(partition, nowMillis));
@@ -223,15 +234,16 @@ public final class WatermarkTracker {
     long clockMicros = toEventTimeMicros(nowMillis);
     partitions.forEach(
         (name, partition) -> {
-          partition.maxTimeMicros =
-              Math.max(
-                  partition.maxTimeMicros,
-                  partition.deferredTimes.removeReachedTimes(clockMicros).orElse(NO_TIME));
-          if (partition.maxTimeMicros == NO_TIME
+          partition
+              .deferredTimes
+              .removeReachedTimes(clockMicros)
+              .ifPresent(partition.outliers::confirmTime);
+          long maxTimeMicros = partition.outliers.getConfirmedMicros();
+          if (maxTimeMicros == NO_TIME
               || status.partitions().get(name) == PartitionState.BEHIND_UNORDERED) {
             return;
           }
-          long watermarkMicros = partition.maxTimeMicros - source.getWatermarkDelayMicros();
+          long watermarkMicros = maxTimeMicros - source.getWatermarkDelayMicros();
           if (watermarkMicros > partition.sampledWatermarkMicros) {
             partition.sampledWatermarkMicros = watermarkMicros;
             sampleTimeMillis = nowMillis;
@@ -261,11 +273,15 @@ public final class WatermarkTracker {
           if (partition.watermarkMicros != NO_TIME) {
             entry.setWatermarkMicros(partition.watermarkMicros);
           }
-          if (partition.maxTimeMicros != NO_TIME
-              && partition.maxTimeMicros - source.getWatermarkDelayMicros()
-                  > partition.watermarkMicros) {
-            entry.getPendingTimesBuilder().setUnconfirmedMicros(partition.maxTimeMicros);
+          long maxTimeMicros = partition.outliers.getConfirmedMicros();
+          if (maxTimeMicros != NO_TIME
+              && maxTimeMicros - source.getWatermarkDelayMicros() > partition.watermarkMicros) {
+            entry.getPendingTimesBuilder().setUnconfirmedMicros(maxTimeMicros);
           }
+          partition
+              .outliers
+              .findWithheldTime()
+              .ifPresent(micros -> entry.getPendingTimesBuilder().setOutlierMicros(micros));
           partition
               .deferredTimes
               .findLatestTime()
@@ -294,13 +310,19 @@ public final class WatermarkTracker {
   }
 
   private Partition createPartition(String name) {
-    Partition partition = new Partition(clock.millis());
+    Partition partition =
+        new Partition(
+            clock.millis(),
+            new EventTimeOutliers(source.getWatermarkDelayMicros(), getMonotonicMillis()));
     PendingEventTimes times =
         restoredTimes.getOrDefault(name, PendingEventTimes.getDefaultInstance());
     long clockMicros = getClockMicros();
     // A resume can lower the clock skew.
     if (times.hasUnconfirmedMicros() && times.getUnconfirmedMicros() <= clockMicros) {
-      partition.maxTimeMicros = times.getUnconfirmedMicros();
+      partition.outliers.confirmTime(times.getUnconfirmedMicros());
+    }
+    if (times.hasOutlierMicros() && times.getOutlierMicros() <= clockMicros) {
+      partition.outliers.restoreOutlier(times.getOutlierMicros());
     }
     if (times.hasDeferredMicros()) {
       partition.deferredTimes.addTime(times.getDeferredMicros(), clockMicros);

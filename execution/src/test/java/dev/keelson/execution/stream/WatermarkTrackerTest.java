@@ -83,6 +83,62 @@ final class WatermarkTrackerTest {
   }
 
   @Test
+  void ignoresFastClockInReplay() {
+    nowSeconds = 10_000;
+    addEvents(100, 1900, 101, 1901);
+    recordStatus(PartitionState.BEHIND);
+    assertThat(getWatermarkSeconds()).isEqualTo(99);
+
+    addLiveEvents(102, 110);
+    nowSeconds += 600;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(108);
+  }
+
+  @Test
+  void ignoresFastClockAmongLiveEventsWestOfUtc() {
+    nowSeconds = 18_000;
+    addLiveEvents(0, 60);
+    addEvents(3660);
+    recordStatus(PartitionState.CAUGHT_UP);
+    addLiveEvents(61, 62);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(60);
+  }
+
+  @Test
+  void followsGapAtOnceInQuietPartitionOrWithSecondEvent() {
+    nowSeconds = 18_000;
+    addEvents(0, 1000);
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(998);
+
+    addLiveEvents(1000, 1060);
+    addEvents(5000, 4990);
+    recordStatus(PartitionState.BEHIND);
+    assertThat(getWatermarkSeconds()).isEqualTo(4998);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsOutlierAtEndOfInputAlsoAfterRestart(boolean isLastEvent) {
+    addLiveEvents(0, 60);
+    addEvents(isLastEvent ? new long[] {61, 900} : new long[] {900, 61});
+    PartitionProgress progress = recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(59);
+
+    tracker = createTracker(0);
+    tracker.restorePendingTimes(
+        PartitionWatermarks.newBuilder()
+            .putPendingTimes(PARTITION, progress.getPendingTimes())
+            .build());
+    recordStatus(PartitionState.CAUGHT_UP);
+    nowSeconds += 5;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+  }
+
+  @Test
   void countsNoIdleTimeAfterTheLastObservation() {
     recordStatus(PartitionState.CAUGHT_UP);
     nowSeconds += 600;
@@ -194,6 +250,15 @@ final class WatermarkTrackerTest {
             .build(),
         () -> Instant.ofEpochSecond(nowSeconds),
         () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
+  }
+
+  /** Adds one event per second of the clock. */
+  private void addLiveEvents(long firstSeconds, long lastSeconds) {
+    for (long timeSeconds = firstSeconds; timeSeconds <= lastSeconds; timeSeconds++) {
+      nowSeconds++;
+      addEvents(timeSeconds);
+      recordStatus(PartitionState.CAUGHT_UP);
+    }
   }
 
   private void addEvents(long... timesSeconds) {
