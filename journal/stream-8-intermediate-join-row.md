@@ -9,7 +9,7 @@ deletion.
 
 **Fix.** After a data error, `ChangeProjection` holds its input until the barrier and evaluates only the net changes. A join of changing
 rows whose own condition can fail always gets net changes, deletions first (`NetChangeJoin`), which moves its work to the barrier. Both
-apply to stored plans. An aggregate that overflows only on intermediate rows, in a checkpoint of over 16,384 changes per task, can still
-fail.
+apply to stored plans. An aggregate or a window function is also evaluated after every 16,384 changes, and could overflow on those intermediate rows. It now
+computes its result before it emits or stores anything. After a data error it holds its input on disk (`DeferredChanges`), and applies all changes of a key together at the barrier.
 
-**Test.** `StreamCorrectionTest.intermediateJoinRowFailsNoExpression` and `failsOnRowThatExistsAtBarrier`.
+**Test.** `StreamCorrectionTest.intermediateJoinRowFailsNoExpression`, `sumOverflowsOnlyOnRowsThatExistAtBarrier` and `failsOnRowThatExistsAtBarrier`.

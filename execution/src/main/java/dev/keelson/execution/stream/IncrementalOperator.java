@@ -1,7 +1,10 @@
 package dev.keelson.execution.stream;
 
+import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It buffers changes and applies those of one input at a time: it reads the stored rows of the
  * changed keys, evaluates the body before and after the change, and emits the difference. A key
  * whose rows exceed memory is read in pieces, and the buffers spill.
+ *
+ * <p>The rows between two barriers may be in no result, so an aggregate that overflows on them must
+ * not fail the job. After such an error, the operator holds its input until the barrier.
  */
 final class IncrementalOperator implements Operator {
   /** Keeps the tables of one evaluation in the cache, and little work for the barrier. */
@@ -46,6 +52,12 @@ final class IncrementalOperator implements Operator {
       this.definition = definition;
       this.stored = stored;
     }
+
+    void addPendingBatch(RowBatch batch) {
+      pendingBatches.add(batch);
+      pendingRowCount += batch.getRowCount();
+      pendingBytes += batch.getRetainedBytes();
+    }
   }
 
   private final IncrementalNode node;
@@ -60,6 +72,9 @@ final class IncrementalOperator implements Operator {
   private final LongSupplier effectiveWatermarkMicros;
   private final OperatorState state;
   private final @Nullable ListSweeper sweeper;
+  private final boolean canDeferErrors;
+  private boolean isAtBarrier;
+  private @Nullable DeferredChanges deferredChanges;
 
   /**
    * That of the previous barrier. Upstream operators emit earlier changes during the flush for the
@@ -111,6 +126,10 @@ final class IncrementalOperator implements Operator {
                 state,
                 context)
             : null;
+    canDeferErrors =
+        inputs.size() == 1
+            && overflow == null
+            && body.hasNode(step -> step.hasAggregate() || step.hasWindow());
     sweeper =
         node.hasListExpiry()
             ? new ListSweeper(inputs.getFirst().stored, node.getListExpiry(), context)
@@ -124,10 +143,12 @@ final class IncrementalOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     state.recordInputTimes(inputIndex, batch);
+    if (deferredChanges != null) {
+      deferredChanges.addBatch(batch);
+      return;
+    }
     Input input = inputs.get(inputIndex);
-    input.pendingBatches.add(batch);
-    input.pendingRowCount += batch.getRowCount();
-    input.pendingBytes += batch.getRetainedBytes();
+    input.addPendingBatch(batch);
     if (input.pendingRowCount >= input.pendingRowLimit
         || !reservation.tryResize(getPendingBytes())) {
       applyChanges(input);
@@ -136,11 +157,51 @@ final class IncrementalOperator implements Operator {
 
   @Override
   public void flushOutput() {
+    isAtBarrier = true;
+    applyDeferredChanges();
     inputs.reversed().forEach(this::applyChanges);
+    isAtBarrier = false;
     if (sweeper != null && effectiveWatermarkMicros.getAsLong() > appliedWatermarkMicros) {
       sweeper.sweepLists(effectiveWatermarkMicros.getAsLong());
     }
     appliedWatermarkMicros = effectiveWatermarkMicros.getAsLong();
+  }
+
+  private void deferChanges(Input input, List<RowBatch> insertions, List<RowBatch> deletions) {
+    boolean isChanging = input.definition.getIsChanging();
+    if (deferredChanges == null) {
+      List<DataType> types = input.stored.getTypes();
+      deferredChanges =
+          new DeferredChanges(
+              isChanging ? Changes.addWeightType(types) : types,
+              Ints.toArray(input.definition.getKeyColumnsList()),
+              context);
+    }
+    for (RowBatch rows : insertions) {
+      deferredChanges.addBatch(isChanging ? Changes.addWeights(rows, Changes.INSERTION) : rows);
+    }
+    for (RowBatch rows : deletions) {
+      deferredChanges.addBatch(Changes.addWeights(rows, Changes.DELETION));
+    }
+  }
+
+  private void applyDeferredChanges() {
+    if (deferredChanges == null) {
+      return;
+    }
+    Input input = inputs.getFirst();
+    try (DeferredChanges changes = deferredChanges) {
+      deferredChanges = null;
+      changes.emitGroups(
+          group -> {
+            group.emitRows(
+                batch -> {
+                  input.addPendingBatch(batch);
+                  reservation.resize(getPendingBytes());
+                });
+            applyChanges(input);
+          });
+    }
   }
 
   private long getPendingBytes() {
@@ -227,9 +288,22 @@ final class IncrementalOperator implements Operator {
         changed.appendChanges(RowSource.ofBatches(insertions), deletions);
         return OptionalLong.of(readRowCount);
       }
-      RowSource newRows =
-          computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
-      RowSource neededRows = emitDifference(rows, input, newRows, scope);
+      RowSource newRows;
+      RowSource newResult;
+      try {
+        newRows =
+            computeNewRows(input, rows.get(inputs.indexOf(input)), insertions, deletions, scope);
+        newResult = computeNewResult(rows, input, newRows, scope);
+      } catch (KeelsonException e) {
+        if (!canDeferErrors
+            || isAtBarrier
+            || e.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
+          throw e;
+        }
+        deferChanges(input, insertions, deletions);
+        return OptionalLong.of(readRowCount);
+      }
+      RowSource neededRows = emitDifference(rows, input, newRows, newResult, scope);
       if (deletions.isEmpty() && reducer == null && !storesBodyOutput()) {
         changed.appendChanges(RowSource.ofBatches(insertions), deletions);
       } else {
@@ -283,17 +357,31 @@ final class IncrementalOperator implements Operator {
     return reducedRows;
   }
 
+  /** Evaluates the body at once if an error could be deferred, and otherwise on each read. */
+  private RowSource computeNewResult(
+      List<RowSource> rows, Input input, RowSource newRows, SpillScope scope) {
+    List<RowSource> newInputs = new ArrayList<>(rows);
+    newInputs.set(inputs.indexOf(input), newRows);
+    if (!canDeferErrors || isAtBarrier) {
+      return consumer -> body.evaluateBody(newInputs, consumer);
+    }
+    RowBuffer result =
+        new RowBuffer(
+            node.getIsOutputChanging() ? Changes.removeWeightType(outputTypes) : outputTypes,
+            scope);
+    body.evaluateBody(newInputs, result);
+    return result;
+  }
+
   /** Returns the rows of {@code newRows} that later changes may need. */
   private RowSource emitDifference(
-      List<RowSource> rows, Input input, RowSource newRows, SpillScope scope) {
+      List<RowSource> rows, Input input, RowSource newRows, RowSource newResult, SpillScope scope) {
     ChangeBuffer difference = new ChangeBuffer(Changes.removeWeightType(outputTypes), scope);
     body.evaluateBody(rows, result -> difference.addRows(result, Changes.DELETION));
     boolean hasOldResult = !difference.isEmpty();
-    rows.set(inputs.indexOf(input), newRows);
     int[] inputColumns = IntStream.range(0, input.stored.getTypes().size()).toArray();
     RowBuffer outputRows = new RowBuffer(input.stored.getTypes(), scope);
-    body.evaluateBody(
-        rows,
+    newResult.emitRows(
         result -> {
           if (hasOldResult) {
             difference.addRows(result, Changes.INSERTION);
@@ -340,5 +428,8 @@ final class IncrementalOperator implements Operator {
   @Override
   public void close() {
     reservation.close();
+    if (deferredChanges != null) {
+      deferredChanges.close();
+    }
   }
 }
