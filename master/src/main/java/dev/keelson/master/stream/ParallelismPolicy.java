@@ -48,6 +48,11 @@ final class ParallelismPolicy {
     underloadStartMillis = nowMillis;
   }
 
+  /** Records that the tasks wait for a source or a sink, so their CPU use understates the load. */
+  void recordWait(long nowMillis) {
+    underloadStartMillis = nowMillis;
+  }
+
   /**
    * Takes a sample of the load, and returns whether a new execution should replace the current one.
    *

@@ -64,6 +64,8 @@ final class RestartPolicy {
   // The silent workers that the job has left since its last progress.
   private final Set<String> silencedWorkerIds = new LinkedHashSet<>();
   private int relocationCountSinceProgress;
+  private long firstRelocationMillis;
+  private long lastRelocationMillis;
   private int crashCount;
   private long crashBackoffStartMillis;
   private long outageStartMillis = Long.MAX_VALUE;
@@ -133,8 +135,11 @@ final class RestartPolicy {
     storageTimeoutCount++;
   }
 
-  void recordRelocation(String workerId, boolean mayBeCrash) {
-    relocationCountSinceProgress++;
+  void recordRelocation(String workerId, boolean mayBeCrash, long nowMillis) {
+    if (relocationCountSinceProgress++ == 0) {
+      firstRelocationMillis = nowMillis;
+    }
+    lastRelocationMillis = nowMillis;
     if (mayBeCrash) {
       silencedWorkerIds.add(workerId);
     }
@@ -142,7 +147,14 @@ final class RestartPolicy {
 
   /** Returns the job's failure if its tasks appear to silence the workers. */
   Optional<Failure> recordLoss(String workerId) {
-    return silencedWorkerIds.remove(workerId) ? recordCrash(workerId) : Optional.empty();
+    if (!silencedWorkerIds.remove(workerId)) {
+      return Optional.empty();
+    }
+    if (lastRelocationMillis - firstRelocationMillis < MAX_CRASH_BACKOFF_MILLIS) {
+      // One fault can silence several workers in this time, so they count as one crash.
+      silencedWorkerIds.clear();
+    }
+    return recordCrash(workerId);
   }
 
   /** Returns whether the execution is stable, which ends an outage. */

@@ -102,6 +102,10 @@ final class StreamJob {
 
   private long stopDeadlineMillis = Long.MAX_VALUE;
   private long finalCheckpointId = Long.MAX_VALUE;
+
+  /** The checkpoint after which the execution leaves a draining worker, or -1. */
+  private long drainCheckpointId = -1;
+
   private @Nullable Failure failure;
 
   private @Nullable String lastRestartCause;
@@ -283,6 +287,7 @@ final class StreamJob {
     }
     spareWarmer.cancelWarmUp();
     checkpoints.abortBarrier();
+    drainCheckpointId = -1;
     isThrottled = false;
   }
 
@@ -368,10 +373,13 @@ final class StreamJob {
     for (StreamPlacement.Slot slot : current.getPlacement().getSlotsList()) {
       Health health = workers.getHealth(slot);
       if (!requiresRestart(slot, health, nowMillis)) {
+        if (health == Health.DRAINING && workers.getUsableSlotCount() > 0) {
+          drainCheckpointId = checkpoints.getNextCheckpointId();
+        }
         continue;
       }
       if (health == Health.SUSPECT) {
-        restartPolicy.recordRelocation(slot.getWorkerId(), !checkpoints.isSinkBehind());
+        restartPolicy.recordRelocation(slot.getWorkerId(), !checkpoints.isSinkBehind(), nowMillis);
       } else if (!checkpoints.isSinkBehind()
           && (health == Health.DISCONNECTED || health == Health.RESTARTED)) {
         failure = restartPolicy.recordCrash(slot.getWorkerId()).orElse(null);
@@ -391,11 +399,17 @@ final class StreamJob {
       case SUSPECT ->
           durationMillis >= restartPolicy.getRelocationDelayMillis()
               && workers.getUsableSlotCount() > 0;
-      case DRAINING ->
-          (checkpoints.isIdle()
-                  || checkpoints.getCollectionMillis(nowMillis) >= DRAIN_TIMEOUT_MILLIS)
-              && workers.getUsableSlotCount() > 0;
+      case DRAINING -> isReadyToDrain(nowMillis) && workers.getUsableSlotCount() > 0;
     };
+  }
+
+  /** Without a checkpoint, the next execution would repeat up to half an interval of input. */
+  private boolean isReadyToDrain(long nowMillis) {
+    return checkpoints.isIdle()
+        ? state != State.RUNNING
+            || checkpoints.isSinkBehind()
+            || checkpoints.getCheckpoint().getCheckpointId() == drainCheckpointId
+        : checkpoints.getCollectionMillis(nowMillis) >= DRAIN_TIMEOUT_MILLIS;
   }
 
   private void advanceCheckpoint(Execution current, long nowMillis) {
@@ -414,7 +428,9 @@ final class StreamJob {
     }
     if (checkpoints.isIdle()
         && !checkpoints.isSinkBehind()
-        && (isStopping() || checkpoints.isBarrierDue(nowMillis))) {
+        && (isStopping()
+            || drainCheckpointId == checkpoints.getNextCheckpointId()
+            || checkpoints.isBarrierDue(nowMillis))) {
       checkpoints.startBarrier(nowMillis);
       broadcastCommand(current, createBarrierCommand());
       if (isStopping()) {
@@ -426,6 +442,9 @@ final class StreamJob {
       broadcastCommand(current, StreamCommand.newBuilder().setIsThrottled(isThrottled));
     }
     Optional<DecideCheckpoint> decision = checkpoints.completeCheckpoint(current, nowMillis);
+    if (isThrottled || (decision.isPresent() && describeWait().isPresent())) {
+      parallelismPolicy.recordWait(nowMillis);
+    }
     decision.ifPresent(actions);
     if (decision.isPresent() && !isStopping()) {
       checkPlacement(current, nowMillis);

@@ -353,6 +353,51 @@ final class StreamCoordinatorTest {
     assertThat(cluster.getStatus().restartCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsParallelismThroughOutage(boolean isSinkOutage) {
+    cluster.isOverloaded = true;
+    cluster.runFor(4 * ParallelismPolicy.GROWTH_DELAY_MILLIS);
+    cluster.isOverloaded = false;
+    long outageMillis = 3 * ParallelismPolicy.SHRINK_DELAY_MILLIS;
+    if (isSinkOutage) {
+      cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + outageMillis;
+    } else {
+      cluster.workers.forEach(worker -> worker.sourceOutageStartMillis = cluster.getTimeMillis());
+    }
+    cluster.runFor(outageMillis + 5000);
+
+    assertThat(cluster.getStatus().parallelism()).isEqualTo(6);
+  }
+
+  @Test
+  void takesCheckpointBeforeLeavingDrainingWorker() {
+    long checkpointId = cluster.getStatus().checkpointId() + 1;
+    while (cluster.getStatus().publishedCheckpointId() < checkpointId) {
+      cluster.runFor(1);
+    }
+    cluster.workers.forEach(worker -> worker.restoreDelayMillis = 10_000);
+    cluster.coordinator.setWorkerDraining("worker-0", true);
+    cluster.runFor(200);
+
+    assertThat(cluster.workers.getFirst().hasTasks()).isFalse();
+    assertThat(cluster.getStatus().checkpointId()).isEqualTo(checkpointId + 1);
+  }
+
+  @Test
+  void stopDuringRestartWaitsForDecidedCheckpoints() {
+    cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + 5000;
+    cluster.runFor(2000);
+    cluster.findBusyWorker().failTasks(ErrorCode.SERVICE_UNAVAILABLE, "");
+    cluster.runFor(10);
+    cluster.coordinator.requestStop(JOB_ID, cluster.getTimeMillis());
+    cluster.runFor(2000);
+    assertThat(cluster.endAction).isNull();
+
+    cluster.runFor(2000);
+    assertThat(cluster.endAction).isEqualTo(new StreamAction.StopJob(JOB_ID));
+  }
+
   @Test
   void retriesDataErrorOnce() {
     cluster.findBusyWorker().failTasks(ErrorCode.DIVISION_BY_ZERO, "");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.control.WorkerState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,25 @@ final class StreamRestartTest {
       cluster.killWorker(worker, 600_000);
       cluster.runFor(crashIntervalMillis);
     }
+
+    assertRecovery();
+  }
+
+  @Test
+  void survivesWorkersThatGoSilentOneAfterAnotherBeforeSlowRestore() {
+    cluster.workers.forEach(worker -> worker.restoreDelayMillis = 40_000);
+    List<String> silentWorkerIds = new ArrayList<>();
+    for (int count = 0; count < 5; count++) {
+      silentWorkerIds.add(cluster.getStatus().workerIds().getFirst());
+      cluster.coordinator.handleWorkerState(
+          silentWorkerIds.getLast(), WorkerState.SUSPECT, cluster.getTimeMillis());
+      cluster.runFor(3_000);
+    }
+    cluster.runFor(30_000);
+    silentWorkerIds.forEach(
+        workerId ->
+            cluster.coordinator.handleWorkerState(
+                workerId, WorkerState.LOST, cluster.getTimeMillis()));
 
     assertRecovery();
   }
