@@ -4,10 +4,13 @@
 
 **Symptom.** `totals JOIN depots` could not resume after a depot was added to a JSON file.
 
-**Cause.** Every inner join before a keyed sink retained its table, but plain files are not copied.
+**Cause.** A retained table was only a list of splits, and a plain file keeps no earlier version. The restart of a running job failed for the same reason.
 
-**Fix.** A table that decides neither stored state nor the key may be reloaded with `true`, and plain files in that role are always read
-again. A sink row that no longer matches then keeps its last value. Copying the files was not built, so a changed file that state or a key
-depends on must still be restored.
+**Fix.** The first task of each stage writes the rows that it scans to the storage (`BoundedScans`), and checkpoints refer to that copy as to
+a state file. A scan with the same columns and splits reads the copy. That also covers Delta files that another engine deletes, and a running job of an
+earlier release, which a copy at submission would not. It costs one upload of the scanned columns at the job's first start, and their storage.
 
-**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`.
+An earlier fix read such a file again, which left [stale sink rows](stream-5-stale-row-in-keyed-sink.md).
+
+**Test.** `StreamCorrectionTest.restoresRowsOfJoinedFileThatHasChanged`, `ResumedStreamTest.retainsCopyOfFileThatFiltersKeyedSink` and
+`readsTableAgainThatNoStateDependsOn`.

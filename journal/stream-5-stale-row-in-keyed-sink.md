@@ -7,6 +7,10 @@
 **Cause.** A bounded table was retained only for operators with stores, although a keyed sink is state too.
 
 **Fix.** A table is also retained if it decides the key or the existence of updated rows in a sink. A changed key expression is refused for
-the same reason. [An exception](resume-4-changed-file-blocks-resume.md) applies to tables that do not decide the key.
+the same reason. Plain files are retained through [a copy](resume-4-changed-file-blocks-resume.md).
 
-**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.
+An edited `HAVING` had the same effect: the deletion of a sink row failed the new condition, so the row stayed. A new or changed condition after the last
+stateful operator is now refused. Sending every deletion past the condition was rejected by reasoning: the condition may be what makes the key unique, and
+another group's deletion would then remove a valid row. A condition that fails the job must remain correctable, so `stream.resume.allow-stale-rows` leaves that decision to the user.
+
+**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`, `refusesConditionThatWouldLeaveStaleSinkRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.

@@ -10,6 +10,7 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.fragment.TaskContext;
+import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.execution.stream.PartitionOperator;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;
@@ -27,11 +28,9 @@ import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
@@ -67,6 +66,7 @@ final class LocalStreamRunner implements AutoCloseable {
     final TaskContext context =
         TaskContext.createStandalone(STATE_MEMORY_BYTES, directory.resolve("spill"));
     final StreamFragment fragment;
+    final BoundedScans scans;
     final Optional<SourceFilter> source;
 
     RunningTask(Stage stage, int taskIndex, int taskCount) {
@@ -88,23 +88,13 @@ final class LocalStreamRunner implements AutoCloseable {
       fragment =
           new StreamFragment(
               plan.getStream(), stage.getStageId(), context, environment, this::createOutput);
-      fragment.readBoundedInputs(this::readBoundedTable);
+      scans = new BoundedScans(stage, taskIndex, environment, connectors::createSource);
+      fragment.readBoundedInputs(scans);
       source = SourceFilter.createIfSource(stage.getFragment(), fragment);
       if (checkpoint.hasEffectiveWatermarkMicros()) {
         source.ifPresent(
             filter -> filter.setEffectiveWatermark(checkpoint.getEffectiveWatermarkMicros()));
       }
-    }
-
-    private void readBoundedTable(int nodeIndex, BatchConsumer output) {
-      ScanNode scan = stage.getFragment().getNodes(nodeIndex).getScan();
-      var table = (TableSource.Bounded) connectors.createSource(scan.getTable());
-      stage.getTasks(0).getSplitsList().stream()
-          .filter(split -> split.getNodeIndex() == nodeIndex)
-          .forEach(
-              split ->
-                  table.readSplit(
-                      split.getSplit(), ColumnIndexes.toArray(scan.getColumnsList()), output));
     }
 
     private Operator createOutput(OperatorSpecification specification) {
@@ -195,6 +185,10 @@ final class LocalStreamRunner implements AutoCloseable {
     }
   }
 
+  JobPlan getPlan() {
+    return plan;
+  }
+
   Stream<SourceFilter> listReaders() {
     return tasks.stream().flatMap(task -> task.source.stream());
   }
@@ -205,7 +199,8 @@ final class LocalStreamRunner implements AutoCloseable {
    */
   void takeCheckpoint() {
     Barrier.Builder barrier = Barrier.newBuilder();
-    StreamCheckpoint.Builder next = checkpoint.toBuilder().clearOperators().clearTableChecksums();
+    StreamCheckpoint.Builder next =
+        checkpoint.toBuilder().clearOperators().clearTableChecksums().clearScanCopies();
     if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());
     }
@@ -234,7 +229,8 @@ final class LocalStreamRunner implements AutoCloseable {
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());
       next.addAllOperators(task.fragment.takeSnapshot().join())
-          .addAllTableChecksums(task.fragment.getTableChecksums());
+          .addAllTableChecksums(task.fragment.getTableChecksums())
+          .addAllScanCopies(task.scans.listCopies());
     }
     checkpoint = next.build();
     for (int index = 0; index < pendingRows.size(); index++) {

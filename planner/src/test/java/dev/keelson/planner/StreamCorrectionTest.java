@@ -83,6 +83,49 @@ final class StreamCorrectionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1, SUM(v) + MIN(id) FROM latest
+          SELECT k, SUM(v) + MIN(id) FROM latest GROUP BY k
+          SELECT k, MAX(n) FROM (SELECT k, SUM(v) OVER (PARTITION BY k) AS n FROM latest) GROUP BY k
+          """)
+  void sumOverflowsOnlyOnRowsThatExistAtBarrier(String query) throws IOException {
+    try (LocalStreamRunner runner = startJob(true, query)) {
+      runner.addRows("events", createRows(0, 70_000, 1, id -> id == 0 ? Long.MAX_VALUE : 1, 0));
+      // Each call delivers the batches of some channels.
+      for (int count = 0; count < 10; count++) {
+        runner.addRows("events", createRows(1, 2, 1, _ -> 1, 0));
+      }
+      commitRows(runner, createRows(0, 1, 1, _ -> 1, 1));
+
+      assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, 70_000L));
+      assertThatThrownBy(
+              () ->
+                  commitRows(
+                      runner, createRows(0, 70_000, 1, id -> id == 0 ? Long.MAX_VALUE : 2, 2)))
+          .hasMessageContaining("BIGINT");
+    }
+  }
+
+  @Test
+  void restoresRowsOfJoinedFileThatHasChanged() throws IOException {
+    Path ratesPath = Files.writeString(directory.resolve("rates"), "{\"k\":1,\"rate\":10}");
+    try (LocalStreamRunner runner =
+        startJob(true, "SELECT rate, SUM(n) FROM depots JOIN rates USING (k) GROUP BY rate")) {
+      commitRows(runner, createRows(0, 1, 1, _ -> 0, 0));
+      Files.writeString(ratesPath, "{\"k\":1,\"rate\":200}");
+      for (int id = 1; id < 3; id++) {
+        runner.restart(runner.getPlan());
+        commitRows(runner, createRows(id, id + 1, 1, _ -> 0, 0));
+      }
+
+      assertThat(runner.getCommittedRows(0)).containsExactly(List.of(10L, 3L));
+    }
+  }
+
   @Test
   void failsOnRowThatExistsAtBarrier() throws IOException {
     try (LocalStreamRunner runner = startJob(true, "SELECT k, 100 / (n - 3) FROM depots")) {
@@ -148,6 +191,7 @@ final class StreamCorrectionTest {
         """
         CREATE TABLE events (id BIGINT, k BIGINT, v BIGINT, t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '5' SECOND)
           WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
+        CREATE TABLE rates (k BIGINT, rate BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'rates');
         CREATE TABLE numbers WITH ('connector' = 'range', 'start' = '0', 'end' = '2');
         CREATE TABLE sink (k BIGINT, n BIGINT %s) WITH ('connector' = 'delta', 'path' = 'sink');
         CREATE VIEW latest AS SELECT * FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY t DESC) = 1;
@@ -157,6 +201,11 @@ final class StreamCorrectionTest {
         """
             .formatted(hasPrimaryKey ? ", PRIMARY KEY (k) NOT ENFORCED" : "", query);
     return new LocalStreamRunner(
-        LocalJobRunner.planScript(script, Map.of(), directory), directory, new Random(1));
+        LocalJobRunner.planScript(
+            script,
+            query.contains("rates") ? Map.of("stream.snapshot-tables", "rates") : Map.of(),
+            directory),
+        directory,
+        new Random(1));
   }
 }

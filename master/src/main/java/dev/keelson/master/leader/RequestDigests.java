@@ -20,6 +20,7 @@ record RequestDigests(EncryptionKey key) {
           JobOptions.PARALLELISM,
           JobOptions.CHECKPOINT_INTERVAL,
           JobOptions.RELOAD_TABLES,
+          JobOptions.ALLOW_STALE_ROWS,
           JobOptions.LAST_FINAL_TIME,
           JobOptions.REJECTED_ROWS,
           JobOptions.SNAPSHOT_TABLES,

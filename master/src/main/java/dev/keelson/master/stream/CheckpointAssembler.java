@@ -27,7 +27,9 @@ public final class CheckpointAssembler {
     this.job = job;
   }
 
-  /** Returns the size of each state file that {@code checkpoint} refers to, by URI. */
+  /**
+   * Returns the size of each state file and scan copy that {@code checkpoint} refers to, by URI.
+   */
   public static Map<String, Long> listStateFiles(StreamCheckpoint checkpoint) {
     Map<String, Long> byteCounts = new TreeMap<>();
     for (OperatorSnapshot operator : checkpoint.getOperatorsList()) {
@@ -35,6 +37,9 @@ public final class CheckpointAssembler {
         byteCounts.put(file.getUri(), file.getByteCount());
       }
     }
+    checkpoint
+        .getScanCopiesList()
+        .forEach(copy -> byteCounts.put(copy.getUri(), copy.getByteCount()));
     return byteCounts;
   }
 
@@ -55,6 +60,7 @@ public final class CheckpointAssembler {
         .flatMap(operator -> operator.getFilesList().stream())
         .filter(file -> file.getContent().isEmpty())
         .forEach(file -> garbageFiles.add(file.getUri()));
+    previous.getScanCopiesList().forEach(copy -> garbageFiles.add(copy.getUri()));
     // The log may not yet record the latest publication, which a new leader would then repeat.
     previous
         .getTemporaryFilesMap()
@@ -81,6 +87,11 @@ public final class CheckpointAssembler {
             .addAllTableChecksums(
                 snapshots.stream()
                     .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())
+                    .distinct()
+                    .toList())
+            .addAllScanCopies(
+                snapshots.stream()
+                    .flatMap(snapshot -> snapshot.getScanCopiesList().stream())
                     .distinct()
                     .toList())
             .addAllSources(mergeSources(previous, snapshots))

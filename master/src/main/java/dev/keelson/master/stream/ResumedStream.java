@@ -48,8 +48,12 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
       checkpoint.addOperators(
           store.toBuilder().setOperatorId(newId + store.getOperatorId().substring(oldId.length())));
     }
-    return new ResumedStream(
-        RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job)), checkpoint.build());
+    if (!job.getSettings().getOptionsOrDefault(JobOptions.ALLOW_STALE_ROWS, "").equals("true")) {
+      ResumeCompatibility.checkSinkConditions(plan, predecessor);
+    }
+    StreamPlan retained =
+        RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job), checkpoint);
+    return new ResumedStream(retained, checkpoint.build());
   }
 
   /** Earlier releases stored the watermark of a DATE without a delay as a day number. */

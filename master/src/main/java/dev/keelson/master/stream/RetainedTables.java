@@ -1,12 +1,17 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.execution.stream.BoundedScans;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.control.ScanCopy;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StateDescription.Scan;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.Task;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,8 +26,13 @@ final class RetainedTables {
    * Returns {@code plan} with the predecessor's splits of the tables that both retain.
    *
    * @param reloadMode the value of {@link JobOptions#RELOAD_TABLES}
+   * @param checkpoint loses the copies of the scans that must read their table again
    */
-  static StreamPlan applyRetention(StreamPlan plan, Predecessor predecessor, String reloadMode)
+  static StreamPlan applyRetention(
+      StreamPlan plan,
+      Predecessor predecessor,
+      String reloadMode,
+      StreamCheckpoint.Builder checkpoint)
       throws IncompatibleResumeException {
     StateDescription current = StateDescriber.describePlan(plan);
     Optional<StateDescription> description = predecessor.findDescription();
@@ -37,6 +47,7 @@ final class RetainedTables {
             predecessor.hasOwnCheckpoint() ? List.of() : previous.getVerifiedTableNamesList());
     verifiedNames.retainAll(current.getRetractionTableNamesList());
     StreamPlan.Builder result = plan.toBuilder();
+    Set<String> reloadedDigests = new HashSet<>();
     for (Scan scan : current.getScansList()) {
       String name = scan.getTableName();
       boolean mustKeepRows =
@@ -46,11 +57,26 @@ final class RetainedTables {
           findScan(previous, scan)
               .filter(match -> match.getIsRetained() && !predecessor.hasLostCopy(name))
               .map(Scan::getSplitsList);
+      boolean filtersSink = !mustKeepRows && current.getFilteringTableNamesList().contains(name);
       if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode.equals("false")) {
         setSplits(result, scan, oldSplits.get());
-      } else if (mustKeepRows && reloadMode.equals("unchanged")) {
+        if (filtersSink && isPlainFile(plan, scan) && checkpoint.getScanCopiesCount() == 0) {
+          // An earlier release kept no copy, and the files may have been replaced.
+          setSplits(result, scan, scan.getSplitsList());
+        }
+      } else if (filtersSink
+          && reloadMode.equals("false")
+          && hasChangedRows(previous, scan)
+          && JobRecords.hasRetainedTables(predecessor.job())) {
+        throw new IncompatibleResumeException(
+            "the script reads table %s with other columns or filters, which needs its current rows, and a sink row that no longer matches them would keep its last value. To accept that, set '%s' to 'true'"
+                .formatted(name, JobOptions.RELOAD_TABLES));
+      } else if (!mustKeepRows) {
+        reloadedDigests.add(
+            BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
+      } else if (reloadMode.equals("unchanged")) {
         verifiedNames.add(name);
-      } else if (mustKeepRows && !oldSplits.equals(Optional.of(scan.getSplitsList()))) {
+      } else if (!oldSplits.equals(Optional.of(scan.getSplitsList()))) {
         throw new IncompatibleResumeException(
             "an update takes back what was added only while table %s has the rows that the job has read, but %s. If those rows have not changed, set '%s' to 'unchanged'; other rows need a new job"
                 .formatted(
@@ -61,8 +87,33 @@ final class RetainedTables {
                     JobOptions.RELOAD_TABLES));
       }
     }
+    // Edited table options can give other rows from the same files. The entry stays until the next
+    // checkpoint, which makes its file garbage.
+    checkpoint.getScanCopiesBuilderList().stream()
+        .filter(copy -> reloadedDigests.contains(copy.getScanDigest()))
+        .forEach(ScanCopy.Builder::clearScanDigest);
     result.getSettingsBuilder().addAllVerifiedTableNames(verifiedNames);
     return result.build();
+  }
+
+  private static boolean isPlainFile(StreamPlan plan, Scan scan) {
+    return plan.getStages(scan.getStageId())
+        .getFragment()
+        .getNodes(scan.getNodeIndex())
+        .getScan()
+        .getTable()
+        .getOptionsOrDefault("connector", "")
+        .equals("filesystem");
+  }
+
+  /** Returns whether the table of {@code scan} has filtered a sink, and now has other splits. */
+  private static boolean hasChangedRows(StateDescription previous, Scan scan) {
+    return previous.getFilteringTableNamesList().contains(scan.getTableName())
+        && previous.getScansList().stream()
+            .anyMatch(
+                other ->
+                    other.getTableName().equals(scan.getTableName())
+                        && !other.getSplitsList().equals(scan.getSplitsList()));
   }
 
   /** Gives the scans of {@code target} the splits of {@code source}, a plan of the same script. */

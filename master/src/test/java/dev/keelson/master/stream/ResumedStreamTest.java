@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
@@ -23,6 +25,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.function.SqlVersions;
@@ -69,6 +72,7 @@ final class ResumedStreamTest {
   private static final String PRICED =
       TABLES.replace("KEY (k)", "KEY (k, n)")
           + "SELECT k, n * rate FROM charges JOIN prices USING (k)";
+  private static final String FILTERED = PRICED.replace("KEY (k, n)", "KEY (k)");
   private static final String DAILY =
       APPEND_TABLES + "SELECT k, SUM(v) FROM events GROUP BY k, CAST(t AS DATE), CAST(u AS DATE)";
 
@@ -250,6 +254,63 @@ final class ResumedStreamTest {
 
     assertThat(countRateFiles(resumeJob(PRICED, inner))).isEqualTo(1);
     assertThat(countRateFiles(resumeJob(keyedByStream, filtered))).isEqualTo(2);
+  }
+
+  @Test
+  void retainsCopyOfFileThatFiltersKeyedSink() throws Exception {
+    Predecessor predecessor = createPredecessorWithCopy(FILTERED);
+    String reloading = "SET 'stream.resume.reload-tables' = 'true';";
+    String narrower = FILTERED.replace("n * rate", "n");
+    assertThat(
+            resumeJob(reloading + FILTERED, predecessor)
+                .checkpoint()
+                .getScanCopies(0)
+                .getScanDigest())
+        .isEmpty();
+    assertThat(countRateFiles(resumeJob(narrower, predecessor))).isEqualTo(1);
+    addRate(2);
+
+    ResumedStream resumed = resumeJob(FILTERED, predecessor);
+    assertThat(countRateFiles(resumed)).isEqualTo(1);
+    assertThat(resumed.checkpoint().getScanCopies(0).getScanDigest())
+        .isEqualTo(computeScanDigest(resumed.plan()));
+    assertRefusal(narrower, predecessor, "needs its current rows");
+    assertThat(countRateFiles(resumeJob(reloading + narrower, predecessor))).isEqualTo(2);
+  }
+
+  @Test
+  void readsTableAgainThatNoStateDependsOn() throws Exception {
+    String script = APPEND_TABLES + "SELECT k, rate FROM events JOIN rates USING (k)";
+
+    assertThat(
+            resumeJob(script, createPredecessorWithCopy(script))
+                .checkpoint()
+                .getScanCopies(0)
+                .getScanDigest())
+        .isEmpty();
+  }
+
+  @Test
+  void refusesConditionThatWouldLeaveStaleSinkRows() throws Exception {
+    String script = SUMS + " HAVING SUM(v) > 10 AND SUM(w) > 0";
+    Predecessor predecessor = createPredecessor(script, false);
+    String stricter = script.replace("> 10", "> 100");
+
+    assertRefusal(stricter, predecessor, "stream.resume.allow-stale-rows");
+    assertRefusal(script, createPredecessor(SUMS, false), "stream.resume.allow-stale-rows");
+    assertRefusal(
+        FILTERED.replace("FROM rates", "FROM rates WHERE rate > 1"),
+        createPredecessor(FILTERED, false),
+        "stream.resume.allow-stale-rows");
+    for (String edited :
+        List.of(
+            SUMS,
+            script.replace(" AND SUM(w) > 0", ""),
+            script.replace("- SUM(w)", "+ SUM(w)"),
+            script.replace("FROM events GROUP", "FROM events WHERE id > 0 GROUP"),
+            "SET 'stream.resume.allow-stale-rows' = 'true';" + stricter)) {
+      assertThat(resumeJob(edited, predecessor).checkpoint()).isEqualTo(predecessor.checkpoint());
+    }
   }
 
   @Test
@@ -442,6 +503,28 @@ final class ResumedStreamTest {
     Files.writeString(
         Files.createDirectories(directory.resolve("rates")).resolve("rate-" + key),
         "{\"k\":%d,\"rate\":1}".formatted(key));
+  }
+
+  private static String computeScanDigest(StreamPlan plan) {
+    StateDescription.Scan scan = StateDescriber.describePlan(plan).getScans(0);
+    return BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex());
+  }
+
+  private Predecessor createPredecessorWithCopy(String script) {
+    Predecessor stopped = createPredecessor(script, false);
+    ScanCopy.Builder copy =
+        ScanCopy.newBuilder()
+            .setScanDigest(computeScanDigest(stopped.plan().orElseThrow().getStream()));
+    JobRecord.Builder job = stopped.job().toBuilder();
+    job.getSubmissionBuilder()
+        .setIsStream(true)
+        .setHasRetainedTables(true)
+        .setPlan(Blob.getDefaultInstance());
+    return new Predecessor(
+        job.build(),
+        stopped.plan(),
+        stopped.checkpoint().toBuilder().addScanCopies(copy).build(),
+        false);
   }
 
   private Predecessor createFirstReleasePredecessor(String script) {

@@ -28,6 +28,7 @@ public final class JobOptions {
   public static final String STATE_RETENTION = "stream.state.retention";
   public static final String IDLE_TIMEOUT = "table.exec.source.idle-timeout";
   public static final String RELOAD_TABLES = "stream.resume.reload-tables";
+  public static final String ALLOW_STALE_ROWS = "stream.resume.allow-stale-rows";
   public static final String SNAPSHOT_TABLES = "stream.snapshot-tables";
   public static final String DEAD_LETTER_TABLE = "stream.dead-letter-table";
   public static final String MAX_CLOCK_SKEW = "stream.watermark.max-clock-skew";
@@ -65,6 +66,7 @@ public final class JobOptions {
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),
           Map.entry(RELOAD_TABLES, requireChoice("true", "false", "unchanged")),
+          Map.entry(ALLOW_STALE_ROWS, requireChoice("true", "false")),
           Map.entry(IDLE_TIMEOUT, POSITIVE_DURATION),
           Map.entry(
               MAX_CLOCK_SKEW,

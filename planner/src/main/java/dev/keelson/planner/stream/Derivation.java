@@ -22,13 +22,16 @@ import java.util.stream.Collectors;
  *     not editable, because a deletion must pass the same ones as its insertion did.
  * @param joinedTableNames the bounded tables that changing rows were joined with since that
  *     operator
+ * @param conditions the digests of the filters and joins that the rows have passed since that
+ *     operator
  */
 record Derivation(
     Term rows,
     List<Term> columns,
     List<StateDescription.Origin> origins,
     boolean isDerivedFromState,
-    Set<String> joinedTableNames) {
+    Set<String> joinedTableNames,
+    Set<String> conditions) {
   /**
    * A digest of a derivation.
    *
@@ -56,6 +59,7 @@ record Derivation(
             .toList(),
         List.of(StateDescription.Origin.newBuilder().setDigest(rows.digest()).build()),
         false,
+        Set.of(),
         Set.of());
   }
 
@@ -68,12 +72,28 @@ record Derivation(
         inputs.stream().anyMatch(Derivation::isDerivedFromState),
         inputs.stream()
             .flatMap(input -> input.joinedTableNames().stream())
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        inputs.stream().flatMap(input -> input.conditions().stream()).collect(Collectors.toSet()));
   }
 
   Derivation addJoinedTables(Set<String> tableNames) {
     return new Derivation(
-        rows, columns, origins, isDerivedFromState, Sets.union(joinedTableNames, tableNames));
+        rows,
+        columns,
+        origins,
+        isDerivedFromState,
+        Sets.union(joinedTableNames, tableNames),
+        conditions);
+  }
+
+  Derivation addConditions(List<String> digests) {
+    return new Derivation(
+        rows,
+        columns,
+        origins,
+        isDerivedFromState,
+        joinedTableNames,
+        Sets.union(conditions, Set.copyOf(digests)));
   }
 
   /** Returns one term for the rows and all columns in order. */
@@ -92,22 +112,26 @@ record Derivation(
             .sorted(Comparator.comparing(Term::digest))
             .toList();
     if (conjuncts.isEmpty()) {
-      return new Derivation(rows, outputs, origins, isDerivedFromState, joinedTableNames);
+      return new Derivation(
+          rows, outputs, origins, isDerivedFromState, joinedTableNames, conditions);
     }
     if (isDerivedFromState) {
       return new Derivation(
-          Term.createTerm("filter", Nodes.concatenate(List.of(rows), conjuncts)),
-          outputs,
-          origins,
-          true,
-          joinedTableNames);
+              Term.createTerm("filter", Nodes.concatenate(List.of(rows), conjuncts)),
+              outputs,
+              origins,
+              true,
+              joinedTableNames,
+              conditions)
+          .addConditions(conjuncts.stream().map(Term::digest).toList());
     }
     return new Derivation(
         rows,
         outputs,
         origins.stream().map(origin -> addFilters(origin, conjuncts)).toList(),
         false,
-        joinedTableNames);
+        joinedTableNames,
+        conditions);
   }
 
   private static StateDescription.Origin addFilters(

@@ -36,7 +36,7 @@ public final class StateDescriber {
   private final Map<String, String> tableNamesByDigest = new HashMap<>();
   private final Set<String> retractionTableNames = new TreeSet<>();
 
-  /** The tables that decide which rows reach a keyed sink. A reload acts like an edited filter. */
+  /** The tables that decide which rows reach a keyed sink. */
   private final Set<String> filteringTableNames = new TreeSet<>();
 
   private final StateDescription.Builder description = StateDescription.newBuilder();
@@ -71,6 +71,7 @@ public final class StateDescriber {
     }
     return description
         .addAllRetractionTableNames(retractionTableNames)
+        .addAllFilteringTableNames(filteringTableNames)
         .addAllVerifiedTableNames(plan.getSettings().getVerifiedTableNamesList())
         .addAllStartPositions(plan.getSettings().getStartPositionsList())
         .build();
@@ -176,13 +177,36 @@ public final class StateDescriber {
                 .map(column -> Term.createTerm("match", List.of(matches, column)))
                 .toList());
     // A left join emits every probe row, whatever rows the table has.
-    Term rows =
-        join.getType() == JoinNode.Type.LEFT || join.getType() == JoinNode.Type.SINGLE
-            ? new Term(matches.digest(), probe.rows().tableNames())
-            : matches;
+    boolean keepsProbeRows =
+        join.getType() == JoinNode.Type.LEFT || join.getType() == JoinNode.Type.SINGLE;
+    Term rows = keepsProbeRows ? new Term(matches.digest(), probe.rows().tableNames()) : matches;
     return Derivation.combineInputs(
             rows, join.getOutputColumnsList().stream().map(columns::get).toList(), inputs)
-        .addJoinedTables(matches.tableNames());
+        .addJoinedTables(matches.tableNames())
+        .addConditions(
+            keepsProbeRows || !probe.isDerivedFromState()
+                ? List.of()
+                : listJoinConditions(join, probe, build));
+  }
+
+  /** The digests do not depend on the columns that the join only passes to its output. */
+  private static List<String> listJoinConditions(
+      JoinNode join, Derivation probe, Derivation build) {
+    List<Term> operands = new ArrayList<>();
+    join.getProbeKeyColumnsList().forEach(column -> operands.add(probe.columns().get(column)));
+    operands.add(
+        Derivation.describeExpression(
+            join.getResidualCondition(), Nodes.concatenate(probe.columns(), build.columns())));
+    List<String> conditions = new ArrayList<>();
+    conditions.add(Term.createTerm(join.getType().name(), operands).digest());
+    if (build.origins().isEmpty()) {
+      conditions.add(build.rows().digest());
+    }
+    for (StateDescription.Origin table : build.origins()) {
+      conditions.add(table.getDigest());
+      conditions.addAll(table.getFiltersList());
+    }
+    return conditions;
   }
 
   private Derivation addOperator(StreamNode node, List<Derivation> inputs) {
@@ -234,6 +258,7 @@ public final class StateDescriber {
                 .setOperatorId(node.getOperatorId())
                 .build()),
         true,
+        Set.of(),
         Set.of());
   }
 
@@ -243,7 +268,8 @@ public final class StateDescriber {
     for (PlanNode node : Bodies.decodeBody(body).getNodesList()) {
       if (node.hasExchangeRead()) {
         Derivation input = inputs.get(node.getExchangeRead().getExchange().getNodeIndex());
-        derivations.add(new Derivation(input.rows(), input.columns(), List.of(), true, Set.of()));
+        derivations.add(
+            new Derivation(input.rows(), input.columns(), List.of(), true, Set.of(), Set.of()));
       } else {
         derivations.add(
             describeBatchNode(
@@ -264,6 +290,11 @@ public final class StateDescriber {
                 .map(name -> input.columns().get(names.indexOf(name)))
                 .toList());
     description.putSinkKeyDigests(sink.getSinkIndex(), key.digest());
+    description.putSinkConditions(
+        sink.getSinkIndex(),
+        StateDescription.Conditions.newBuilder()
+            .addAllDigests(new TreeSet<>(input.conditions()))
+            .build());
     retractionTableNames.addAll(key.tableNames());
     filteringTableNames.addAll(input.rows().tableNames());
   }
@@ -290,16 +321,7 @@ public final class StateDescriber {
                                     consumer.getProject().getCondition(), table.columns())
                                 .digest())
                     .collect(Collectors.joining()));
-    // Keelson cannot keep plain files, so retaining them would fail the job after any change.
-    boolean canKeepRows =
-        !stage
-            .getFragment()
-            .getNodes(nodeIndex)
-            .getScan()
-            .getTable()
-            .getOptionsOrDefault("connector", "")
-            .equals("filesystem");
-    if ((canKeepRows && filteringTableNames.contains(tableName))
+    if (filteringTableNames.contains(tableName)
         || retractionTableNames.contains(tableName)
         || plan.getSettings().getRetainedTableNamesList().contains(tableName)) {
       scan.setIsRetained(true).addAllSplits(listSplits(stage, nodeIndex));

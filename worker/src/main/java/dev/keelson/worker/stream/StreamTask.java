@@ -1,8 +1,8 @@
 package dev.keelson.worker.stream;
 
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
+import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StateEnvironment;
 import dev.keelson.execution.stream.StreamFragment;
@@ -13,10 +13,7 @@ import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.JobSettings;
-import dev.keelson.protocol.plan.ScanNode;
-import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
-import dev.keelson.spi.TableSource;
 import dev.keelson.worker.runtime.TaskThread;
 import dev.keelson.worker.runtime.WorkerServices;
 import java.lang.management.ManagementFactory;
@@ -115,13 +112,19 @@ final class StreamTask {
         TaskInput input = openInput(fragment)) {
       runningContext = context;
       try {
-        fragment.readBoundedInputs(this::readBoundedTable);
+        BoundedScans scans =
+            new BoundedScans(
+                stage,
+                id.getTaskIndex(),
+                createStateEnvironment(),
+                services.connectors()::createSource);
+        fragment.readBoundedInputs(scans);
         runningInput = input;
         listener.handleStart(this);
         while (!isCancelled) {
           input
               .processNext(fragment)
-              .ifPresent(barrier -> takeSnapshot(barrier, input, fragment, outputs));
+              .ifPresent(barrier -> takeSnapshot(barrier, input, scans, fragment, outputs));
         }
       } finally {
         // A pending interrupt would make the connectors fail to close.
@@ -159,21 +162,13 @@ final class StreamTask {
         .orElseGet(() -> new ExchangeInput(execution.network().getInputGate(id)));
   }
 
-  private void readBoundedTable(int nodeIndex, BatchConsumer output) {
-    ScanNode scan = stage.getFragment().getNodes(nodeIndex).getScan();
-    var table =
-        (TableSource.Bounded) execution.services().connectors().createSource(scan.getTable());
-    int[] columns = scan.getColumnsList().stream().mapToInt(Integer::intValue).toArray();
-    for (ScanSplit split : stage.getTasks(0).getSplitsList()) {
-      if (split.getNodeIndex() == nodeIndex) {
-        table.readSplit(split.getSplit(), columns, output);
-      }
-    }
-  }
-
   /** Forwards the barrier first, so that all stages write their snapshots at the same time. */
   private void takeSnapshot(
-      Barrier barrier, TaskInput input, StreamFragment fragment, TaskOutputs outputs) {
+      Barrier barrier,
+      TaskInput input,
+      BoundedScans scans,
+      StreamFragment fragment,
+      TaskOutputs outputs) {
     long receiptNanos = execution.sourceControl().getReceiptTimeNanos(barrier);
     int barrierWaitMillis = measureMillisSince(receiptNanos);
     long startNanos = System.nanoTime();
@@ -183,7 +178,9 @@ final class StreamTask {
     var durableState = fragment.takeSnapshot();
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
-    snapshot.addAllTableChecksums(fragment.getTableChecksums());
+    snapshot
+        .addAllTableChecksums(fragment.getTableChecksums())
+        .addAllScanCopies(scans.listCopies());
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
     snapshot

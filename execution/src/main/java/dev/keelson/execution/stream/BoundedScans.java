@@ -1,0 +1,172 @@
+package dev.keelson.execution.stream;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BatchDecoder;
+import dev.keelson.columnar.BatchEncoder;
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.LeafReader;
+import dev.keelson.protocol.control.ScanCopy;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUpload;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Reads the bounded tables of one stream task. The first task of a stage copies their rows to the
+ * storage, and every checkpoint refers to those copies. A restore therefore reads the same rows,
+ * also if the table's files have changed.
+ */
+public final class BoundedScans implements LeafReader {
+  /** A copy is a series of chunks, each of which is its length as an int32, and whole blocks. */
+  private static final int MIN_CHUNK_BYTES = 1 << 20;
+
+  private final Stage stage;
+  private final StateEnvironment environment;
+  private final boolean writesCopies;
+  private final Function<TableDefinition, TableSource> sourceFactory;
+  private final Map<String, ScanCopy> copiesByDigest = new TreeMap<>();
+
+  public BoundedScans(
+      Stage stage,
+      int taskIndex,
+      StateEnvironment environment,
+      Function<TableDefinition, TableSource> sourceFactory) {
+    this.stage = stage;
+    this.environment = environment;
+    this.writesCopies = taskIndex == 0;
+    this.sourceFactory = sourceFactory;
+  }
+
+  /** Returns the {@code ScanCopy.scan_digest} of the scan at {@code nodeIndex}. */
+  public static String computeScanDigest(Stage stage, int nodeIndex) {
+    ScanNode scan = stage.getFragment().getNodes(nodeIndex).getScan();
+    TableDefinition.Builder table = TableDefinition.newBuilder().setName(scan.getTable().getName());
+    scan.getColumnsList().forEach(column -> table.addColumns(scan.getTable().getColumns(column)));
+    Hasher hasher = Hashing.sha256().newHasher().putBytes(table.build().toByteArray());
+    for (ByteString split : listSplits(stage, nodeIndex)) {
+      hasher.putInt(split.size()).putBytes(split.toByteArray());
+    }
+    return hasher.hash().toString();
+  }
+
+  private static List<ByteString> listSplits(Stage stage, int nodeIndex) {
+    return stage.getTasks(0).getSplitsList().stream()
+        .filter(split -> split.getNodeIndex() == nodeIndex)
+        .map(ScanSplit::getSplit)
+        .toList();
+  }
+
+  /** Returns the copies that this task adds to each checkpoint. */
+  public List<ScanCopy> listCopies() {
+    return writesCopies ? List.copyOf(copiesByDigest.values()) : List.of();
+  }
+
+  @Override
+  public void readLeaf(int nodeIndex, BatchConsumer output) {
+    String digest = computeScanDigest(stage, nodeIndex);
+    environment.checkpoint().getScanCopiesList().stream()
+        .filter(restored -> restored.getScanDigest().equals(digest))
+        .findFirst()
+        .ifPresent(restored -> copiesByDigest.put(digest, restored));
+    ScanCopy copy = copiesByDigest.get(digest);
+    if (copy != null) {
+      readCopy(copy, output);
+      return;
+    }
+    ScanNode scan = stage.getFragment().getNodes(nodeIndex).getScan();
+    var table = (TableSource.Bounded) sourceFactory.apply(scan.getTable());
+    int[] columns = Ints.toArray(scan.getColumnsList());
+    RowSource rows =
+        consumer ->
+            listSplits(stage, nodeIndex)
+                .forEach(split -> table.readSplit(split, columns, consumer));
+    // The splits of these tables determine their rows without any object that a user can change.
+    boolean isImmutable =
+        table instanceof TableSource.Copied
+            || scan.getTable().getOptionsOrDefault("connector", "").equals("range");
+    if (writesCopies && !isImmutable) {
+      copiesByDigest.put(digest, writeCopy(rows, output).setScanDigest(digest).build());
+    } else {
+      rows.emitRows(output);
+    }
+  }
+
+  /** Stores {@code rows} while it passes them to {@code output}. */
+  private ScanCopy.Builder writeCopy(RowSource rows, BatchConsumer output) {
+    String uri = environment.files().directoryUri() + "/" + UUID.randomUUID() + ".scan";
+    try (ObjectUpload upload = environment.files().objectStore().createUpload(uri)) {
+      BatchEncoder encoder = new BatchEncoder();
+      ByteWriter chunk = new ByteWriter(1024);
+      rows.emitRows(
+          batch -> {
+            encoder.writeBlock(batch, chunk);
+            if (chunk.getSize() >= MIN_CHUNK_BYTES) {
+              writeChunk(chunk, upload);
+            }
+            output.addBatch(batch);
+          });
+      if (chunk.getSize() > 0) {
+        writeChunk(chunk, upload);
+      }
+      return ScanCopy.newBuilder().setUri(uri).setByteCount(upload.complete().length());
+    }
+  }
+
+  private static void writeChunk(ByteWriter chunk, ObjectUpload upload) {
+    upload.write(Ints.toByteArray(chunk.getSize()), 0, Integer.BYTES);
+    upload.write(chunk.getArray(), 0, chunk.getSize());
+    chunk.setSize(0);
+  }
+
+  private void readCopy(ScanCopy copy, BatchConsumer output) {
+    ObjectMetadata object =
+        environment
+            .files()
+            .objectStore()
+            .getMetadata(copy.getUri())
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.PATH_NOT_FOUND,
+                        "The table copy %s of the checkpoint does not exist"
+                            .formatted(copy.getUri())));
+    BatchDecoder decoder = new BatchDecoder(0);
+    for (long position = 0; position < copy.getByteCount(); ) {
+      int byteCount = Ints.fromByteArray(readBytes(object, position, Integer.BYTES));
+      ByteReader chunk = new ByteReader(readBytes(object, position + Integer.BYTES, byteCount));
+      while (chunk.hasRemaining()) {
+        decoder.readBlock(chunk);
+        output.addBatch(decoder.buildBatch());
+      }
+      position += Integer.BYTES + (long) byteCount;
+    }
+  }
+
+  private byte[] readBytes(ObjectMetadata object, long position, int byteCount) {
+    if (byteCount <= 0 || byteCount > object.length() - position) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA,
+          "The table copy %s of %d bytes has no %d bytes at position %d"
+              .formatted(object.uri(), object.length(), byteCount, position));
+    }
+    byte[] bytes = new byte[byteCount];
+    environment.files().objectStore().readRange(object, position, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+}
