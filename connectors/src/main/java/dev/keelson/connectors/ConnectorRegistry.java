@@ -42,9 +42,14 @@ public final class ConnectorRegistry {
     return findConnector(sink.getTable()).createSink(sink, context);
   }
 
-  /** See {@link Connector#resolveOverlapIdentities}. */
-  public List<String> resolveOverlapIdentities(TableDefinition table) {
-    return findConnector(table).resolveOverlapIdentities(table, context);
+  /** See {@link Connector#resolveWrittenIdentities}. */
+  public List<String> resolveWrittenIdentities(TableDefinition table) {
+    return findConnector(table).resolveWrittenIdentities(table, context);
+  }
+
+  /** See {@link Connector#resolveReadIdentities}. */
+  public List<String> resolveReadIdentities(TableDefinition table) {
+    return findConnector(table).resolveReadIdentities(table, context);
   }
 
   /** Returns whether the value of the table option {@code key} is a path or a storage URI. */

@@ -18,12 +18,17 @@ public interface Connector {
   TableSink createSink(SinkDefinition sink, ConnectorContext context);
 
   /**
-   * Returns {@link TableSink#resolveOverlapIdentities} for a table that is read or written. This
-   * may ask the server. The default suits tables that have a path, or store nothing.
+   * Returns {@link TableSink#resolveWrittenIdentities} for a table that is written. This may ask
+   * the server. The default suits tables that have a path, or store nothing.
    */
-  default List<String> resolveOverlapIdentities(TableDefinition table, ConnectorContext context) {
+  default List<String> resolveWrittenIdentities(TableDefinition table, ConnectorContext context) {
     return table.containsOptions(TableOptions.PATH)
         ? List.of(ObjectUris.resolveCanonicalUri(new TableOptions(table, context).getPathUri()))
         : List.of();
+  }
+
+  /** Returns the identities of all tables whose rows a read of {@code table} can depend on. */
+  default List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
+    return resolveWrittenIdentities(table, context);
   }
 }

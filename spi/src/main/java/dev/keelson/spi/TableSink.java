@@ -50,6 +50,11 @@ public interface TableSink {
     return List.of(resolveCanonicalIdentity());
   }
 
+  /** Returns the overlap identities, except those of the tables that an insert only reads. */
+  default List<String> resolveWrittenIdentities() {
+    return resolveOverlapIdentities();
+  }
+
   /**
    * Returns a name that is equal for the tables that one transaction can change, if the table has
    * such transactions. This may ask the server.

@@ -37,12 +37,16 @@ public final class ObjectUris {
   }
 
   /**
-   * Returns {@code uri} without symbolic links, including those whose target does not exist yet. A
-   * path therefore has the same result before and after it is created.
+   * Returns {@code uri} without bind mounts and symbolic links, including links whose target does
+   * not exist yet. A path therefore has the same result before and after it is created.
    */
   public static String resolveCanonicalUri(String uri) {
     try {
-      return isFileUri(uri) ? toUri(resolveLinks(toPath(uri), MAX_LINK_COUNT)) : uri;
+      return isFileUri(uri)
+          ? toUri(
+              MountTable.getCurrent()
+                  .resolveBindMount(resolveLinks(toPath(uri), MAX_LINK_COUNT).normalize()))
+          : uri;
     } catch (IOException e) {
       throw LocalFiles.translateFailure("resolve", uri, e);
     }

@@ -4,6 +4,7 @@ import dev.keelson.connectors.file.metadata.OutputDirectory;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.publish.DirectoryCommitter;
 import dev.keelson.connectors.file.publish.DirectoryFence;
+import dev.keelson.connectors.file.publish.PublicationRecords;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
@@ -15,7 +16,7 @@ import dev.keelson.storage.ObjectUris;
  * Writes a new directory of plain files, which appears by one rename. A rename cannot add to or
  * replace a directory that has files, and object stores have none, so those cases are refused.
  */
-record DirectorySink(OutputDirectory target) implements TableSink {
+record DirectorySink(OutputDirectory target, String storageUri) implements TableSink {
   @Override
   public String getTableIdentity() {
     return target.uri();
@@ -49,6 +50,9 @@ record DirectorySink(OutputDirectory target) implements TableSink {
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new DirectoryCommitter(target, new DirectoryFence(target, token));
+    return new DirectoryCommitter(
+        target,
+        new DirectoryFence(target, token),
+        new PublicationRecords(target.store(), storageUri, target.uri()));
   }
 }

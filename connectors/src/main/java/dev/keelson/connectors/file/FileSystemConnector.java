@@ -20,9 +20,11 @@ import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import dev.keelson.storage.LinkTargets;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -81,7 +83,15 @@ public final class FileSystemConnector implements Connector {
     }
     TableLayout layout = TableLayout.createLayout(table);
     format.validateWritableColumns(layout.getStoredColumns());
-    return new DirectorySink(new OutputDirectory(context.objectStore(), uri, format, layout));
+    return new DirectorySink(
+        new OutputDirectory(context.objectStore(), uri, format, layout), context.storageUri());
+  }
+
+  @Override
+  public List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
+    List<String> identities = new ArrayList<>(resolveWrittenIdentities(table, context));
+    identities.addAll(LinkTargets.listTargetUris(new TableOptions(table, context).getPathUri()));
+    return identities;
   }
 
   private static FileFormat createFormat(

@@ -68,12 +68,24 @@ public final class JdbcConnector implements Connector {
   }
 
   @Override
-  public List<String> resolveOverlapIdentities(TableDefinition table, ConnectorContext context) {
-    Options options = parseOptions(table, context);
+  public List<String> resolveWrittenIdentities(TableDefinition table, ConnectorContext context) {
+    return resolveIdentities(parseOptions(table, context), true);
+  }
+
+  @Override
+  public List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
+    return resolveIdentities(parseOptions(table, context), false);
+  }
+
+  private static List<String> resolveIdentities(Options options, boolean isWritten) {
     return options.database.runQuery(
         "identify " + options.database.describeTable(options.tableName),
-        session ->
-            TableName.resolveName(session, options.tableName).listOverlapIdentities(session));
+        session -> {
+          TableName name = TableName.resolveName(session, options.tableName);
+          return isWritten
+              ? name.listWrittenIdentities(session)
+              : name.listOverlapIdentities(session);
+        });
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -35,6 +35,11 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
   }
 
   @Override
+  public List<String> resolveWrittenIdentities() {
+    return runQuery(session -> resolveName(session).listWrittenIdentities(session));
+  }
+
+  @Override
   public List<String> resolveReferencedIdentities() {
     return runQuery(session -> resolveName(session).listReferencedIdentities(session));
   }

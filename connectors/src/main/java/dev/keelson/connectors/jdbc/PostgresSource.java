@@ -11,6 +11,7 @@ import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SourceTable;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.jdbc.read.CopyDirectory;
+import dev.keelson.connectors.jdbc.read.MeasuredScales;
 import dev.keelson.connectors.jdbc.read.PostgresCopier;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.csv.CsvFormat;
@@ -69,7 +70,7 @@ final class PostgresSource implements TableSource.Copied {
   private final Set<String> trackedTableNames = new TreeSet<>();
   // The identity of the database, if the view calls a function that may read any of its tables.
   private Optional<String> functionDatabase = Optional.empty();
-  private @Nullable SourceTable catalog;
+  private @Nullable List<Field> inferredColumns;
 
   PostgresSource(
       ConnectorContext context,
@@ -87,10 +88,15 @@ final class PostgresSource implements TableSource.Copied {
     if (!declaredColumns.isEmpty()) {
       return declaredColumns;
     }
-    if (catalog == null) {
-      catalog = runQuery(session -> SourceTable.readCatalog(session, database, tableName));
+    if (inferredColumns == null) {
+      SourceTable catalog =
+          runQuery(session -> SourceTable.readCatalog(session, database, tableName));
+      inferredColumns =
+          context.plannedJobId().isEmpty()
+              ? catalog.columns()
+              : locateScales(getCopyUri()).applyScales(catalog.columns());
     }
-    return catalog.columns();
+    return inferredColumns;
   }
 
   @Override
@@ -149,6 +155,7 @@ final class PostgresSource implements TableSource.Copied {
     return TableCopy.newBuilder()
         .setUri(getCopyUri())
         .setSnapshotGroup(snapshotGroup)
+        .setHasInferredColumns(declaredColumns.isEmpty())
         .addAllTrackedTableNames(trackedTableNames)
         .build();
   }
@@ -160,7 +167,13 @@ final class PostgresSource implements TableSource.Copied {
         tableName,
         selectColumns(Ints.toArray(copy.getColumnsList())),
         copy.getTrackedTableNamesList(),
-        new CopyDirectory(context.objectStore(), copy.getUri()));
+        new CopyDirectory(context.objectStore(), copy.getUri()),
+        copy.getHasInferredColumns() ? Optional.of(locateScales(copy.getUri())) : Optional.empty());
+  }
+
+  private MeasuredScales locateScales(String copyUri) {
+    return MeasuredScales.locateScales(
+        new CopyDirectory(context.objectStore(), copyUri), database.describeTable(tableName));
   }
 
   private String getCopyUri() {
@@ -181,7 +194,10 @@ final class PostgresSource implements TableSource.Copied {
   private void readFiles(
       ByteString descriptor, int[] columns, MemoryReservation memory, BatchConsumer output) {
     TableCopySplit split = Messages.parseMessage(TableCopySplit.parser(), descriptor);
-    List<Field> fields = selectColumns(columns);
+    List<Field> fields =
+        selectColumns(columns).stream()
+            .map(column -> new Field(SourceTable.getHeaderName(column), column.type()))
+            .toList();
     List<FileRead> reads = new ArrayList<>();
     if (split.getDirectoryUri().isEmpty()) {
       // In a plan that the first release stored, the descriptor is a range of the only file.

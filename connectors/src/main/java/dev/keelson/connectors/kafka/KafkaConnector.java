@@ -41,7 +41,7 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
-  public List<String> resolveOverlapIdentities(TableDefinition table, ConnectorContext context) {
+  public List<String> resolveWrittenIdentities(TableDefinition table, ConnectorContext context) {
     return List.of(new KafkaTable(new TableOptions(table, context)).readCanonicalIdentity());
   }
 

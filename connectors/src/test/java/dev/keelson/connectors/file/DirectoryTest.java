@@ -67,7 +67,7 @@ class DirectoryTest {
         written);
     TableDefinition inferred = defineFiles(List.of(), path, "parquet");
 
-    assertThat(directory.toFile().list()).containsExactly("table");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("storage", "table");
     assertThat(path.resolve("day=10")).isDirectory();
     assertThat(tables.readRows(inferred)).containsExactlyInAnyOrderElementsOf(written);
     assertThat(tables.readRows(inferred, TestTables.compareColumn(1, "greater", 10)))
@@ -98,7 +98,7 @@ class DirectoryTest {
     successor.publishCommit(commit);
     successor.deleteStagedData("job", commit.pendingWrites());
     assertThat(tables.readRows(table)).containsExactly(createRow(1L, 2L));
-    assertThat(directory.toFile().list()).containsExactly("table");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("storage", "table");
   }
 
   @ParameterizedTest
@@ -139,6 +139,31 @@ class DirectoryTest {
         .publishCommit(commit);
 
     assertThat(path.resolve(movedName)).doesNotExist();
+  }
+
+  @Test
+  void doesNotPublishAgainWhenARestoredLogRepeatsAnEndedJob() throws IOException {
+    TableDefinition table = defineFiles(COLUMNS, path, "csv");
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      SinkCommit commit =
+          new SinkCommit(
+              "job",
+              1,
+              false,
+              tables.stageRows(table, Mode.APPEND, "job", List.of(createRow(1L, 2L))));
+      SinkCommitter committer =
+          tables.createSink(table, Mode.APPEND).createCommitter(new FencingToken("cluster", epoch));
+      committer.verifyCommit(commit);
+      committer.publishCommit(commit);
+      committer.deleteStagedData("job", commit.pendingWrites());
+      if (epoch == 1) {
+        Files.move(path, directory.resolve("consumed"));
+      }
+    }
+
+    assertThat(path).doesNotExist();
+    tables.writeRows(table, Mode.APPEND, List.of(createRow(3L, 4L)));
+    assertThat(tables.readRows(table)).hasSize(1);
   }
 
   @Test

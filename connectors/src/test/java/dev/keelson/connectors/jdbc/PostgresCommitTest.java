@@ -18,6 +18,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
@@ -26,11 +27,11 @@ import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.testservices.PgBouncerServer;
 import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -43,15 +44,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to tables that constraints, views, partitions or backups relate to other tables. */
@@ -69,24 +73,18 @@ class PostgresCommitTest {
       CREATE TABLE high PARTITION OF target FOR VALUES FROM (10) TO (20);
       CREATE VIEW alias AS TABLE target
       """;
-  private static PostgresServer server;
+
+  /** Gives the marker table another OID, as a restore does. */
+  private static final String RESTORE_MARKERS =
+      "CREATE TABLE markers AS TABLE keelson_commits_v1; DROP TABLE keelson_commits_v1; ALTER TABLE markers RENAME TO keelson_commits_v1;";
+
+  @RegisterExtension static final PostgresExtension postgres = new PostgresExtension();
   private final List<SinkCommitter> committers = new ArrayList<>();
   private TestTables tables;
 
-  @BeforeAll
-  static void startServer() throws IOException {
-    server = PostgresServer.start();
-  }
-
-  @AfterAll
-  static void stopServer() throws IOException {
-    server.close();
-  }
-
   @BeforeEach
-  void resetDatabase(@TempDir Path directory) throws SQLException {
+  void createTables(@TempDir Path directory) throws SQLException {
     tables = new TestTables(directory);
-    execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
   }
 
   @AfterEach
@@ -222,7 +220,7 @@ class PostgresCommitTest {
   @ValueSource(strings = {"", "public"})
   void doesNotFollowTheSearchPathOfAnotherClientOfThePooler(String searchPath) throws Exception {
     execute("CREATE SCHEMA AUTHORIZATION CURRENT_USER; " + CREATE_TARGET);
-    try (PgBouncerServer pooler = PgBouncerServer.start(server)) {
+    try (PgBouncerServer pooler = PgBouncerServer.start(postgres.getServer())) {
       TableDefinition table =
           defineTable("target").toBuilder().putOptions("url", pooler.getJdbcUrl()).build();
       try (Connection client =
@@ -269,7 +267,7 @@ class PostgresCommitTest {
   void sharesNoTransactionWithOtherSessionSettings(String parameter) {
     TableDefinition table =
         defineTable("other").toBuilder()
-            .putOptions("url", server.getJdbcUrl() + "?" + parameter)
+            .putOptions("url", postgres.getServer().getJdbcUrl() + "?" + parameter)
             .build();
 
     assertThat(tables.createSink(table, Mode.APPEND).resolveTransactionGroup())
@@ -292,24 +290,257 @@ class PostgresCommitTest {
         "holds commit 0");
   }
 
-  @Test
-  void renamedTableKeepsItsOwner() throws SQLException {
-    publish(stageUpserts(defineTable("target"), 1, 1));
-    execute("ALTER TABLE target RENAME TO renamed");
-    GroupMember member = stageUpserts(defineTable("renamed"), 2, 2);
+  static Stream<Arguments> listRenames() {
+    String move = "CREATE SCHEMA other; ALTER TABLE target SET SCHEMA other;";
+    String rename = "ALTER TABLE target RENAME TO renamed;";
+    return Stream.of(Mode.UPSERT, Mode.APPEND)
+        .flatMap(
+            mode ->
+                Stream.of(
+                    Arguments.of(mode, rename, "renamed"),
+                    Arguments.of(mode, move, "other.target"),
+                    Arguments.of(mode, "ALTER SCHEMA public RENAME TO other", "other.target"),
+                    Arguments.of(mode, rename + RESTORE_MARKERS, "renamed"),
+                    Arguments.of(mode, RESTORE_MARKERS + move, "other.target"),
+                    // Earlier releases stored the table's OID in the marker, and no other rows.
+                    Arguments.of(
+                        mode,
+                        "UPDATE keelson_commits_v1 SET table_id = 'target', kind = 'stream' WHERE kind = 'stream target'; DELETE FROM keelson_commits_v1 WHERE table_id = 0;"
+                            + move,
+                        "other.target")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRenames")
+  void renamedTableKeepsItsOwner(Mode mode, String change, String newName) throws SQLException {
+    publish(stageStreamCommit(defineTable("target"), mode, 1, 1));
+    execute(change);
+    GroupMember member = stageStreamCommit(defineTable(newName), mode, 2, 2);
 
     assertFailure(
         ErrorCode.SINK_CONFLICT,
         () -> member.committer().verifySubmission(new SinkCommit("second", 1, true, List.of())),
         "stream job job");
     publish(member);
-    assertThat(execute("SELECT id FROM renamed")).hasSize(2);
+    assertThat(execute("SELECT id FROM " + newName)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"archive", "low"})
+  void renamedTableKeepsItsOwnerAfterAnotherJobHasUsedItsName(String name) throws SQLException {
+    execute(CREATE_PARTITIONS);
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    execute("ALTER TABLE target RENAME TO archive");
+    stageBatch("target", Mode.APPEND)
+        .committer()
+        .publishCommit(new SinkCommit("second", 1, true, List.of()));
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () ->
+            stageBatch(name, Mode.APPEND)
+                .committer()
+                .verifySubmission(new SinkCommit("third", 1, true, List.of())),
+        "stream job job");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UPSERT", "APPEND"})
+  void restoredMarkerOfADroppedTableOwnsNoOtherRows(Mode mode) throws SQLException {
+    publish(stageStreamCommit(defineTable("target"), mode, 1, 1));
+    execute(
+        "DROP TABLE target; CREATE TABLE other (id bigint PRIMARY KEY, name text); INSERT INTO other VALUES (1, 'other');"
+            + RESTORE_MARKERS);
+    GroupMember member = stageStreamCommit(defineTable("other"), mode, 1, 2);
+
+    member
+        .committer()
+        .publishCommit(new SinkCommit("second", 1, true, member.commit().pendingWrites()));
+
+    assertThat(execute("SELECT id FROM other")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "target, true, false",
+    "alias, true, false",
+    "target, id <> 2, true",
+    "alias, id <> 2, true"
+  })
+  void detectsADeletionOfAllRowsThatSpansCommits(String name, String condition, boolean isAccepted)
+      throws Exception {
+    execute(
+        CREATE_TARGET
+            + "; CREATE VIEW alias AS TABLE target; INSERT INTO target SELECT generate_series(-100, 0)");
+    publish(stageUpserts(defineTable(name), 1, 1, 2));
+    FutureTask<List<String>> deletion =
+        new FutureTask<>(() -> execute("DELETE FROM target WHERE " + condition));
+    runWhileBlocked(
+            "SELECT FROM target WHERE id = -100 FOR UPDATE",
+            deletion,
+            _ -> {
+              publish(stageUpserts(defineTable(name), 2, 2, 3));
+              publish(stageUpserts(defineTable(name), 3, 1, 2, 3, 4));
+              return true;
+            })
+        .join();
+    deletion.get();
+
+    assertCommitOutcome(defineTable(name), Mode.UPSERT, 4, isAccepted);
+  }
+
+  @Test
+  void detectsADeletionThatStartsInTheLastRoundTrip() throws Exception {
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    GroupMember member = stageUpserts(defineTable("target"), 2, 2);
+    FutureTask<List<String>> deletion = new FutureTask<>(() -> execute("DELETE FROM target"));
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {}
+
+          @Override
+          public void beginWrite() {
+            waitUntilBlocked(CompletableFuture.runAsync(deletion));
+          }
+        };
+    member
+        .committer()
+        .publishCommit(new SinkCommit("job", 2, true, member.commit().pendingWrites(), 2, tracker));
+    deletion.get();
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1|DELETE FROM target WHERE id < 3",
+        "UPDATE target SET name = 'invoiced'|SELECT 1",
+        "INSERT INTO target VALUES (9)|DELETE FROM target WHERE id = 1",
+        // VACUUM takes this lock.
+        "LOCK target IN SHARE UPDATE EXCLUSIVE MODE|ALTER TABLE target ALTER id TYPE numeric(24, 2)"
+      })
+  void upsertsContinueBesideOtherWriters(String concurrentChange, String laterChange)
+      throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1, 2));
+    try (Connection connection = postgres.getServer().openConnection()) {
+      connection.setAutoCommit(false);
+      new SqlSession(connection).execute(concurrentChange);
+      publish(stageUpserts(defineTable("target"), 2, 3));
+      connection.commit();
+    }
+    execute(laterChange);
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TRUNCATE target; INSERT INTO target TABLE old_rows|false",
+        "DELETE FROM target; INSERT INTO target TABLE old_rows; ALTER TABLE target ALTER id TYPE numeric(24, 2)|false",
+        "TRUNCATE target; INSERT INTO target TABLE current_rows|true",
+        "ALTER TABLE target ALTER id TYPE numeric(24, 2)|true",
+        "TRUNCATE target|true",
+        "TRUNCATE target; INSERT INTO target VALUES (9)|true",
+        "DELETE FROM target WHERE id = 2|true",
+        "UPDATE target SET name = 'processed'|true",
+        "UPDATE target SET attempt_count = 1; DELETE FROM target WHERE id = 2|true"
+      })
+  void appendsContinueAfterAConsumerButNotOnOlderRows(String change, boolean isAccepted)
+      throws SQLException {
+    execute("CREATE TABLE target (id bigint, name text, attempt_count int)");
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1));
+    execute("CREATE TABLE old_rows AS TABLE target");
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 2, 2));
+    execute("CREATE TABLE current_rows AS TABLE target;" + change);
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, isAccepted);
+  }
+
+  static Stream<Arguments> listTypeChanges() {
+    return Stream.of(
+        Arguments.of(
+            DataType.ofDecimal(9, 2), "numeric(20, 2)", "numeric(24, 4)", "1.50", "1000.00"),
+        Arguments.of(DataType.ofDecimal(9, 2), "money", "numeric", "1.50", "1000.00"),
+        Arguments.of(DataType.BIGINT, "integer", "float8", "1", "1000"),
+        Arguments.of(DataType.BIGINT, "bigint", "text", "1", "1000"),
+        Arguments.of(DataType.REAL, "real", "float8", "Infinity", "0.1"),
+        Arguments.of(DataType.DOUBLE, "float8", "numeric", "NaN", "-1.5e20"),
+        Arguments.of(DataType.DATE, "date", "timestamptz", "2027-01-01", "2027-01-02"),
+        Arguments.of(DataType.VARCHAR, "char(5)", "text", "1.0", "1"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTypeChanges")
+  void detectsOlderTotalsAcrossATypeChange(
+      DataType type, String oldType, String newType, String oldValue, String newValue)
+      throws SQLException {
+    TableDefinition table =
+        postgres
+            .defineTable("target", List.of(COLUMNS.getFirst(), new Field("total", type)))
+            .toBuilder()
+            .addPrimaryKey("id")
+            .build();
+    execute("CREATE TABLE target (id bigint PRIMARY KEY, total %s)".formatted(oldType));
+    publish(stageRows(table, Mode.UPSERT, 1, List.of(createRow(1L, oldValue, false))));
+    execute("CREATE TABLE old_rows AS TABLE target");
+    publish(stageRows(table, Mode.UPSERT, 2, List.of(createRow(1L, newValue, false))));
+    GroupMember member = stageRows(table, Mode.UPSERT, 3, List.of());
+
+    execute("ALTER TABLE target ALTER total TYPE " + newType);
+    member.committer().verifySubmission(member.commit());
+    execute("TRUNCATE target; INSERT INTO target TABLE old_rows");
+
+    assertFailure(ErrorCode.SINK_CONFLICT, () -> publish(member), "restored");
+  }
+
+  /** A refused commit has to be accepted with the option that its error names. */
+  private void assertCommitOutcome(
+      TableDefinition definition, Mode mode, long sequenceNumber, boolean isAccepted)
+      throws SQLException {
+    TableDefinition.Builder table = definition.toBuilder();
+    if (!isAccepted) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> publish(stageStreamCommit(definition, mode, sequenceNumber, 3)),
+          "'sink.last-applied-commit' = '%d'".formatted(sequenceNumber - 1));
+      table.putOptions("sink.last-applied-commit", Long.toString(sequenceNumber - 1));
+    }
+    publish(stageStreamCommit(table.build(), mode, sequenceNumber, 3));
+    publish(stageStreamCommit(table.build(), mode, sequenceNumber + 1, 3));
+    assertThat(execute("SELECT max(name) FROM target WHERE id = 3"))
+        .containsExactly("commit " + (sequenceNumber + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void insertThroughAViewDoesNotWriteTheTablesOfItsCondition(boolean hasCheckOption)
+      throws SQLException {
+    execute(
+        CREATE_PARTITIONS
+            + "; CREATE TABLE active (id bigint); CREATE VIEW filtered AS SELECT * FROM alias WHERE id IN (TABLE active)"
+            + (hasCheckOption ? " WITH CHECK OPTION" : ""));
+    TableSink view = createSink("filtered");
+    List<String> conditionIdentities = createSink("active").resolveOverlapIdentities();
+
+    assertThat(TableIdentities.haveOverlap(view.resolveWrittenIdentities(), conditionIdentities))
+        .isFalse();
+    assertThat(
+            TableIdentities.haveOverlap(
+                view.resolveWrittenIdentities(), createSink("low").resolveWrittenIdentities()))
+        .isTrue();
+    assertThat(TableIdentities.haveOverlap(view.resolveReferencedIdentities(), conditionIdentities))
+        .isEqualTo(hasCheckOption);
   }
 
   @Test
   void lockOnAnotherRowDoesNotBlockAnUpsert() throws SQLException {
     publish(stageUpserts(defineTable("target"), 1, 1, 2));
-    try (Connection connection = server.openConnection()) {
+    try (Connection connection = postgres.getServer().openConnection()) {
       connection.setAutoCommit(false);
       new SqlSession(connection).execute("SELECT FROM target WHERE id = 1 FOR UPDATE");
 
@@ -390,17 +621,7 @@ class PostgresCommitTest {
 
     execute(change);
 
-    TableDefinition.Builder table = defineTable("target").toBuilder();
-    if (!isAccepted) {
-      assertFailure(
-          ErrorCode.SINK_CONFLICT,
-          () -> publish(stageUpserts(table.build(), 3, 3)),
-          "'sink.last-applied-commit' = '2'");
-      table.putOptions("sink.last-applied-commit", "2");
-    }
-    publish(stageUpserts(table.build(), 3, 3));
-    publish(stageUpserts(table.build(), 4, 3));
-    assertThat(execute("SELECT name FROM target WHERE id = 3")).containsExactly("commit 4");
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, isAccepted);
   }
 
   @Test
@@ -564,7 +785,7 @@ class PostgresCommitTest {
    */
   private static CompletableFuture<Void> runWhileBlocked(
       String sql, Runnable task, PostgresDatabase.Query<Boolean> action) throws SQLException {
-    try (Connection connection = server.openConnection()) {
+    try (Connection connection = postgres.getServer().openConnection()) {
       connection.setAutoCommit(false);
       new SqlSession(connection).execute(sql);
       CompletableFuture<Void> result = CompletableFuture.runAsync(task);
@@ -607,6 +828,19 @@ class PostgresCommitTest {
             .toList());
   }
 
+  private GroupMember stageStreamCommit(
+      TableDefinition table, Mode mode, long sequenceNumber, long id) {
+    if (mode == Mode.UPSERT) {
+      return stageUpserts(table, sequenceNumber, id);
+    }
+    GroupMember batch =
+        stageRows(table, mode, 1, List.of(createRow(id, "commit " + sequenceNumber)));
+    return new GroupMember(
+        batch.committer(),
+        new SinkCommit("job", sequenceNumber, true, batch.commit().pendingWrites()),
+        Optional.empty());
+  }
+
   /** Stages upserts for one stream job, and other rows for a new batch job. */
   private GroupMember stageRows(
       TableDefinition table, Mode mode, long sequenceNumber, List<List<Object>> rows) {
@@ -625,18 +859,11 @@ class PostgresCommitTest {
   }
 
   private static TableDefinition defineTable(String tableName) {
-    return TestTables.defineTable(COLUMNS, "connector", "jdbc", "url", server.getJdbcUrl())
-        .toBuilder()
-        .putOptions("table-name", tableName)
-        .putOptions("username", PostgresServer.USERNAME)
-        .putOptions("password", "${env:PASSWORD}")
-        .build();
+    return postgres.defineTable(tableName, COLUMNS);
   }
 
   /** Returns the first column of the result. */
   private static List<String> execute(String sql) throws SQLException {
-    try (Connection connection = server.openConnection()) {
-      return new SqlSession(connection).execute(sql).stream().map(List::getFirst).toList();
-    }
+    return postgres.queryColumn(sql);
   }
 }

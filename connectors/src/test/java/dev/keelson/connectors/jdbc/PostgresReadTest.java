@@ -9,47 +9,33 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
-import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.TableCopier;
-import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A read returns the stored values of one committed state, or fails. */
 class PostgresReadTest {
-  private static PostgresServer server;
+  @RegisterExtension static final PostgresExtension postgres = new PostgresExtension();
   private TestTables tables;
-
-  @BeforeAll
-  static void startServer() throws IOException {
-    server = PostgresServer.start();
-  }
-
-  @AfterAll
-  static void stopServer() throws IOException {
-    server.close();
-  }
 
   @BeforeEach
   void createDomains(@TempDir Path directory) throws SQLException {
     tables = new TestTables(directory);
-    execute(
-        "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE DOMAIN ratio AS float8; CREATE DOMAIN instant AS timestamp");
+    postgres.execute("CREATE DOMAIN ratio AS float8; CREATE DOMAIN instant AS timestamp");
   }
 
   static Stream<Arguments> listConversions() {
@@ -72,19 +58,19 @@ class PostgresReadTest {
   void failsIfADeclaredTypeWouldChangeAValue(
       String storedType, DataType type, String exactValue, String changedValue)
       throws SQLException {
-    execute(
+    postgres.execute(
         "CREATE TABLE t (v %s); INSERT INTO t VALUES ('%s'), (NULL)"
             .formatted(storedType, exactValue));
     assertThat(tables.readRows(defineTable("t", new Field("v", type)))).hasSize(2);
 
-    execute("INSERT INTO t VALUES ('%s')".formatted(changedValue));
+    postgres.execute("INSERT INTO t VALUES ('%s')".formatted(changedValue));
     assertThatThrownBy(() -> tables.readRows(defineTable("t", new Field("v", type))))
         .hasMessageContaining("cannot hold");
   }
 
   @Test
   void infersNumericTypesForDomainsAndUnconstrainedNumerics() throws SQLException {
-    execute(
+    postgres.execute(
         "CREATE DOMAIN cents AS bigint; CREATE DOMAIN charge AS cents; CREATE TABLE t (a charge, b numeric, c numeric(78, 0))");
 
     assertThat(tables.createSource(defineTable("t")).getColumns())
@@ -92,9 +78,40 @@ class PostgresReadTest {
         .containsExactly(DataType.BIGINT, DataType.ofDecimal(38, 20), DataType.ofDecimal(38, 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.000033333333333333333333, 24", "1000000000000000000.25, 19", "1e37, 0"})
+  void infersANumericAgainWithAScaleThatHoldsItsValues(BigDecimal value, int expectedScale)
+      throws SQLException {
+    postgres.execute(
+        "CREATE TABLE t (v numeric); INSERT INTO t VALUES (%s), (NULL)".formatted(value));
+
+    // The leader plans a submission again after this error.
+    TestTables.assertFailure(
+        ErrorCode.INPUT_CHANGED, () -> tables.readRows(defineTable("t")), "scale");
+
+    assertThat(tables.readRows(defineTable("t")))
+        .extracting(List::getFirst)
+        .containsExactly(value.setScale(expectedScale), null);
+  }
+
+  @Test
+  void failsIfNoDecimalHoldsAnInferredNumeric() throws SQLException {
+    postgres.execute("CREATE TABLE t (v numeric); INSERT INTO t VALUES (1e20), (1e-20)");
+
+    TestTables.assertFailure(
+        ErrorCode.SCHEMA_MISMATCH, () -> tables.readRows(defineTable("t")), "cannot hold");
+  }
+
+  @Test
+  void readsColumnsWhoseNamesACsvHeaderWouldChange() throws SQLException {
+    postgres.execute("CREATE TABLE t AS SELECT 1 AS \"\uFEFFa\", 2 AS \" b\", 3 AS \"c \"");
+
+    assertThat(tables.readRows(defineTable("t"))).containsExactly(List.of(1, 2, 3));
+  }
+
   @Test
   void neverReadsAValueAsBase64() throws SQLException {
-    execute("CREATE TABLE t AS SELECT CAST('hi' AS bytea) AS b, 'abcd' AS s");
+    postgres.execute("CREATE TABLE t AS SELECT CAST('hi' AS bytea) AS b, 'abcd' AS s");
 
     assertThat(tables.readRows(defineTable("t", new Field("b", DataType.VARCHAR))))
         .containsExactly(List.of("\\x6869"));
@@ -104,7 +121,7 @@ class PostgresReadTest {
 
   @Test
   void detectsATruncationOfATableThatTheSnapshotHasNotLocked() throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE t AS SELECT 1 AS id;
         CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql STABLE AS 'SELECT * FROM t';
@@ -112,7 +129,7 @@ class PostgresReadTest {
         """);
     try (TableCopier copier = planCopy("v").copier()) {
       copier.openSnapshot();
-      execute("TRUNCATE t; INSERT INTO t VALUES (1)");
+      postgres.execute("TRUNCATE t; INSERT INTO t VALUES (1)");
 
       assertThatThrownBy(() -> copier.copyRows(new FixedReservation()))
           .isInstanceOfSatisfying(
@@ -124,7 +141,8 @@ class PostgresReadTest {
 
   @Test
   void tablesOfOneDatabaseShareASnapshot() throws SQLException {
-    execute("CREATE TABLE credits AS SELECT 1 AS id; CREATE TABLE debits AS SELECT 1 AS id");
+    postgres.execute(
+        "CREATE TABLE credits AS SELECT 1 AS id; CREATE TABLE debits AS SELECT 1 AS id");
     PlannedCopy credits = planCopy("credits");
     PlannedCopy debits = planCopy("debits");
     assertThat(credits.source().describeCopy().getSnapshotGroup())
@@ -134,7 +152,7 @@ class PostgresReadTest {
     try (TableCopier first = credits.copier();
         TableCopier second = debits.copier()) {
       first.openSnapshot();
-      execute(
+      postgres.execute(
           "INSERT INTO credits VALUES (2); INSERT INTO debits VALUES (2); CREATE INDEX ON debits (id)");
       second.importSnapshot(first.exportSnapshot());
       first.copyRows(new FixedReservation());
@@ -159,23 +177,6 @@ class PostgresReadTest {
   }
 
   private static TableDefinition defineTable(String tableName, Field... columns) {
-    return TestTables.defineTable(
-        List.of(columns),
-        "connector",
-        "jdbc",
-        "url",
-        server.getJdbcUrl(),
-        "table-name",
-        tableName,
-        "username",
-        PostgresServer.USERNAME,
-        "password",
-        PostgresServer.PASSWORD);
-  }
-
-  private static void execute(String sql) throws SQLException {
-    try (Connection connection = server.openConnection()) {
-      new SqlSession(connection).execute(sql);
-    }
+    return postgres.defineTable(tableName, List.of(columns));
   }
 }

@@ -27,8 +27,6 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.testservices.LoopbackPorts;
-import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,25 +39,14 @@ import java.util.Random;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 class PostgresSinkTest extends SinkContract {
-  private static PostgresServer server;
+  @RegisterExtension static final PostgresExtension postgres = new PostgresExtension();
 
   private String tableName;
-
-  @BeforeAll
-  static void startServer() throws IOException {
-    server = PostgresServer.start();
-  }
-
-  @AfterAll
-  static void stopServer() throws IOException {
-    server.close();
-  }
 
   @Override
   protected TableDefinition defineEmptyTable(String name) {
@@ -330,7 +317,7 @@ class PostgresSinkTest extends SinkContract {
     SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
     staleCommitter.publishCommit(stageAppend("job", 1, 1));
     SinkCommit commit = stageAppend("job", 2, 2);
-    try (Connection blocker = server.openConnection()) {
+    try (Connection blocker = postgres.getServer().openConnection()) {
       blocker.setAutoCommit(false);
       new SqlSession(blocker).execute("LOCK TABLE " + tableName + " IN SHARE MODE");
       CompletableFuture<Void> stalePublish =
@@ -354,9 +341,9 @@ class PostgresSinkTest extends SinkContract {
     SinkCommit commit = stageAppend("job", 1, 1);
     committer.publishCommit(commit);
 
-    server.kill();
+    postgres.getServer().kill();
     assertFailure(ErrorCode.SERVICE_UNAVAILABLE, () -> committer.publishCommit(commit), tableName);
-    server.restart();
+    postgres.getServer().restart();
     committer.publishCommit(commit);
 
     assertThat(readCommittedRows()).hasSize(1);
@@ -406,19 +393,22 @@ class PostgresSinkTest extends SinkContract {
   void acknowledgesCommitOnlyAfterSynchronousStandby() throws Exception {
     SinkCommitter committer = createCommitter(Mode.APPEND, TOKEN);
     SinkCommit commit = stageAppend("job", 1, 1);
+    // This creates the marker table, which takes a transaction of its own.
+    createCommitter(Mode.APPEND, TOKEN).fenceTable();
     execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
     CompletableFuture<Void> lastAttempt;
     try {
-      server.kill();
-      server.restart();
+      postgres.getServer().kill();
+      postgres.getServer().restart();
       CompletableFuture<Void> firstAttempt = publishUntilStandbyWait(committer, commit);
-      server.kill();
+      postgres.getServer().kill();
       assertThatThrownBy(firstAttempt::join).hasCauseInstanceOf(KeelsonException.class);
-      server.restart();
+      postgres.getServer().restart();
       assertThat(readCommittedRows()).hasSize(1);
 
       CompletableFuture<Void> cancelledAttempt = publishUntilStandbyWait(committer, commit);
-      execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+      execute(
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'");
       assertThatThrownBy(cancelledAttempt::join)
           .cause()
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERVICE_UNAVAILABLE);
@@ -436,30 +426,19 @@ class PostgresSinkTest extends SinkContract {
       SinkCommitter committer, SinkCommit commit) throws SQLException {
     CompletableFuture<Void> publication =
         CompletableFuture.runAsync(() -> committer.publishCommit(commit));
-    while (execute("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'").isEmpty()) {
+    while (execute(
+            "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'")
+        .isEmpty()) {
       assertThat(publication).isNotDone();
     }
     return publication;
   }
 
   private TableDefinition defineTable(List<Field> columns) {
-    return TestTables.defineTable(
-        columns,
-        "connector",
-        "jdbc",
-        "url",
-        server.getJdbcUrl(),
-        "table-name",
-        tableName,
-        "username",
-        PostgresServer.USERNAME,
-        "password",
-        "${env:PASSWORD}");
+    return postgres.defineTable(tableName, columns);
   }
 
   private List<List<String>> execute(String template) throws SQLException {
-    try (Connection connection = server.openConnection()) {
-      return new SqlSession(connection).execute(template.replace("%s", tableName));
-    }
+    return postgres.execute(template.replace("%s", tableName));
   }
 }

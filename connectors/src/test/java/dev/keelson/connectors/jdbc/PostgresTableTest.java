@@ -10,7 +10,6 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
-import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.RejectedRow;
@@ -18,18 +17,15 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.testservices.PgBouncerServer;
 import dev.keelson.testservices.PostgresServer;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -41,23 +37,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostgresTableTest {
   private static final List<Field> COLUMNS =
       List.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR));
-  private static PostgresServer server;
+  @RegisterExtension static final PostgresExtension postgres = new PostgresExtension();
   private TestTables tables;
 
-  @BeforeAll
-  static void startServer() throws IOException {
-    server = PostgresServer.start();
-  }
-
-  @AfterAll
-  static void stopServer() throws IOException {
-    server.close();
-  }
-
   @BeforeEach
-  void resetDatabase(@TempDir Path directory) throws SQLException {
+  void createTables(@TempDir Path directory) throws SQLException {
     tables = new TestTables(directory);
-    execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public; ALTER ROLE CURRENT_USER RESET ALL");
   }
 
   static Stream<Arguments> listNarrowingTypes() {
@@ -72,7 +57,7 @@ class PostgresTableTest {
   @ParameterizedTest
   @MethodSource("listNarrowingTypes")
   void refusesNarrowingTypeWithoutRows(DataType type, String storedType) throws SQLException {
-    execute("CREATE TABLE target (amount %s)".formatted(storedType));
+    postgres.execute("CREATE TABLE target (amount %s)".formatted(storedType));
 
     assertFailure(
         ErrorCode.SCHEMA_MISMATCH,
@@ -111,7 +96,7 @@ class PostgresTableTest {
   void storesOnlyValuesThatStayUnchanged(
       DataType type, String storedType, String exactValue, String changedValue, String expectedText)
       throws SQLException {
-    execute(
+    postgres.execute(
         "CREATE DOMAIN cents numeric(9, 2); CREATE TABLE target (amount %s)".formatted(storedType));
     TableDefinition table = defineTable(List.of(new Field("amount", type)));
 
@@ -121,7 +106,7 @@ class PostgresTableTest {
         () -> tables.writeRows(table, Mode.REPLACE, List.of(createRow(changedValue))),
         "target");
 
-    assertThat(execute("SELECT amount FROM target"))
+    assertThat(postgres.execute("SELECT amount FROM target"))
         .extracting(List::getFirst)
         .containsExactly(expectedText, null);
   }
@@ -145,7 +130,7 @@ class PostgresTableTest {
       """)
   void refusesWriteWithSideEffect(Mode mode, String expectedFragment, String setup)
       throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE target (id bigint PRIMARY KEY, name text UNIQUE); INSERT INTO target VALUES (1, 'a');
         CREATE TABLE other AS TABLE target;
@@ -161,13 +146,13 @@ class PostgresTableTest {
           ErrorCode.SINK_CONFLICT, () -> committer.publishCommit(commit), expectedFragment);
     }
 
-    assertThat(execute("TABLE ONLY target UNION ALL TABLE other"))
+    assertThat(postgres.execute("TABLE ONLY target UNION ALL TABLE other"))
         .containsExactly(List.of("1", "a"), List.of("1", "a"));
   }
 
   @Test
   void replacesPartitionedTableWithAuditTrigger() throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE target (id bigint, name text) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF target DEFAULT;
         INSERT INTO target VALUES (1, 'a'); CREATE TABLE audit (name text);
@@ -177,12 +162,13 @@ class PostgresTableTest {
 
     tables.writeRows(defineTable(COLUMNS), Mode.REPLACE, List.of(createRow(1L, "b")));
 
-    assertThat(execute("SELECT * FROM target, audit")).containsExactly(List.of("1", "b", "a"));
+    assertThat(postgres.execute("SELECT * FROM target, audit"))
+        .containsExactly(List.of("1", "b", "a"));
   }
 
   @Test
   void replacesTableUnderDeferrableForeignKey() throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE target (id bigint PRIMARY KEY, name text); INSERT INTO target VALUES (1, 'a');
         CREATE TABLE other (id bigint REFERENCES target DEFERRABLE); INSERT INTO other VALUES (1)
@@ -194,13 +180,13 @@ class PostgresTableTest {
         () -> tables.writeRows(defineTable(COLUMNS), Mode.REPLACE, List.of(createRow(2L, "c"))),
         "foreign key");
 
-    assertThat(execute("SELECT * FROM target JOIN other USING (id)"))
+    assertThat(postgres.execute("SELECT * FROM target JOIN other USING (id)"))
         .containsExactly(List.of("1", "b"));
   }
 
   @Test
   void respectsRowSecurity() throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE target (id bigint, name text); INSERT INTO target VALUES (1, 'hidden');
         ALTER TABLE target ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON target USING (id > 1);
@@ -226,7 +212,7 @@ class PostgresTableTest {
   @ParameterizedTest
   @ValueSource(strings = {"citext", "text COLLATE caseless"})
   void refusesKeyThatMergesDifferentStrings(String keyType) throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE EXTENSION citext; CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
         CREATE TABLE target (id bigint, name %s PRIMARY KEY)
@@ -246,14 +232,14 @@ class PostgresTableTest {
   })
   void rejectsSecondSpellingOfKey(String keyType, String canonicalKey, String otherKey)
       throws SQLException {
-    execute("CREATE TABLE target (id bigint, name %s PRIMARY KEY)".formatted(keyType));
+    postgres.execute("CREATE TABLE target (id bigint, name %s PRIMARY KEY)".formatted(keyType));
     TableDefinition table = defineTable(COLUMNS, "name");
 
     assertThat(publishUpserts(table, 1, List.of(createRow(1L, canonicalKey, false)))).isEmpty();
     assertThat(publishUpserts(table, 2, List.of(createRow(2L, otherKey, false)))).hasSize(1);
     assertThat(publishUpserts(table, 3, List.of(createRow(2L, otherKey, true)))).hasSize(1);
 
-    assertThat(execute("TABLE target")).containsExactly(List.of("1", canonicalKey));
+    assertThat(postgres.execute("TABLE target")).containsExactly(List.of("1", canonicalKey));
   }
 
   @Test
@@ -322,7 +308,7 @@ class PostgresTableTest {
 
   @Test
   void identifiesRejectedRowsAndAppliesTheOthers() throws SQLException {
-    execute(
+    postgres.execute(
         """
         CREATE TABLE known (id bigint PRIMARY KEY); INSERT INTO known SELECT generate_series(1, 5000);
         CREATE TABLE target (id bigint UNIQUE CHECK (id <> 4000) REFERENCES known INITIALLY DEFERRED, name varchar(3) NOT NULL);
@@ -350,7 +336,7 @@ class PostgresTableTest {
                 "discarded"),
             (row, expectedFragment) -> assertThat(row.reason()).contains(expectedFragment));
     assertThat(rejectedRows.get(1).content()).isEqualTo("{\"id\":7,\"name\":\"HAMBURG\"}");
-    assertThat(execute("SELECT count(DISTINCT id), count(*) FROM target"))
+    assertThat(postgres.execute("SELECT count(DISTINCT id), count(*) FROM target"))
         .containsExactly(List.of("4993", "4993"));
   }
 
@@ -358,7 +344,8 @@ class PostgresTableTest {
   void treatsDatabaseClosedForMaintenanceAsOutage() {
     TableDefinition table =
         defineTable(COLUMNS).toBuilder()
-            .putOptions("url", server.getJdbcUrl().replaceFirst("postgres$", "template0"))
+            .putOptions(
+                "url", postgres.getServer().getJdbcUrl().replaceFirst("postgres$", "template0"))
             .build();
 
     assertFailure(
@@ -380,11 +367,11 @@ class PostgresTableTest {
       String storedType, String heldValue, String changedValue) throws SQLException {
     DataType type = storedType.equals("timestamp") ? DataType.DATE : DataType.ofDecimal(9, 2);
     TableDefinition table = defineTable(List.of(new Field("value", type)));
-    execute("CREATE TABLE target (value %s)".formatted(storedType));
-    execute("INSERT INTO target VALUES ('%s'), (NULL)".formatted(heldValue));
+    postgres.execute("CREATE TABLE target (value %s)".formatted(storedType));
+    postgres.execute("INSERT INTO target VALUES ('%s'), (NULL)".formatted(heldValue));
     assertThat(tables.readRows(table)).hasSize(2);
 
-    execute("INSERT INTO target VALUES ('%s')".formatted(changedValue));
+    postgres.execute("INSERT INTO target VALUES ('%s')".formatted(changedValue));
 
     TestTables.assertFailure(ErrorCode.SCHEMA_MISMATCH, () -> tables.readRows(table), changedValue);
   }
@@ -401,7 +388,7 @@ class PostgresTableTest {
             "bytea_output = escape",
             "standard_conforming_strings = off",
             "default_transaction_isolation = serializable")) {
-      execute("ALTER ROLE CURRENT_USER SET " + setting);
+      postgres.execute("ALTER ROLE CURRENT_USER SET " + setting);
     }
     List<List<Object>> rows = new RandomRows(3).createRows(RandomRows.SCALAR_COLUMNS, 200);
     TableDefinition table = defineTable(RandomRows.SCALAR_COLUMNS);
@@ -413,7 +400,7 @@ class PostgresTableTest {
 
   @Test
   void readsAndWritesThroughTransactionPooler() throws Exception {
-    try (PgBouncerServer pooler = PgBouncerServer.start(server)) {
+    try (PgBouncerServer pooler = PgBouncerServer.start(postgres.getServer())) {
       TableDefinition direct = defineTable(COLUMNS, "id");
       TableDefinition pooled =
           direct.toBuilder()
@@ -446,18 +433,8 @@ class PostgresTableTest {
   }
 
   private static TableDefinition defineTable(List<Field> columns, String... keys) {
-    return TestTables.defineTable(columns, "connector", "jdbc", "url", server.getJdbcUrl())
-        .toBuilder()
-        .putOptions("table-name", "target")
-        .putOptions("username", PostgresServer.USERNAME)
-        .putOptions("password", "${env:PASSWORD}")
+    return postgres.defineTable("target", columns).toBuilder()
         .addAllPrimaryKey(List.of(keys))
         .build();
-  }
-
-  private static List<List<String>> execute(String sql) throws SQLException {
-    try (Connection connection = server.openConnection()) {
-      return new SqlSession(connection).execute(sql);
-    }
   }
 }

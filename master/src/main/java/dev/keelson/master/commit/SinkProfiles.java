@@ -45,8 +45,18 @@ public final class SinkProfiles {
           .setPublicationRank(sink.getPublicationOrder().getRank());
     }
     if (sinks.size() > 1) {
+      // The rows that a replacement deletes through a view depend on all tables of the view.
+      List<List<String>> changedIdentities =
+          IntStream.range(0, sinks.size())
+              .<List<String>>mapToObj(
+                  index ->
+                      replacesRows(definitions.get(index))
+                          ? submission.getSinkProfiles(index).getOverlapIdentitiesList()
+                          : sinks.get(index).resolveWrittenIdentities())
+              .toList();
       for (int sinkIndex = 0; sinkIndex < sinks.size(); sinkIndex++) {
-        checkIndependence(definitions, sinks, submission.getSinkProfilesList(), sinkIndex);
+        checkIndependence(
+            definitions, sinks, submission.getSinkProfilesList(), changedIdentities, sinkIndex);
       }
     }
   }
@@ -56,6 +66,7 @@ public final class SinkProfiles {
       List<SinkDefinition> definitions,
       List<TableSink> sinks,
       List<SinkProfile> profiles,
+      List<List<String>> changedIdentities,
       int sinkIndex) {
     TableSink sink = sinks.get(sinkIndex);
     SinkProfile profile = profiles.get(sinkIndex);
@@ -66,9 +77,7 @@ public final class SinkProfiles {
       }
       TableSink other = sinks.get(otherIndex);
       List<String> otherIdentities = profiles.get(otherIndex).getOverlapIdentitiesList();
-      SinkDefinition.Mode otherMode = definitions.get(otherIndex).getMode();
-      boolean isOtherReplaced =
-          otherMode == SinkDefinition.Mode.REPLACE || otherMode == SinkDefinition.Mode.OVERWRITE;
+      boolean isOtherReplaced = replacesRows(definitions.get(otherIndex));
       boolean sharesTransaction =
           profile.getTransactionGroup().equals(profiles.get(otherIndex).getTransactionGroup());
       boolean hasConflict =
@@ -78,7 +87,7 @@ public final class SinkProfiles {
                       profile.getOverlapIdentities(0), otherIdentities.getFirst())
               : (isOtherReplaced || !sharesTransaction)
                   && TableIdentities.haveOverlap(
-                      profile.getOverlapIdentitiesList(), otherIdentities);
+                      changedIdentities.get(sinkIndex), changedIdentities.get(otherIndex));
       if (hasConflict) {
         throw new KeelsonException(
             ErrorCode.INVALID_SQL,
@@ -94,6 +103,11 @@ public final class SinkProfiles {
                 .formatted(sink.getTableIdentity(), other.getTableIdentity()));
       }
     }
+  }
+
+  private static boolean replacesRows(SinkDefinition sink) {
+    return sink.getMode() == SinkDefinition.Mode.REPLACE
+        || sink.getMode() == SinkDefinition.Mode.OVERWRITE;
   }
 
   /** Returns all names of a sink, for {@link TableIdentities#haveOverlap}. */

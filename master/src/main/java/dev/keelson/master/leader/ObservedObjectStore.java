@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.storage.LinkTargets;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
@@ -20,6 +21,7 @@ record ObservedObjectStore(ObjectStore delegate, Consumer<String> readListener)
   @Override
   public List<ObjectMetadata> listObjects(String directoryUri) {
     readListener.accept(directoryUri);
+    LinkTargets.listTargetUris(directoryUri).forEach(readListener);
     return delegate.listObjects(directoryUri);
   }
 

@@ -28,7 +28,8 @@ final class StaleReadCheck {
   private final Map<LogicalNode, TableSource> scanSources;
   private final ConnectorRegistry connectors;
   private final Map<TableDefinition, Token> writersByTable = new LinkedHashMap<>();
-  private final Map<TableDefinition, List<String>> identitiesByTable = new HashMap<>();
+  private final Map<TableDefinition, List<String>> readIdentitiesByTable = new HashMap<>();
+  private final Map<TableDefinition, List<String>> writtenIdentitiesByTable = new HashMap<>();
   private final Set<LogicalNode> createdTables = new HashSet<>();
 
   StaleReadCheck(ConnectorRegistry connectors, Map<LogicalNode, TableSource> scanSources) {
@@ -82,11 +83,9 @@ final class StaleReadCheck {
         || (LOCATION_KEYS.stream()
                 .anyMatch(key -> table.containsOptions(key) && otherTable.containsOptions(key))
             && TableIdentities.haveOverlap(
-                resolveIdentities(table), resolveIdentities(otherTable)));
-  }
-
-  private List<String> resolveIdentities(TableDefinition table) {
-    return identitiesByTable.computeIfAbsent(table, connectors::resolveOverlapIdentities);
+                readIdentitiesByTable.computeIfAbsent(table, connectors::resolveReadIdentities),
+                writtenIdentitiesByTable.computeIfAbsent(
+                    otherTable, connectors::resolveWrittenIdentities)));
   }
 
   private static List<String> getLocation(TableDefinition table) {

@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -43,8 +45,11 @@ public final class DirectoryCommitter implements SinkCommitter {
   private final OutputDirectory target;
   private final ObjectStore store;
   private final DirectoryFence fence;
+  private final PublicationRecords records;
 
-  public DirectoryCommitter(OutputDirectory target, DirectoryFence fence) {
+  public DirectoryCommitter(
+      OutputDirectory target, DirectoryFence fence, PublicationRecords records) {
+    this.records = records;
     this.fence = fence;
     this.target = target;
     this.store = target.store();
@@ -137,6 +142,9 @@ public final class DirectoryCommitter implements SinkCommitter {
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     boolean isPublished = isPublished(jobId);
+    if (isPublished) {
+      records.addJob(jobId, LocalDate.now(ZoneOffset.UTC));
+    }
     if (hasMarker(target.uri(), jobId)) {
       // The output directory itself now makes every rename fail.
       store.deleteDirectory(target.getEpochsUri(), Set.of());
@@ -156,7 +164,8 @@ public final class DirectoryCommitter implements SinkCommitter {
   private boolean isPublished(String jobId) {
     return hasMarker(target.uri(), jobId)
         || (hasMarker(getCommitUri(jobId), jobId)
-            && !hasMarker(getCommitUri(jobId) + "/" + OUTPUT_NAME, jobId));
+            && !hasMarker(getCommitUri(jobId) + "/" + OUTPUT_NAME, jobId))
+        || records.containsJob(jobId);
   }
 
   private boolean hasMarker(String directoryUri, String jobId) {

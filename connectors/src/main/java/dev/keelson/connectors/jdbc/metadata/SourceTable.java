@@ -111,6 +111,30 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
     }
   }
 
+  /**
+   * Returns {@code column} with the nearest scale that holds all of its values, if there is one.
+   */
+  public Field fitScale(SqlSession session, Field column) throws SQLException {
+    List<String> digitCounts =
+        session
+            .executeUnbounded(
+                """
+                SELECT coalesce(max(length(ltrim(split_part(digits, '.', 1), '-0'))), 0), coalesce(max(length(rtrim(split_part(digits, '.', 2), '0'))), 0)
+                FROM (SELECT CAST(%s AS text) FROM %s t) numbers (digits)
+                """
+                    .formatted(formatReference(column), name.getQualifiedName()))
+            .getFirst();
+    int maxScale = DataType.MAX_DECIMAL_PRECISION - Integer.parseInt(digitCounts.getFirst());
+    int minScale = Integer.parseInt(digitCounts.getLast());
+    return minScale > maxScale
+        ? column
+        : new Field(
+            column.name(),
+            DataType.ofDecimal(
+                DataType.MAX_DECIMAL_PRECISION,
+                Math.clamp(column.type().scale(), minScale, maxScale)));
+  }
+
   /** Returns a condition for the values that the declared type changes, if there can be any. */
   private Optional<String> findChangeCondition(Field column) {
     DataType source = findColumn(column).type();
@@ -194,7 +218,15 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
           // The cast spells out a boolean, and removes the padding of a CHAR.
           default -> "CAST(%s AS text)".formatted(quotedName);
         };
-    return value + " AS " + SqlSession.quoteIdentifier(column.name());
+    return value + " AS " + SqlSession.quoteIdentifier(getHeaderName(column));
+  }
+
+  /** Replaces a name from which the CSV reader would remove white space or a byte order mark. */
+  public static String getHeaderName(Field column) {
+    String name = column.name();
+    return name.equals(name.strip().trim()) && !name.startsWith("\uFEFF")
+        ? name
+        : "column " + name.hashCode();
   }
 
   private Field findColumn(Field declaredColumn) {

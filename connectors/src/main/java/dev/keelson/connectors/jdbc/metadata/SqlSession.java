@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,26 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
       }
       return rows;
     }
+  }
+
+  /**
+   * Returns nothing, and leaves the transaction usable, if {@code sql} fails with one of {@code
+   * expectedStates}.
+   */
+  public Optional<List<List<String>>> tryExecute(String sql, Set<String> expectedStates)
+      throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    Optional<List<List<String>>> rows = Optional.empty();
+    try {
+      rows = Optional.of(execute(sql));
+    } catch (SQLException e) {
+      if (!expectedStates.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      connection.rollback(savepoint);
+    }
+    connection.releaseSavepoint(savepoint);
+    return rows;
   }
 
   /** Returns the number of rows that the statement changed. */

@@ -6,10 +6,18 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The name of a table or view, which need not exist, with its schema. Neither part is quoted. */
 public record TableName(String schema, String table) {
+  /**
+   * The role lacks a privilege, the view is not updatable, or a domain rejects the NULL of the
+   * probe.
+   */
+  private static final Set<String> UNPLANNABLE_INSERT_STATES =
+      Set.of("42501", "55000", "0A000", "23502", "23514");
+
   /**
    * Resolves {@code name} as PostgreSQL resolves a name in SQL, within a transaction. A pooled
    * session may have the search path of another client, so a name that depends on that is refused.
@@ -117,9 +125,45 @@ public record TableName(String schema, String table) {
     return List.copyOf(identities);
   }
 
-  /** Returns the overlap identities of the tables that this one's foreign keys reference. */
+  /** Returns the overlap identities of the relations that an INSERT into this one changes. */
+  public List<String> listWrittenIdentities(SqlSession session) throws SQLException {
+    Optional<List<List<String>>> plan =
+        session.queryBoolean(
+                "SELECT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass(?) AND relkind = 'v')",
+                getQualifiedName())
+            ? session.tryExecute(
+                "EXPLAIN (VERBOSE, FORMAT JSON) INSERT INTO %s SELECT WHERE false"
+                    .formatted(getQualifiedName()),
+                UNPLANNABLE_INSERT_STATES)
+            : Optional.empty();
+    if (plan.isEmpty()) {
+      return listOverlapIdentities(session);
+    }
+    List<String> identities = new ArrayList<>(List.of(readCanonicalIdentity(session)));
+    // The plan names a view if that has an INSTEAD OF trigger, which may write any of its tables.
+    for (List<String> row :
+        session.execute(
+            "SELECT plan ->> 'Schema', plan ->> 'Relation Name' FROM json_array_elements(CAST(? AS json)) query, json_extract_path(query, 'Plan') plan WHERE plan ->> 'Node Type' = 'ModifyTable'",
+            plan.get().getFirst().getFirst())) {
+      identities.addAll(
+          new TableName(row.getFirst(), row.getLast()).listOverlapIdentities(session));
+    }
+    return identities;
+  }
+
+  /**
+   * Returns the overlap identities of the tables that this one's foreign keys or check options
+   * read.
+   */
   public List<String> listReferencedIdentities(SqlSession session) throws SQLException {
     List<String> identities = new ArrayList<>();
+    if (session.tableExists(getQualifiedName())
+        && session.queryBoolean(
+            WITH_RELATED_TABLES
+                + "SELECT EXISTS (SELECT FROM pg_class WHERE oid IN (TABLE related) AND CAST(reloptions AS text) ~ 'check_option')",
+            getQualifiedName())) {
+      identities.addAll(listOverlapIdentities(session));
+    }
     for (TableName table :
         listTables(
             session, "SELECT confrelid FROM pg_constraint WHERE conrelid = to_regclass(?)")) {

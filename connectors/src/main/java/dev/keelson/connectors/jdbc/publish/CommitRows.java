@@ -56,10 +56,8 @@ final class CommitRows {
   }
 
   /** Returns nothing if no row has been applied. */
-  Optional<RowSample> takeSample() throws SQLException {
-    return sampleRows.isEmpty()
-        ? Optional.empty()
-        : Optional.of(statements.takeSample(sampleRows.get()));
+  Optional<RowBatch> findSampleRows() {
+    return sampleRows;
   }
 
   void readBatches(BatchAction action) throws SQLException {

@@ -29,6 +29,9 @@ final class CommitTable {
   /** A master log that is restored within this time does not repeat a batch commit. */
   private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
 
+  private static final List<Kind> STREAM_KINDS =
+      List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE, Kind.APPEND, Kind.BASELINE);
+
   private final SqlSession session;
   private final TargetTable target;
   private final String qualifiedName;
@@ -48,8 +51,19 @@ final class CommitTable {
      * #readOrigin}.
      */
     ORIGIN,
-    /** The owner and the digest are a {@link RowSample}. */
-    SAMPLE
+    /** The owner and the counter are the {@link RowSample} of an upsert. */
+    SAMPLE,
+    /** The owner and the counter are the {@link RowSample} of an append. */
+    APPEND,
+    /** The owner and the counter are the baseline of a {@link DeletionDetector}. */
+    BASELINE
+  }
+
+  /** The marker table of one schema. */
+  record Location(String schema, long schemaOid, long tableOid) {
+    String getQualifiedName() {
+      return new TableName(schema, NAME).getQualifiedName();
+    }
   }
 
   /**
@@ -68,6 +82,22 @@ final class CommitTable {
     this.session = target.session();
     this.target = target;
     qualifiedName = new TableName(target.name().schema(), NAME).getQualifiedName();
+  }
+
+  /** Returns the marker tables of the database that the session's role may use. */
+  static List<Location> listLocations(SqlSession session) throws SQLException {
+    return session
+        .execute(
+            """
+            SELECT nspname, n.oid, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relname = CAST(? AS name) AND relkind = 'r' AND has_schema_privilege(n.oid, 'USAGE')
+              AND has_table_privilege(c.oid, 'SELECT') AND has_table_privilege(c.oid, 'DELETE')
+            """,
+            NAME)
+        .stream()
+        .map(
+            row -> new Location(row.get(0), Long.parseLong(row.get(1)), Long.parseLong(row.get(2))))
+        .toList();
   }
 
   /** Returns whether the table was missing. The caller then commits, because others wait for it. */
@@ -96,10 +126,14 @@ final class CommitTable {
 
   /** Gives the sink's rows of an earlier release their current keys. They supersede any others. */
   void migrateEntries() throws SQLException {
+    migrateEntriesFrom(this);
+  }
+
+  void migrateEntriesFrom(CommitTable source) throws SQLException {
     for (List<String> row :
         session.execute(
             "DELETE FROM %s WHERE table_id = to_regclass(?) RETURNING kind, owner_id, counter, digest, had_rows"
-                .formatted(qualifiedName),
+                .formatted(source.qualifiedName),
             target.getQualifiedName())) {
       Kind kind = Kind.valueOf(row.get(0).toUpperCase(Locale.ROOT));
       if (kind == Kind.STREAM) {
@@ -162,37 +196,30 @@ final class CommitTable {
 
   /** Returns a number that changes when this table is restored from a dump. */
   long readOrigin() throws SQLException {
-    return ((long) TableName.readDatabaseIdentity(session).hashCode() << Integer.SIZE)
-        + new TargetTable(session, new TableName(target.name().schema(), NAME)).readOid();
+    return computeOrigin(
+        TableName.readDatabaseIdentity(session),
+        new TargetTable(session, new TableName(target.name().schema(), NAME)).readOid());
+  }
+
+  static long computeOrigin(String databaseIdentity, long tableOid) {
+    return ((long) databaseIdentity.hashCode() << Integer.SIZE) + tableOid;
   }
 
   /**
-   * Takes over the stream marker that the sink has under an earlier name, and returns whether there
-   * is one.
+   * Replaces the sink's stream marker with that of {@code source}, which may be in another schema.
    */
-  boolean followRename() throws SQLException {
-    List<List<String>> names =
-        session.execute(
-            "SELECT substr(kind, 8) FROM %s WHERE kind LIKE 'origin %%' AND kind <> ? AND counter = ? AND digest = ?"
-                .formatted(qualifiedName),
-            formatKind(Kind.ORIGIN),
-            target.readOid(),
-            readOrigin());
-    if (names.isEmpty()) {
-      return false;
-    }
+  void moveStreamEntriesFrom(CommitTable source) throws SQLException {
     releaseStreamOwner();
-    CommitTable earlier =
-        new CommitTable(
-            new TargetTable(
-                session, new TableName(target.name().schema(), names.getFirst().getFirst())));
-    for (Kind kind : List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE)) {
+    for (Kind kind : STREAM_KINDS) {
       session.execute(
-          "UPDATE %s SET kind = ? WHERE table_id = 0 AND kind = ?".formatted(qualifiedName),
-          formatKind(kind),
-          earlier.formatKind(kind));
+          """
+          WITH moved AS (DELETE FROM %s WHERE table_id = 0 AND kind = ? RETURNING *)
+          INSERT INTO %s (table_id, kind, owner_id, counter, digest, had_rows) SELECT 0, ?, owner_id, counter, digest, had_rows FROM moved
+          """
+              .formatted(source.qualifiedName, qualifiedName),
+          source.formatKind(kind),
+          formatKind(kind));
     }
-    return true;
   }
 
   void writeOrigin() throws SQLException {
@@ -200,7 +227,7 @@ final class CommitTable {
   }
 
   void releaseStreamOwner() throws SQLException {
-    deleteEntries(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE);
+    deleteEntries(STREAM_KINDS.toArray(Kind[]::new));
   }
 
   void deleteEntries(Kind... kinds) throws SQLException {
@@ -215,15 +242,8 @@ final class CommitTable {
    * role may see them.
    */
   Set<String> listStreamTableNames() throws SQLException {
-    boolean isAccessible =
-        session.queryBoolean(
-            """
-        SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-          WHERE nspname = ? AND relname = ? AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'DELETE'))
-        """,
-            target.name().schema(),
-            NAME);
-    if (!isAccessible) {
+    if (listLocations(session).stream()
+        .noneMatch(location -> location.schema().equals(target.name().schema()))) {
       return Set.of();
     }
     return session

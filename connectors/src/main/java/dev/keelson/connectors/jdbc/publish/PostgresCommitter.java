@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.KeelsonException;
@@ -30,9 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PostgresCommitter implements SinkCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresCommitter.class);
-
-  /** How often a stream's upsert is rolled back for another transaction that waits for its rows. */
-  private static final int MAX_YIELD_COUNT = 2;
 
   private final PostgresSinkDefinition sink;
   private final FencingToken token;
@@ -118,25 +117,17 @@ public final class PostgresCommitter implements SinkCommitter {
 
   @Override
   public void publishGroup(List<GroupMember> members) {
-    int yieldCount = 0;
-    while (!tryPublishGroup(members, yieldCount)) {
-      yieldCount++;
+    if (!tryPublishGroup(members, false)) {
+      checkState(tryPublishGroup(members, true));
     }
   }
 
-  private boolean tryPublishGroup(List<GroupMember> members, int yieldCount) {
+  /** Returns false, after a rollback, if another writer is running although none was expected. */
+  private boolean tryPublishGroup(List<GroupMember> members, boolean expectsOtherWriters) {
     return runTransaction(
         Lists.transform(members, PostgresCommitter::getSink),
         (session, targets) -> {
           new TableLocks(session, token).lockTables(targets, true);
-          if (yieldCount > 0) {
-            // This waits for a DELETE of all rows that the previous attempt has blocked.
-            for (TargetTable target : targets) {
-              if (target.exists()) {
-                target.lockAnyRow(false);
-              }
-            }
-          }
           List<TableCommit> tables = listPendingTables(members, targets, false);
           if (tables.size() == members.size()) {
             // The transaction of any earlier COMMIT has ended, because this one holds the locks.
@@ -148,22 +139,18 @@ public final class PostgresCommitter implements SinkCommitter {
             // writes.
             new CommitTable(targets.getFirst()).writeToken(token);
           }
+          for (TableCommit table : tables) {
+            table.beginPublication(expectsOtherWriters);
+          }
           applyCommits(session, tables, false);
-          // A DELETE of all rows that has begun meanwhile would spare the new keys, and go
-          // unnoticed.
-          if (yieldCount < MAX_YIELD_COUNT
-              && tables.stream().anyMatch(TableCommit::isStreamUpsert)
-              && isBlockingAnotherTransaction(session)) {
-            return false;
+          for (TableCommit table : tables) {
+            if (!table.endPublication()) {
+              return false;
+            }
           }
           members.forEach(member -> member.commit().writeTracker().beginWrite());
           return true;
         });
-  }
-
-  private static boolean isBlockingAnotherTransaction(SqlSession session) throws SQLException {
-    return session.queryBoolean(
-        "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'transactionid' GROUP BY CAST(transactionid AS text) HAVING bool_or(pid = pg_backend_pid()) AND NOT bool_and(granted))");
   }
 
   /**

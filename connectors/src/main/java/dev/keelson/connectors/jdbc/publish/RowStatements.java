@@ -85,49 +85,16 @@ final class RowStatements {
     }
   }
 
-  /** Returns a sample of the table's rows that have the keys of {@code batch}. */
-  RowSample takeSample(RowBatch batch) throws SQLException {
-    RowBatch rows = batch.slice(0, Math.min(batch.getRowCount(), RowSample.MAX_KEY_COUNT));
-    String keyHashes =
-        session.queryText(
-            "SELECT array_agg(%s) FROM (%s) keys".formatted(createHash(keys), createSelect(keys)),
-            formatValues(keys, rows));
-    long checksum = 0;
-    for (KeyFilter filter : createKeyFilters(rows)) {
-      checksum += computeChecksum(filter);
-    }
-    return new RowSample(keyHashes, checksum, createHash(columns).hashCode());
+  boolean isUpsert() {
+    return isUpsert;
   }
 
-  /** Scans the table, and returns whether the sample's keys still have the same rows. */
-  boolean matchesSample(RowSample sample) throws SQLException {
-    // ALTER TABLE rewrites all rows too, and can change the text of their values.
-    return sample.typeDigest() != createHash(columns).hashCode()
-        || sample.checksum()
-            == computeChecksum(
-                new KeyFilter(
-                    createHash(keys) + " = ANY (CAST(? AS integer[]))",
-                    List.of(sample.keyHashes())));
+  List<TargetColumn> getKeys() {
+    return keys;
   }
 
-  private long computeChecksum(KeyFilter filter) throws SQLException {
-    return Long.parseLong(
-        session
-            .executeUnbounded(
-                "SELECT coalesce(sum(%s), 0) FROM %s WHERE %s"
-                    .formatted(
-                        createHash(Stream.concat(keys.stream(), updatedColumns.stream()).toList()),
-                        qualifiedName,
-                        filter.condition),
-                filter.parameters.toArray())
-            .getFirst()
-            .getFirst());
-  }
-
-  private static String createHash(List<TargetColumn> columns) {
-    return columns.stream()
-        .map(column -> "CAST(%s AS %s)".formatted(column.name(), column.storedType()))
-        .collect(Collectors.joining(", ", "hashtext(CAST(ROW(", ") AS text) COLLATE \"C\")"));
+  List<TargetColumn> listWrittenColumns() {
+    return Stream.concat(keys.stream(), updatedColumns.stream()).toList();
   }
 
   private void insertRows(RowBatch rows) throws SQLException {
@@ -250,12 +217,12 @@ final class RowStatements {
     return rowCount;
   }
 
-  private record KeyFilter(String condition, List<Object> parameters) {}
+  record KeyFilter(String condition, List<Object> parameters) {}
 
   /**
    * Returns one filter per set of NULL key columns, because no index serves IS NOT DISTINCT FROM.
    */
-  private List<KeyFilter> createKeyFilters(RowBatch rows) {
+  List<KeyFilter> createKeyFilters(RowBatch rows) {
     Map<List<TargetColumn>, List<Integer>> rowIndexesByNullKeys =
         IntStream.range(0, rows.getRowCount())
             .boxed()
@@ -297,11 +264,11 @@ final class RowStatements {
         ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(tableIdentity, reason));
   }
 
-  private static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {
+  static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {
     return columns.stream().map(column -> column.formatValues(rows)).toArray();
   }
 
-  private static String createSelect(List<TargetColumn> columns) {
+  static String createSelect(List<TargetColumn> columns) {
     return "SELECT %s FROM unnest(%s) AS staged (%s)"
         .formatted(
             columns.stream()

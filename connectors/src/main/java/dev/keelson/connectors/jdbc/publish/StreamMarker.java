@@ -2,12 +2,12 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
-import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,17 +30,25 @@ record StreamMarker(TargetTable target, CommitTable commits) {
    * Returns the last commit of {@code commit}'s owner that the table holds, and refuses other
    * owners.
    */
-  CommitMarker readMarker(PostgresSinkDefinition sink, SinkCommit commit, RowStatements statements)
+  CommitMarker readMarker(
+      PostgresSinkDefinition sink,
+      SinkCommit commit,
+      RowSampler sampler,
+      Optional<DeletionDetector> deletions)
       throws SQLException {
     Optional<Entry> entry = findEntry();
+    if (entry.isEmpty()) {
+      new RenameResolver(target.session()).adoptOrphan(target.name(), sampler);
+      entry = findEntry();
+    }
     if (entry.isPresent() && !entry.get().ownerId().equals(commit.ownerId())) {
       checkOwner(commit, sink.getTableIdentity());
       entry = Optional.empty();
     }
     // A consumer may delete appended rows, but totals that lack their earlier keys are wrong.
     if (entry.isPresent()
-        && sink.mode() == SinkDefinition.Mode.UPSERT
-        && !hasCommittedRows(entry.get(), statements)) {
+        && ((deletions.isPresent() && entry.get().hadRows() && !deletions.get().lockEarlierRow())
+            || isReloaded(entry.get(), sampler))) {
       entry = Optional.empty();
     }
     if (entry.isEmpty()) {
@@ -77,7 +85,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
   private Optional<Entry> findEntry() throws SQLException {
     Optional<Entry> origin = commits.findEntry(Kind.ORIGIN, "");
     boolean hasSameOid = origin.isPresent() && origin.get().counter() == target.readOid();
-    if (!hasSameOid && commits.followRename()) {
+    if (!hasSameOid && new RenameResolver(target.session()).followRename(target.name())) {
       return commits.findEntry(Kind.STREAM, "");
     }
     Optional<Entry> entry = commits.findEntry(Kind.STREAM, "");
@@ -100,23 +108,22 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     }
   }
 
-  private boolean hasCommittedRows(Entry entry, RowStatements statements) throws SQLException {
-    if (!target.lockAnyRow(true)) {
-      return !entry.hadRows();
-    }
+  private boolean isReloaded(Entry entry, RowSampler sampler) throws SQLException {
     if (!target.isRewrittenAfter(entry.transactionId())) {
-      return true;
+      return false;
     }
-    Optional<Entry> sample = commits.findEntry(Kind.SAMPLE, "");
-    return sample.isEmpty()
-        || statements.matchesSample(
-            new RowSample(sample.get().ownerId(), sample.get().digest(), sample.get().counter()));
+    Optional<Entry> sample = commits.findEntry(sampler.getEntryKind(), "");
+    return sample.isPresent() && sampler.contradictsSample(RowSample.parseEntry(sample.get()));
   }
 
-  void writeMarker(SinkCommit commit, Optional<RowSample> sample) throws SQLException {
+  /** Without {@code sampleRows}, the sample of the previous commit stays valid. */
+  void writeMarker(SinkCommit commit, RowSampler sampler, Optional<RowBatch> sampleRows)
+      throws SQLException {
+    Optional<RowSample> sample =
+        sampleRows.isPresent() ? sampler.takeSample(sampleRows.get()) : Optional.empty();
     // The subtransaction gives the marker a later transaction id than any of the commit's rows.
     target.session().connection().setSavepoint();
-    if (commit.sequenceNumber() <= 1 || sample.isPresent()) {
+    if (commit.sequenceNumber() <= 1 || sampleRows.isPresent()) {
       commits.releaseStreamOwner();
     } else {
       commits.deleteEntries(Kind.STREAM);
@@ -130,34 +137,47 @@ record StreamMarker(TargetTable target, CommitTable commits) {
         target.hasRows());
     if (sample.isPresent()) {
       commits.writeEntry(
-          Kind.SAMPLE,
-          sample.get().keyHashes(),
-          sample.get().typeDigest(),
-          sample.get().checksum(),
+          sampler.getEntryKind(),
+          sample.get().formatHashes(),
+          sample.get().columnDigest(),
+          0,
           false);
     }
   }
 
   /** Stops the stream jobs that write any of the table's rows, at their next commit. */
   void releaseOwners() throws SQLException {
-    commits.followRename();
+    new RenameResolver(target.session()).followRename(target.name());
     commits.releaseStreamOwner();
     for (StreamMarker other : listOverlappingMarkers()) {
       other.commits.releaseStreamOwner();
     }
   }
 
+  /** Lets the appending stream jobs continue after a batch job has rewritten some of their rows. */
+  void deleteAppendSamples() throws SQLException {
+    commits.deleteEntries(Kind.APPEND);
+    for (StreamMarker other : listOverlappingMarkers()) {
+      other.commits.deleteEntries(Kind.APPEND);
+    }
+  }
+
   private List<StreamMarker> listOverlappingMarkers() throws SQLException {
+    List<TargetTable> tables = target.listOverlappingTables();
+    if (tables.isEmpty()) {
+      return List.of();
+    }
+    RenameResolver renames = new RenameResolver(target.session());
     List<StreamMarker> markers = new ArrayList<>();
     Map<String, Set<String>> namesBySchema = new HashMap<>();
-    for (TargetTable table : target.listOverlappingTables()) {
+    for (TargetTable table : tables) {
       StreamMarker marker = new StreamMarker(table);
       Set<String> names = namesBySchema.get(table.name().schema());
       if (names == null) {
         names = marker.commits.listStreamTableNames();
         namesBySchema.put(table.name().schema(), names);
       }
-      if (names.contains(table.name().table())) {
+      if (renames.followRename(table.name()) || names.contains(table.name().table())) {
         marker.commits.migrateEntries();
         markers.add(marker);
       }

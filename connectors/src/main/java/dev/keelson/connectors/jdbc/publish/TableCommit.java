@@ -25,6 +25,8 @@ final class TableCommit {
   private final RowStatements statements;
   private final CommitRows rows;
   private final Mode mode;
+  private final RowSampler sampler;
+  private final Optional<DeletionDetector> deletions;
 
   /** Creates a missing table. */
   TableCommit(PostgresSinkDefinition sink, TargetTable target, GroupMember member)
@@ -42,14 +44,26 @@ final class TableCommit {
     target.lockDefinition();
     statements = new RowStatements(session, sink, target.getQualifiedName());
     rows = new CommitRows(sink, statements, member);
+    sampler = new RowSampler(target, statements);
+    deletions =
+        commit.isStream() && sink.mode() == Mode.UPSERT
+            ? Optional.of(new DeletionDetector(target, statements))
+            : Optional.empty();
   }
 
   CommitRows getRows() {
     return rows;
   }
 
-  boolean isStreamUpsert() {
-    return commit.isStream() && sink.mode() == Mode.UPSERT;
+  void beginPublication(boolean expectsOtherWriters) throws SQLException {
+    if (deletions.isPresent()) {
+      deletions.get().beginCommit(rows, expectsOtherWriters);
+    }
+  }
+
+  /** Returns whether the transaction may commit; see {@link DeletionDetector#endCommit}. */
+  boolean endPublication() throws SQLException {
+    return deletions.isEmpty() || deletions.get().endCommit();
   }
 
   /**
@@ -58,7 +72,7 @@ final class TableCommit {
   boolean isPending(boolean isVerification) throws SQLException {
     CommitMarker marker =
         commit.isStream()
-            ? new StreamMarker(target).readMarker(sink, commit, statements)
+            ? new StreamMarker(target).readMarker(sink, commit, sampler, deletions)
             : new CommitTable(target)
                 .findEntry(CommitTable.Kind.BATCH, commit.ownerId())
                 .map(CommitTable.Entry::toMarker)
@@ -107,14 +121,15 @@ final class TableCommit {
       // A job that computes the new rows from the old ones acts like a DELETE or an UPDATE.
       if (sink.readSet().getScansList().stream().allMatch(ReadSet.Scan::getIsAssumed)) {
         new StreamMarker(target).releaseOwners();
+      } else {
+        new StreamMarker(target).deleteAppendSamples();
       }
     }
   }
 
   void writeMarker() throws SQLException {
     if (commit.isStream()) {
-      new StreamMarker(target)
-          .writeMarker(commit, isStreamUpsert() ? rows.takeSample() : Optional.empty());
+      new StreamMarker(target).writeMarker(commit, sampler, rows.findSampleRows());
     } else {
       new CommitTable(target).writeBatchMarker(commit);
     }

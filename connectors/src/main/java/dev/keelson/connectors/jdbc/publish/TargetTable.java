@@ -30,6 +30,9 @@ record TargetTable(SqlSession session, TableName name) {
       """
           .formatted(TableName.VIEW_TABLES);
 
+  private static final String IS_READABLE_TABLE =
+      "relkind IN ('r', 'p') AND has_table_privilege(oid, 'SELECT')";
+
   String getQualifiedName() {
     return name.getQualifiedName();
   }
@@ -98,18 +101,38 @@ record TargetTable(SqlSession session, TableName name) {
     return session.hasRows(getQualifiedName());
   }
 
-  /** Returns whether the table has a row that no running transaction deletes, and keeps it so. */
-  boolean lockAnyRow(boolean skipsLockedRows) throws SQLException {
+  boolean hasRows(String condition) throws SQLException {
+    return session.hasRows(getQualifiedName() + " t WHERE " + condition);
+  }
+
+  /**
+   * Returns whether a row that no running transaction deletes satisfies {@code condition}, and
+   * keeps it so.
+   */
+  boolean lockAnyRow(String condition) throws SQLException {
     return testCatalog(
             "has_any_column_privilege(oid, 'UPDATE') AND pg_relation_is_updatable(oid, false) > 0")
-        ? (skipsLockedRows && session.hasRows(getQualifiedName() + " FOR KEY SHARE SKIP LOCKED"))
-            || session.hasRows(getQualifiedName() + " FOR KEY SHARE")
-        : hasRows();
+        ? hasRows(condition + " FOR KEY SHARE SKIP LOCKED") || hasRows(condition + " FOR KEY SHARE")
+        : hasRows(condition);
+  }
+
+  boolean showsTransactionIds() throws SQLException {
+    return testCatalog(IS_READABLE_TABLE);
+  }
+
+  /** Returns false if a BEFORE INSERT trigger can change a row, or a policy can hide it. */
+  boolean showsInsertedRowsUnchanged() throws SQLException {
+    return testCatalog(
+        IS_READABLE_TABLE
+            + """
+             AND NOT row_security_active(c.oid) AND NOT EXISTS (
+              SELECT FROM pg_trigger WHERE tgtype & 7 = 7 AND tgrelid = ANY (c.oid || ARRAY (SELECT CAST(relid AS oid) FROM pg_partition_tree(c.oid))))
+            """);
   }
 
   /** Returns whether all rows are known to be later than the transaction {@code transactionId}. */
   boolean isRewrittenAfter(String transactionId) throws SQLException {
-    return testCatalog("relkind IN ('r', 'p') AND has_table_privilege(oid, 'SELECT')")
+    return showsTransactionIds()
         && session
             .executeUnbounded(
                 "SELECT FROM %s WHERE age(xmin) >= age(CAST(? AS xid)) LIMIT 1"

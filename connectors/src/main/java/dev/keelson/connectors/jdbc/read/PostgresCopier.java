@@ -14,7 +14,6 @@ import dev.keelson.spi.read.TableCopier;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,20 +47,24 @@ public final class PostgresCopier implements TableCopier {
   private final List<Field> columns;
   private final List<String> trackedTableNames;
   private final CopyDirectory directory;
+  private final Optional<MeasuredScales> scales;
   private volatile @Nullable Connection connection;
   private volatile boolean isCancelled;
 
+  /** {@code scales} is present if the types of {@code columns} are inferred. */
   public PostgresCopier(
       PostgresDatabase database,
       String tableName,
       List<Field> columns,
       List<String> trackedTableNames,
-      CopyDirectory directory) {
+      CopyDirectory directory,
+      Optional<MeasuredScales> scales) {
     this.database = database;
     this.tableName = tableName;
     this.columns = columns;
     this.trackedTableNames = trackedTableNames;
     this.directory = directory;
+    this.scales = scales;
   }
 
   /** Identifies a database on one running server, because a standby has snapshots of its own. */
@@ -148,17 +151,8 @@ public final class PostgresCopier implements TableCopier {
 
   /** A table that TRUNCATE or ALTER TABLE rewrites after the snapshot would appear empty in it. */
   private static void lockTable(SqlSession session, String qualifiedName) throws SQLException {
-    Savepoint savepoint = session.connection().setSavepoint();
-    try {
-      session.execute("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(qualifiedName));
-    } catch (SQLException e) {
-      if (!UNLOCKABLE_STATES.contains(String.valueOf(e.getSQLState()))) {
-        throw e;
-      }
-      session.connection().rollback(savepoint);
-    }
-    // A subtransaction cannot export a snapshot.
-    session.connection().releaseSavepoint(savepoint);
+    session.tryExecute(
+        "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(qualifiedName), UNLOCKABLE_STATES);
   }
 
   @Override
@@ -166,7 +160,7 @@ public final class PostgresCopier implements TableCopier {
     SqlSession session = new SqlSession(requireNonNull(connection), Optional.of(database));
     try {
       SourceTable table = SourceTable.readCatalog(session, database, tableName);
-      table.checkValues(session, columns);
+      checkValues(session, table);
       String query = table.createTextQuery(columns);
 
       // The server is idle once it has sent the last row, while a write to storage may be slow.
@@ -186,6 +180,20 @@ public final class PostgresCopier implements TableCopier {
       session.connection().commit();
     } catch (SQLException e) {
       throw translateFailure(e);
+    }
+  }
+
+  private void checkValues(SqlSession session, SourceTable table) throws SQLException {
+    try {
+      table.checkValues(session, columns);
+    } catch (KeelsonException e) {
+      if (scales.isPresent() && scales.get().measureScales(session, table, columns)) {
+        throw new KeelsonException(
+            ErrorCode.INPUT_CHANGED,
+            "A numeric column needs another scale than the inferred one: " + e.getMessage(),
+            e);
+      }
+      throw e;
     }
   }
 

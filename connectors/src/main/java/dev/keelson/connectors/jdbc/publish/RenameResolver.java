@@ -1,0 +1,100 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Moves stream markers, which are stored by table name, after a table has changed its name or its
+ * schema. The OID identifies the table. After a restore from a dump, only the row sample does.
+ */
+final class RenameResolver {
+  /**
+   * The second branch finds the markers of earlier releases, which follow a rename by themselves.
+   */
+  private static final String DISPLACED_MARKERS =
+      """
+      SELECT substr(kind, 8), coalesce(nspname, ''), coalesce(relname, '') FROM %1$s
+        LEFT JOIN pg_class c ON c.oid = CASE WHEN digest = ? THEN counter END LEFT JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE kind LIKE 'origin %%' AND CASE WHEN digest = ? THEN (relnamespace, relname) <> (%2$s, substr(kind, 8))
+        ELSE NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = %2$s AND relname = CAST(substr(kind, 8) AS name)) END
+      UNION ALL
+      SELECT '', nspname, relname FROM %1$s JOIN pg_class c ON c.oid = table_id JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE kind = 'stream' AND relnamespace <> %2$s
+      """;
+
+  private final SqlSession session;
+  private final Map<TableName, TableName> storedNamesByCurrentName = new HashMap<>();
+  // The restored markers whose names no table has.
+  private final List<TableName> orphanNames = new ArrayList<>();
+
+  /** Reads the markers of all schemas that the session's role may write. */
+  RenameResolver(SqlSession session) throws SQLException {
+    this.session = session;
+    String databaseIdentity = TableName.readDatabaseIdentity(session);
+    for (CommitTable.Location location : CommitTable.listLocations(session)) {
+      long origin = CommitTable.computeOrigin(databaseIdentity, location.tableOid());
+      for (List<String> row :
+          session.execute(
+              DISPLACED_MARKERS.formatted(location.getQualifiedName(), location.schemaOid()),
+              origin,
+              origin)) {
+        TableName storedName = new TableName(location.schema(), row.get(0));
+        if (row.get(2).isEmpty()) {
+          orphanNames.add(storedName);
+        } else {
+          storedNamesByCurrentName.put(new TableName(row.get(1), row.get(2)), storedName);
+        }
+      }
+    }
+  }
+
+  /**
+   * Sets aside the marker of a table that had the name {@code name} before, and stores the marker
+   * of the table that has it now under that name. Returns whether the latter had another name.
+   */
+  boolean followRename(TableName name) throws SQLException {
+    for (Map.Entry<TableName, TableName> marker : storedNamesByCurrentName.entrySet()) {
+      if (marker.getValue().equals(name)) {
+        marker.setValue(new TableName(name.schema(), "renamed " + UUID.randomUUID()));
+        locateEntries(marker.getValue()).moveStreamEntriesFrom(locateEntries(name));
+      }
+    }
+    TableName storedName = storedNamesByCurrentName.remove(name);
+    if (storedName == null) {
+      return false;
+    }
+    CommitTable commits = locateEntries(name);
+    commits.createIfAbsent();
+    if (storedName.table().isEmpty()) {
+      commits.migrateEntriesFrom(locateEntries(storedName));
+    } else {
+      commits.moveStreamEntriesFrom(locateEntries(storedName));
+    }
+    return true;
+  }
+
+  /**
+   * Gives the table {@code name} a restored marker without a table, if it has that marker's rows.
+   */
+  void adoptOrphan(TableName name, RowSampler sampler) throws SQLException {
+    for (TableName orphanName : orphanNames) {
+      Optional<Entry> sample = locateEntries(orphanName).findEntry(sampler.getEntryKind(), "");
+      if (sample.isPresent() && sampler.containsSample(RowSample.parseEntry(sample.get()))) {
+        locateEntries(name).moveStreamEntriesFrom(locateEntries(orphanName));
+        return;
+      }
+    }
+  }
+
+  private CommitTable locateEntries(TableName name) {
+    return new CommitTable(new TargetTable(session, name));
+  }
+}
