@@ -6,6 +6,7 @@ of 0.
 **Cause.** `ReadIsolation` matched only URIs that were textually at or below a sink's path.
 
 **Fix.** It and the commit queue use canonical identities and `TableIdentities.haveOverlap`, which also matches parents. Each
-lookup during planning resolves its path. A link inside a listed directory is not resolved by the listing.
+lookup during planning resolves its path. A listing also reads the targets of the links and mount points below it,
+which costs the planner a second traversal of each local input directory.
 
-**Test.** `SinkProfilesTest.isolatesReadsThroughAParentDirectoryOrALink`.
+**Test.** `SinkProfilesTest.isolatesReadsThroughAParentDirectoryOrALink` and `ObservedObjectStoreTest`.

@@ -6,6 +6,7 @@ Found by an independent model tester of the operator's procedures. The table had
 
 **Fix.** The marker stays for 30 days, as in Delta, at the cost of two rows per job and table. A batch marker counts whatever its
 digest is, because the second run stages other files. An output directory that a consumer has removed after the job's end has no
-marker left, and would be written again.
+marker left, so the sweep first records the publication in the storage, also for 30 days (`PublicationRecords`).
 
-**Test.** `PostgresSinkTest.keepsMarkerOfEndedBatchJobAndFencesEarlierLeader`.
+**Test.** `PostgresSinkTest.keepsMarkerOfEndedBatchJobAndFencesEarlierLeader` and
+`DirectoryTest.doesNotPublishAgainWhenARestoredLogRepeatsAnEndedJob`.

@@ -1,9 +1,12 @@
 # recheck-1: a changed column type disables the check for a restored upsert table
 
-**Found by** an independent model tester of the fixes to stream state and commits. **Not fixed.** The script is in `system-tests/known-issues/recheck/`.
+Found by an independent model tester of the fixes to stream state and commits. A table was reloaded from an older backup, and
+`numeric(20, 2)` became `numeric(24, 2)`. The job continued, and a total of 1001 stayed 1.
 
-- Class: wrong answer, silent. Regression from 272d3c3b: no; the fix of publish-8 reopens it (read). Promises: BR5, BR6, SINK1.
-- Trigger: between two commits, the table is reloaded from an older backup, and `numeric(20, 2)` becomes `numeric(24, 2)`.
-- Expected: `SINK_CONFLICT`. Actual: the job continues, and a total of 1001 stays 1.
-- Cause: `connectors/jdbc/publish/RowStatements.matchesSample` returns true whenever `typeDigest` differs. Hashing `trim_scale(value::numeric)` would not depend on the numeric type.
-- Script: `widened_column_hides_restore.py`.
+**Cause.** The row sample hashed the text of the values, and was therefore ignored after any change of a column type.
+
+**Fix.** `RowSampler` hashes a text that is equal for equal numbers, dates and strings of different types. Each of the first 64
+columns has its own checksum, so an added column or a conversion to `jsonb` leaves the others checked. A conversion that changes
+sampled values, such as a smaller scale, now stops the job until it is resumed with `sink.last-applied-commit`.
+
+**Test.** `PostgresCommitTest.detectsOlderTotalsAcrossATypeChange`.

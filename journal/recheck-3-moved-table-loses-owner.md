@@ -1,8 +1,14 @@
 # recheck-3: `ALTER TABLE ... SET SCHEMA` loses the stream owner
 
-**Found by** an independent model tester of the fixes to stream state and commits. **Not fixed.** The script is in `system-tests/known-issues/recheck/`.
+Found by an independent model tester of the fixes to stream state and commits. `--resume` was refused for the new name,
+and a new job appended each event again.
 
-- Class: duplicates, silent. Regression from 272d3c3b: no. A variant of publish-3. Promises: BR5, SINK1.
-- Expected: a new job is refused. Actual: `--resume` is refused, and a new job appends each event again.
-- Cause: `connectors/jdbc/publish/CommitTable.followRename` searches only the markers of the new schema.
-- Script: `moved_table_loses_owner.py`.
+**Cause.** The marker of a renamed table was searched only in its new schema. It was also lost if another job used the old name,
+if a partition of the renamed table was written, or if the database was restored before the next commit.
+
+**Fix.** `RenameResolver` searches the marker tables of all schemas that the role may write, by OID, and sets a marker aside when
+another table takes its name. After a restore, OIDs mean nothing, so a marker whose name no table has goes to a table that holds
+its row sample. A `regclass` column would follow a dump exactly, but makes a dump that omits the table unrestorable (restore-11).
+The search costs a first commit or a replacement a few queries per schema that has markers.
+
+**Test.** The two `PostgresCommitTest.renamedTableKeepsItsOwner` tests, and `restoredMarkerOfADroppedTableOwnsNoOtherRows`.

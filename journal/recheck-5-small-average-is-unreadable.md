@@ -1,8 +1,13 @@
 # recheck-5: publish-6 remains for small averages and large sums
 
-**Found by** an independent model tester of the fixes to stream state and commits. **Not fixed.** The script is in `system-tests/known-issues/recheck/`.
+Found by an independent model tester of the fixes to stream state and commits. `SELECT *` failed on an average of
+1 / 30,000, which has 24 fractional digits, and on a sum of 10^18.
 
-- Class: refuses ordinary input, with a clear error. Regression from 272d3c3b: yes; docs/postgresql.md has the rule. Promise: SQL1.
-- Trigger: `SELECT *` without a column list, on an average of 1 / 30,000 (24 decimals) or a sum of 10^18. DECIMAL(38, 18) held the latter.
-- Cause: `connectors/jdbc/metadata/PostgresTypes.inferSourceType` chooses DECIMAL(38, 20).
-- Script: `small_average_is_unreadable.py`.
+**Cause.** A `numeric` without a precision was always DECIMAL(38, 20). No fixed scale holds both values.
+
+**Fix.** If the copy finds a value that the inferred type cannot hold, it stores the nearest scale that holds the whole column
+(`MeasuredScales`), and the leader plans the job again. Only such a table is scanned again; measuring during planning would make
+the leader scan every table. The type can thus differ between runs, but only where the read would have failed. A column whose
+values need more than 38 digits together still has to be declared.
+
+**Test.** `PostgresReadTest.infersANumericAgainWithAScaleThatHoldsItsValues`.

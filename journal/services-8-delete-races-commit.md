@@ -5,9 +5,9 @@ afterwards.
 
 **Cause.** The test for rows did not wait for the uncommitted `DELETE`.
 
-**Fix.** The test locks a row, and so waits. A commit that finds another transaction waiting for it rolls back and starts again,
-at most twice. A `DELETE` that starts between that check and the `COMMIT` spares the new keys, and counts as a partial deletion.
-Excluding it needs a table lock that would cancel autovacuum at every commit.
+**Fix.** The test locks a row, and so waits. At first a commit rolled back if it found another transaction waiting for it, which
+missed a `DELETE` that started in the last round trip. The [table lock and baseline](recheck-2-queued-delete-goes-unnoticed.md)
+replace that check.
 
-**Test.** `PostgresCommitTest.detectsAnOutsideChangeThatIsUncommittedWhenTheCommitStarts` and
-`detectsADeletionThatStartsDuringTheCommit`.
+**Test.** `PostgresCommitTest.detectsAnOutsideChangeThatIsUncommittedWhenTheCommitStarts`,
+`detectsADeletionThatStartsDuringTheCommit` and `detectsADeletionThatStartsInTheLastRoundTrip`.

@@ -5,6 +5,7 @@ Found by an independent model tester of file and Delta tables. A job succeeded w
 **Cause.** Paths had no canonical identity, so the second sink took the first one's marker for its own.
 
 **Fix.** A path's canonical identity has its symbolic links resolved, and such a script is refused. So is one with a table inside
-its own output directory. Bind mounts are not recognized.
+its own output directory. `MountTable` translates a path below a bind mount of the leader's machine to the widest mount of its
+file system.
 
-**Test.** `SinkProfilesTest.refusesOverlappingSinks`.
+**Test.** `SinkProfilesTest.refusesOverlappingSinks` and `MountTableTest`.

@@ -76,6 +76,11 @@ public final class ObjectUris {
     }
   }
 
+  /** Also recognizes a bind mount, which has the same file store as its parent. */
+  public static boolean isMountPoint(Path path) throws IOException {
+    return MountTable.getCurrent().isMountPoint(path.toRealPath());
+  }
+
   public static boolean isFileUri(String uri) {
     return uri.startsWith(FILE_PREFIX);
   }

@@ -13,6 +13,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.WriteManifests;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Creates the requests for publishers. Blocks if a commit's content is in storage. */
@@ -188,6 +189,27 @@ public final class PublishRequests {
             name ->
                 submission.getSinkProfilesCount() == 0
                     || identities.stream().anyMatch(name::startsWith)));
+    addDeclaredPinNames(submission, request);
     return request;
+  }
+
+  /** A worker with other links or mounts than the leader derives another canonical identity. */
+  private static void addDeclaredPinNames(Submission submission, PublishRequest.Builder request) {
+    for (int index = 0; index < submission.getCanonicalTableIdentitiesCount(); index++) {
+      String canonicalIdentity = submission.getCanonicalTableIdentities(index);
+      String declaredIdentity = submission.getTableIdentities(index);
+      Map.copyOf(request.getOldestPinMillisMap())
+          .forEach(
+              (name, pinMillis) -> {
+                if (name.startsWith(canonicalIdentity)) {
+                  String declaredName =
+                      declaredIdentity + name.substring(canonicalIdentity.length());
+                  request.putOldestPinMillis(
+                      declaredName,
+                      Math.min(
+                          pinMillis, request.getOldestPinMillisOrDefault(declaredName, pinMillis)));
+                }
+              });
+    }
   }
 }

@@ -183,8 +183,9 @@ public final class DirectoryCommitter implements SinkCommitter {
                 .formatted(target.uri(), ObjectUris.resolveCanonicalUri(target.uri())));
       }
       if (Files.exists(output)
-          && !Files.getFileStore(output)
-              .equals(Files.getFileStore(requireNonNull(output.getParent())))) {
+          && (ObjectUris.isMountPoint(output)
+              || !Files.getFileStore(output)
+                  .equals(Files.getFileStore(requireNonNull(output.getParent()))))) {
         throw new KeelsonException(
             ErrorCode.SINK_CONFLICT,
             "%s is a mount point, which a directory cannot replace; set 'path' to a directory below it"

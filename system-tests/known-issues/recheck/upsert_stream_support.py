@@ -1,1 +1,0 @@
-../publish/upsert_stream_support.py
