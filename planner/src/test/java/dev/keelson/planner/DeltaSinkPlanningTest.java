@@ -3,12 +3,12 @@ package dev.keelson.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
-import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
@@ -23,6 +23,8 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,10 +59,7 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t o WHERE region = (SELECT MIN(region) FROM t WHERE id = o.id)",
         "SELECT * FROM t WHERE (id, region) IN (SELECT id, region FROM t WHERE email <> 'erased')",
         "SELECT id, email, 'b' FROM t WHERE region = 'b' AND email <> 'erased'",
-        "SELECT id, email, TRIM(region) FROM t WHERE email <> 'erased'",
         "SELECT t.id, t.email, COALESCE(u.region, t.region) FROM t FULL JOIN (VALUES (9, 'a')) u (id, region) ON t.id = u.id WHERE t.email IS DISTINCT FROM 'erased'",
-        "SELECT id, email, region || '' FROM t WHERE email <> 'erased'",
-        "SELECT id, email, CONCAT(region, SUBSTRING(email, 9)) FROM t WHERE email <> 'erased'",
         "SELECT id, MIN(email), MIN(region) FROM t GROUP BY id",
         "SELECT * FROM t WHERE FALSE"
       })
@@ -103,22 +102,51 @@ class DeltaSinkPlanningTest {
           day + 0, shard; true
           day + 1 - 1, shard; true
           DATE_SUB(day, 0), shard; true
-          DATE_ADD(day, id), shard; true
+          DATE_ADD(day, id - 1), shard; true
+          DATE_ADD(day, id), shard; false
+          LAST_DAY(day), shard; false
+          CAST(day + INTERVAL '1' HOUR AS DATE), shard; true
           day, shard + 0; true
           day, 2 - shard; true
           """)
-  void treatsOnlyNonzeroConstantOffsetAsOtherPartition(String values, boolean isFilteredCopy) {
+  void failsOnlyIfComputedValuesKeepPartition(String values, boolean keepsPartition) {
     String table =
         "CREATE TABLE s (id INT, day DATE, shard BIGINT) PARTITIONED BY (day, shard) WITH ('connector' = 'delta', 'path' = 's');";
     commitRows(
         planSink(table + "INSERT INTO s VALUES (1, DATE '2027-01-11', 1)"),
         List.of(List.of(1, LocalDate.of(2027, 1, 11), 1L)));
 
-    SinkDefinition sink =
-        planSink(table + "INSERT OVERWRITE s SELECT id, " + values + " FROM s WHERE id > 1");
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              LocalJobRunner.JobResult job =
+                  LocalJobRunner.runScript(
+                      table + "INSERT OVERWRITE s SELECT id, " + values + " FROM s WHERE id > 1",
+                      directory);
+              commitRows(job.plan().getSinks(0), List.of(List.of(2, LocalDate.of(2030, 1, 1), 1L)));
+            });
 
-    assertThat(sink.getReadSet().getScansList().stream().anyMatch(ReadSet.Scan::getIsFilteredCopy))
-        .isEqualTo(isFilteredCopy);
+    if (keepsPartition) {
+      assertThat(failure).hasMessageContaining("every row of partition day=2027-01-11/shard=1");
+    } else {
+      assertThat(failure).isNull();
+    }
+  }
+
+  @Test
+  void checksPathsBeyondMaxPathCount() {
+    String script =
+        TABLE
+            + "CREATE VIEW v AS SELECT * FROM t; CREATE VIEW u(r) AS VALUES ('b'); INSERT OVERWRITE t "
+            + IntStream.range(0, 300)
+                .mapToObj(
+                    "SELECT * FROM v WHERE region = 'a' AND region <> '%d' AND id = 1 UNION ALL "
+                        ::formatted)
+                .collect(Collectors.joining())
+            + "SELECT * FROM v WHERE region IN (SELECT r FROM u) AND id = 1";
+
+    assertThatThrownBy(() -> runAndCommit(script))
+        .hasMessageContaining("every row of partition region=b");
   }
 
   @ParameterizedTest
@@ -126,12 +154,27 @@ class DeltaSinkPlanningTest {
       strings = {
         "SELECT * FROM t WHERE region IN (SELECT r FROM u) AND id NOT IN (SELECT k FROM u)",
         "SELECT * FROM t WHERE region = (SELECT MAX(region) FROM t) AND email <> 'erased'",
+        "SELECT id, email, TRIM(region) FROM t WHERE email <> 'erased'",
+        "SELECT id, email, region || '' FROM t WHERE email <> 'erased'",
+        "SELECT id, email, CONCAT(region, SUBSTRING(email, 9)) FROM t WHERE email <> 'erased'",
+        "SELECT * FROM (SELECT id, MAX(email), region FROM t WHERE email <> 'erased' GROUP BY id, region) WHERE region IN (SELECT r FROM u)",
+        "SELECT * FROM (SELECT MAX(id), MAX(email), region FROM t WHERE email <> 'erased' GROUP BY region) WHERE region IN (SELECT r FROM u)",
+        "SELECT i, e, r FROM (SELECT MAX(id) i, MAX(email) e, region FROM t WHERE email <> 'erased' GROUP BY region) JOIN u ON r = region",
+        "SELECT id, MAX(email), region FROM t WHERE region IN (SELECT r FROM u) AND id = 1 GROUP BY region, ROLLUP (id)",
+        "SELECT id, e, region FROM t, UNNEST(ARRAY_REMOVE(ARRAY[email], 'erased')) x (e) WHERE region IN (SELECT r FROM u)",
+        "SELECT id, email, 'b' FROM t WHERE region IN (SELECT r FROM u WHERE k = 2) AND email <> 'erased'",
+        "SELECT id, email, (SELECT MAX(r) FROM u) FROM t WHERE region = 'b' AND email <> 'erased'",
+        "SELECT id, email, LEFT(region || '-copy', 1) FROM t WHERE email <> 'erased'",
+        "SELECT id, email, CHR(96 + id) FROM t WHERE email <> 'erased'",
+        "SELECT id, email, REPLACE(region, 'b', 'c') FROM t WHERE email <> 'erased'",
+        "SELECT id, email, CASE WHEN id = 2 THEN 'archive' ELSE region END FROM t",
+        "SELECT * FROM t WHERE region LIKE '_' AND id = 1",
         "SELECT DISTINCT id, email, r FROM u, t WHERE r = region AND email <> 'erased'",
         "SELECT * FROM t WHERE EXISTS (SELECT 1 FROM u WHERE r = region) AND id = 1 UNION ALL VALUES (3, 'new', 'c')"
       })
-  void failsOverwriteThatFiltersOutPartitionSelectedByJoin(String query) {
-    assertThatThrownBy(() -> LocalJobRunner.runScript(OVERWRITE_WITH_VIEW + query, directory))
-        .hasMessageContaining("every row of partition region=b of t,");
+  void failsJobThatEmptiesSelectedPartition(String query) {
+    assertThatThrownBy(() -> runAndCommit(OVERWRITE_WITH_VIEW + query))
+        .hasMessageFindingMatch("every row of partition region=b/? of ");
   }
 
   @ParameterizedTest
@@ -140,12 +183,27 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t WHERE region IN (SELECT r FROM u WHERE k > 2) AND id NOT IN (SELECT k FROM u)",
         "SELECT * FROM t WHERE region = (SELECT MIN(region) FROM t) AND id > 0 ORDER BY id",
         "SELECT * FROM t WHERE region IN (SELECT r FROM u) AND region <> 'b' AND id = 1",
+        "SELECT id, email, region || '-copy' FROM t WHERE id = 1",
+        "SELECT id, email, UPPER(region) FROM t WHERE id = 1",
+        "SELECT id, email, email FROM t WHERE id = 1",
+        "SELECT id, MAX(email), MAX(region) || '-copy' FROM t WHERE id = 1 GROUP BY id",
+        "SELECT id, email, COALESCE(r, region || '-copy') FROM t FULL JOIN u ON id = k WHERE COALESCE(id, k) = 1",
+        "SELECT id, email, e FROM t, UNNEST(ARRAY['c']) x (e) WHERE id = 1",
+        "SELECT id, email, 'c' FROM t WHERE region IN (SELECT r FROM u) AND id = 1",
+        "SELECT id, email, (SELECT MIN(r) FROM u) FROM t WHERE id = 1",
+        "SELECT * FROM t WHERE UPPER(region) = 'A' AND id > 0",
+        "SELECT * FROM t WHERE region NOT IN ('b', 'c') AND id > 0",
+        "SELECT * FROM t WHERE (region = 'a' AND id > 0) OR (region = 'c' AND id > 5)",
+        "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t WHERE id = 1 GROUP BY region) USING (region)",
+        "SELECT k - 1, email, 'c' FROM u JOIN t ON k = id",
+        "SELECT COUNT(*), 'new', r FROM u JOIN (SELECT DISTINCT region FROM t WHERE id = 1) ON r = region GROUP BY r",
+        "SELECT MIN(id), MIN(email), MIN(region) FROM t WHERE id > 0",
         "SELECT * FROM t WHERE region IN (SELECT r FROM u) AND region NOT IN (SELECT r FROM u WHERE k = 2) AND id > 0",
         "SELECT t.* FROM t JOIN u ON r = region JOIN (VALUES (8)) v (k) ON u.k = v.k WHERE id > 0",
         "SELECT id, email, r FROM t JOIN (SELECT region AS r FROM t WHERE id = 1) f ON r = region WHERE id > 0",
         "SELECT * FROM t WHERE region IN (SELECT r FROM u WHERE k = 2) AND id <> 2 UNION ALL VALUES (1, 'new', 'b')"
       })
-  void runsOverwriteThatWritesAllPartitionsSelectedByJoin(String query) {
+  void runsOverwriteThatWritesAllSelectedPartitions(String query) {
     LocalJobRunner.JobResult job = LocalJobRunner.runScript(OVERWRITE_WITH_VIEW + query, directory);
     List<List<Object>> rows = job.sinks().getOrDefault(0, List.of());
 
@@ -180,6 +238,11 @@ class DeltaSinkPlanningTest {
         .extracting(FieldDescriptor::getName)
         .containsExactly("id", "email", "region");
     assertThat(sink.getTable().getNotNullColumnsList()).containsExactly("id");
+  }
+
+  private void runAndCommit(String script) {
+    LocalJobRunner.JobResult job = LocalJobRunner.runScript(script, directory);
+    commitRows(job.plan().getSinks(0), job.sinks().getOrDefault(0, List.of()));
   }
 
   private SinkDefinition planSink(String script) {

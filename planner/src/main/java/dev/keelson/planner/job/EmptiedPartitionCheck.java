@@ -1,5 +1,6 @@
 package dev.keelson.planner.job;
 
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.Expressions;
@@ -9,7 +10,9 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
@@ -18,50 +21,78 @@ import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 
 /**
- * Fails an overwrite that selects a partition of its own table by a join, and filters out all rows
- * of that partition. The commit cannot check this, because only the job evaluates the join.
+ * Fails an overwrite that reads a partition of its own table and leaves no row of it, because the
+ * stored rows would stay. The commit checks the partitions that comparisons with literals select.
+ * For the others, the plan gets a branch that fails the job.
+ *
+ * @param commitScans receives, by sink index, the scans whose partitions the commit checks
  */
 record EmptiedPartitionCheck(
-    ConnectorRegistry connectors, Map<LogicalNode, TableSource> scanSources) {
-  /**
-   * Adds the checks to the simplified batch plan {@code plan}, and returns whether it needs any.
-   */
+    ConnectorRegistry connectors,
+    Map<LogicalNode, TableSource> scanSources,
+    SetMultimap<Integer, ReadSet.Scan> commitScans) {
+  /** Adds the checks of the simplified batch plan {@code plan}, and returns whether it changed. */
   boolean addChecks(LogicalPlan plan) {
-    boolean hasCheck = false;
+    boolean hasBranch = false;
     for (LogicalNode root : plan.roots()) {
       SinkDefinition sink = root.getOperator().getSink().getSink();
-      if (sink.getMode() != SinkDefinition.Mode.OVERWRITE
-          || sink.getTable().getPartitionColumnsCount() == 0) {
-        continue;
-      }
-      LogicalNode rows = root.getInput(0);
-      List<Integer> columns =
-          Ints.asList(
-              TableColumns.findIndexes(sink.getTable(), sink.getTable().getPartitionColumnsList()));
-      List<LogicalNode> branches = new ArrayList<>(List.of(rows));
-      for (PartitionSelection selection :
-          PartitionSelection.listSelections(rows, sink.getTable().getPartitionColumnsList())) {
-        TableSource source = Objects.requireNonNull(scanSources.get(selection.scan().original()));
-        if (selection.hasPartitionJoin()
-            && selection.isFiltered()
-            && selection.mayKeepPartition(columns)
-            && connectors.createSink(sink).trackScan(source).isPresent()) {
-          scanSources.put(selection.scan().copy(), source);
-          LogicalNode emptiedPartitions =
-              Joins.filterByRows(
-                  JoinNode.Type.ANTI,
-                  selection.partitions().selectColumns(Nodes.listRange(0, columns.size())),
-                  Nodes.createDistinct(rows.selectColumns(columns)));
-          branches.add(createFailure(emptiedPartitions, sink.getTable(), rows));
-          hasCheck = true;
+      if (sink.getMode() == SinkDefinition.Mode.OVERWRITE
+          && sink.getTable().getPartitionColumnsCount() > 0) {
+        LogicalNode rows = root.getInput(0);
+        List<LogicalNode> branches = new ArrayList<>(List.of(rows));
+        for (LogicalNode node : new LogicalPlan(List.of(rows)).listNodes()) {
+          addScanChecks(node, root, branches);
         }
+        root.setInput(0, Nodes.createUnion(branches));
+        hasBranch |= branches.size() > 1;
       }
-      root.setInput(0, Nodes.createUnion(branches));
     }
-    return hasCheck;
+    return hasBranch;
+  }
+
+  /** Adds the checks of {@code node} if it scans the table of the sink {@code root}. */
+  private void addScanChecks(LogicalNode node, LogicalNode root, List<LogicalNode> branches) {
+    SinkNode sink = root.getOperator().getSink();
+    TableSource source = scanSources.get(node);
+    if (source == null) {
+      return;
+    }
+    Optional<ReadSet.Scan> version = connectors.createSink(sink.getSink()).trackScan(source);
+    if (version.isEmpty()) {
+      return;
+    }
+    LogicalNode rows = root.getInput(0);
+    TableDefinition table = sink.getSink().getTable();
+    List<Integer> columns =
+        Ints.asList(TableColumns.findIndexes(table, table.getPartitionColumnsList()));
+    PartitionedScan scan = PartitionedScan.create(node, table.getPartitionColumnsList());
+    List<PartitionRewrite> rewrites =
+        scan.listSelections(rows).stream()
+            .flatMap(selection -> PartitionRewrite.findRewrite(selection, columns).stream())
+            .distinct()
+            .toList();
+    for (PartitionRewrite rewrite : rewrites) {
+      Optional<List<Expression>> conditions = rewrite.findCommitConditions();
+      if (conditions.isPresent()) {
+        commitScans.put(
+            sink.getSinkIndex(),
+            version.get().toBuilder()
+                .addAllColumns(scan.getTable().getColumnsList())
+                .addAllConditions(conditions.get())
+                .setIsFilteredCopy(true)
+                .build());
+      } else {
+        LogicalNode emptiedPartitions =
+            Joins.filterByRows(
+                JoinNode.Type.ANTI,
+                rewrite.createPartitionNode(copy -> scanSources.put(copy, source)),
+                Nodes.createDistinct(rows.selectColumns(columns)));
+        branches.add(createFailure(emptiedPartitions, table, rows));
+      }
+    }
   }
 
   /**
@@ -84,7 +115,7 @@ record EmptiedPartitionCheck(
     }
     parts.add(
         Expressions.createString(
-            " of %s, which its join selects, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE"
+            " of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE"
                 .formatted(table.getName())));
     LogicalNode messages =
         partitions.addProject(

@@ -1,6 +1,8 @@
 package dev.keelson.planner.job;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -31,6 +33,7 @@ import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -273,7 +276,7 @@ public final class JobCompiler {
         explained
             .getPlan()
             .copyPlan((node, copy) -> scanSources.compute(copy, (_, _) -> scanSources.get(node)));
-    optimizePlan(plan);
+    optimizePlan(plan, LinkedHashMultimap.create());
     return new View(
         List.of(new Field("plan", DataType.VARCHAR)),
         Nodes.createValues(
@@ -288,11 +291,12 @@ public final class JobCompiler {
   }
 
   /** Returns the splits of each scan of a bounded table. */
-  private Map<LogicalNode, List<PinnedSplit>> optimizePlan(LogicalPlan plan) {
+  private Map<LogicalNode, List<PinnedSplit>> optimizePlan(
+      LogicalPlan plan, SetMultimap<Integer, ReadSet.Scan> checkedScans) {
     new CallVersions(catalog.getSqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
     if (!readsUnboundedTable()
-        && new EmptiedPartitionCheck(connectors, scanSources).addChecks(plan)) {
+        && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
       Optimizer.simplifyPlan(plan, false);
     }
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
@@ -306,7 +310,8 @@ public final class JobCompiler {
 
   private JobPlan planJob() {
     LogicalPlan plan = outputs.getPlan();
-    Map<LogicalNode, List<PinnedSplit>> splits = optimizePlan(plan);
+    SetMultimap<Integer, ReadSet.Scan> checkedScans = LinkedHashMultimap.create();
+    Map<LogicalNode, List<PinnedSplit>> splits = optimizePlan(plan, checkedScans);
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(settings).addAllResults(outputs.getResults());
     outputs.applyPrimaryKeys();
@@ -349,7 +354,8 @@ public final class JobCompiler {
     ReadSets readSets = new ReadSets(plan, scanSources);
     for (SinkDefinition sink : outputs.getSinks()) {
       TableSink table = connectors.createSink(sink);
-      job.addSinks(readSets.addReadSet(sink, table)).addAllWarnings(table.listWarnings());
+      job.addSinks(readSets.addReadSet(sink, table, checkedScans.get(job.getSinksCount())))
+          .addAllWarnings(table.listWarnings());
     }
     job.addAllTableCopies(SplitListing.listTableCopies(splits.keySet(), scanSources, isStream));
     Optimizer.closeRecursions(plan);

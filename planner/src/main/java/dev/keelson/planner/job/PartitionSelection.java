@@ -3,222 +3,321 @@ package dev.keelson.planner.job;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.logical.Predicates;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ScanNode;
-import dev.keelson.spi.TableColumns;
+import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
 /**
- * The partitions of a scan that a path through a plan selects, regardless of its filters on rows.
+ * The partitions of {@code scan} that one path through a plan selects, regardless of the path's
+ * filters on rows.
  *
- * @param partitions evaluates the path's conditions and joins that depend only on the partition;
- *     its first columns are the partition columns
- * @param valuesByColumn the path's output columns that are expressions over {@code partitions}
+ * <p>The expressions of a selection read, in this order, the columns of the scanned table, a
+ * placeholder for a foreign value, a placeholder for an unknown value, and the columns of {@code
+ * joins}. A foreign value does not depend on the scanned row. An unknown value may.
+ *
+ * @param conditions the path's conjuncts that depend only on the partition
+ * @param joins the path's joins whose condition depends only on the partition
+ * @param values the output columns of the path's last node
  * @param isFiltered whether the path may also drop rows of a selected partition
+ * @param isSummary whether the path aggregates whole partitions
  */
 record PartitionSelection(
-    ScanCopy scan,
-    LogicalNode partitions,
-    Map<Integer, Expression> valuesByColumn,
-    boolean hasPartitionJoin,
-    boolean isFiltered) {
-  /** The path count can be exponential in the depth of shared views. */
-  private static final int MAX_PATH_COUNT = 256;
+    PartitionedScan scan,
+    List<Expression> conditions,
+    List<PartitionJoin> joins,
+    List<Expression> values,
+    boolean isFiltered,
+    boolean isSummary) {
+  /** The size of a substituted expression can be exponential in the length of the path. */
+  private static final int MAX_VALUE_BYTE_COUNT = 16_384;
 
-  /** A selection reads {@code copy}, so that {@code original} keeps its pushed filters. */
-  record ScanCopy(LogicalNode original, LogicalNode copy) {}
+  /**
+   * A join of the partitions with the rows of {@code other}.
+   *
+   * @param selectsMatches whether the join keeps only the partitions that match {@code other}
+   */
+  record PartitionJoin(
+      JoinNode.Type type, LogicalNode other, Expression condition, boolean selectsMatches) {}
 
-  /** Returns a selection for each path to {@code root} from a scan of {@code partitionNames}. */
-  static List<PartitionSelection> listSelections(LogicalNode root, List<String> partitionNames) {
-    Map<LogicalNode, List<PartitionSelection>> selectionsByNode = new HashMap<>();
-    for (LogicalNode node : new LogicalPlan(List.of(root)).listNodes()) {
-      List<PartitionSelection> selections = new ArrayList<>();
-      selectAllPartitions(node, partitionNames).ifPresent(selections::add);
-      for (int inputIndex = 0; inputIndex < node.getInputs().size(); inputIndex++) {
-        for (PartitionSelection input :
-            selectionsByNode.getOrDefault(node.getInput(inputIndex), List.of())) {
-          input.followEdge(node, inputIndex).ifPresent(selections::add);
-        }
-      }
-      selectionsByNode.put(node, selections.stream().limit(MAX_PATH_COUNT).toList());
-    }
-    return selectionsByNode.getOrDefault(root, List.of());
+  static PartitionSelection selectAllPartitions(PartitionedScan scan) {
+    return new PartitionSelection(scan, List.of(), List.of(), scan.listOutputs(), false, false);
   }
 
-  /** Returns whether the output {@code columns} may hold the unchanged partition values. */
-  boolean mayKeepPartition(List<Integer> columns) {
-    return IntStream.range(0, columns.size())
-        .allMatch(
-            index ->
-                valuesByColumn.get(columns.get(index)) instanceof Expression value
-                    && FilteredCopies.mayEqualColumn(value, Set.of(index)));
-  }
-
-  private static Optional<PartitionSelection> selectAllPartitions(
-      LogicalNode node, List<String> partitionNames) {
-    ScanNode operator = node.getOperator().getScan();
-    List<String> names =
-        operator.getColumnsList().stream()
-            .map(column -> operator.getTable().getColumns(column).getName())
-            .toList();
-    List<Integer> columns = new ArrayList<>();
-    partitionNames.forEach(name -> TableColumns.findName(names, name).ifPresent(columns::add));
-    if (columns.size() < partitionNames.size()) {
-      return Optional.empty();
-    }
-    LogicalNode copy = node.copyNode();
-    LogicalNode distinct = Nodes.createDistinct(copy.selectColumns(columns));
-    Map<Integer, Expression> values = new HashMap<>();
-    columns.forEach(column -> values.put(column, distinct.getColumn(columns.indexOf(column))));
-    return Optional.of(
-        new PartitionSelection(new ScanCopy(node, copy), distinct, values, false, false));
-  }
-
-  private Optional<PartitionSelection> followEdge(LogicalNode node, int inputIndex) {
-    PlanNode operator = node.getOperator();
-    return switch (node.getKind()) {
-      case UNION, WINDOW -> Optional.of(this);
-      case TOP_RANK, SORT ->
-          Optional.of(
-              new PartitionSelection(scan, partitions, valuesByColumn, hasPartitionJoin, true));
-      case PROJECT ->
-          Optional.of(
-              followProject(
-                  Nodes.listConjuncts(operator.getProject()),
-                  operator.getProject().getProjectionsList()));
-      // An aggregate below the join is the list of partitions, and not a copy of their rows.
-      case AGGREGATE ->
-          hasPartitionJoin
-              ? Optional.of(
-                  followProject(
-                      List.of(),
-                      operator.getAggregate().getKeyColumnsList().stream()
-                          .map(node.getInput(0)::getColumn)
-                          .toList()))
-              : Optional.empty();
-      case JOIN -> {
-        List<Expression> columns = Joins.listInputColumns(node.getInput(0), node.getInput(1));
-        List<Expression> outputs =
-            operator.getJoin().getOutputColumnsList().stream().map(columns::get).toList();
-        yield followJoin(node, inputIndex).map(joined -> joined.followProject(List.of(), outputs));
-      }
-      default -> Optional.empty();
-    };
-  }
-
-  private PartitionSelection followProject(
-      List<Expression> conjuncts, List<Expression> projections) {
-    List<Expression> conditions =
-        conjuncts.stream()
-            .filter(conjunct -> !Expressions.findColumns(conjunct).isEmpty())
-            .flatMap(conjunct -> translateValue(conjunct, valuesByColumn).stream())
-            .map(
-                conjunct ->
-                    Predicates.needsGuard(conjunct)
-                        ? Predicates.tolerateFailure(conjunct)
-                        : conjunct)
-            .toList();
-    Map<Integer, Expression> values = new HashMap<>();
-    for (int index : Nodes.listRange(0, projections.size())) {
-      translateValue(projections.get(index), valuesByColumn)
-          .ifPresent(value -> values.put(index, value));
+  /** Returns a selection that contains all of {@code selections}, which have the same scan. */
+  static PartitionSelection mergeSelections(List<PartitionSelection> selections) {
+    PartitionSelection first = selections.getFirst();
+    PartitionedScan scan = first.scan;
+    boolean hasEqualJoins = selections.stream().allMatch(other -> other.joins.equals(first.joins));
+    List<PartitionSelection> parts =
+        hasEqualJoins
+            ? selections
+            : selections.stream().map(PartitionSelection::removeJoins).toList();
+    List<Expression> values = new ArrayList<>();
+    for (int column : Nodes.listRange(0, first.values.size())) {
+      List<Expression> alternatives =
+          parts.stream().map(part -> part.values.get(column)).distinct().toList();
+      values.add(
+          alternatives.size() == 1 ? alternatives.getFirst() : scan.createChoice(alternatives));
     }
     return new PartitionSelection(
         scan,
-        partitions.addFilter(conditions),
+        List.of(
+            Expressions.combineDisjuncts(
+                parts.stream()
+                    .map(part -> Expressions.combineConjuncts(part.conditions))
+                    .distinct()
+                    .toList())),
+        parts.getFirst().joins,
         values,
-        hasPartitionJoin,
-        isFiltered || conditions.size() < conjuncts.size());
+        parts.stream().anyMatch(PartitionSelection::isFiltered),
+        parts.stream().allMatch(PartitionSelection::isSummary));
   }
 
-  /** Returns the selection for the columns of both inputs of the join {@code node}. */
+  /** Returns a selection that contains this one, and in which the joins are filters on rows. */
+  PartitionSelection removeJoins() {
+    return new PartitionSelection(
+        scan,
+        conditions.stream()
+            .map(condition -> weakenCondition(condition, scan::isTableColumn))
+            .toList(),
+        List.of(),
+        values.stream().map(this::replaceJoinedColumns).toList(),
+        isFiltered,
+        isSummary);
+  }
+
+  private Expression replaceJoinedColumns(Expression value) {
+    return value.hasColumnIndex() && value.getColumnIndex() >= scan.getColumnCount()
+        ? scan.createUnknownValue(value.getType())
+        : Expressions.mapArguments(value, this::replaceJoinedColumns);
+  }
+
+  /** Returns the selections at {@code node}, whose input {@code inputIndex} ends this path. */
+  List<PartitionSelection> followEdge(LogicalNode node, int inputIndex) {
+    PlanNode operator = node.getOperator();
+    return switch (node.getKind()) {
+      case UNION -> List.of(this);
+      case TOP_RANK, SORT -> List.of(replaceValues(node, values, true));
+      case PROJECT -> List.of(followProject(operator.getProject()));
+      case EXPAND ->
+          operator.getExpand().getProjectionsList().stream().map(this::followProject).toList();
+      case UNNEST ->
+          List.of(
+              replaceValues(
+                  node, values.subList(0, values.size() - 1), !operator.getUnnest().getIsOuter()));
+      case WINDOW -> {
+        List<Expression> outputs = new ArrayList<>(values);
+        operator
+            .getWindow()
+            .getCallsList()
+            .forEach(call -> outputs.add(getCallValue(call.getFunction())));
+        yield List.of(replaceValues(node, outputs, false));
+      }
+      case AGGREGATE -> List.of(followAggregate(operator.getAggregate()));
+      case JOIN -> followJoin(node, inputIndex).stream().toList();
+      default -> List.of(replaceValues(node, List.of(), true));
+    };
+  }
+
+  /** The columns of {@code node} that follow {@code leadingValues} are unknown. */
+  private PartitionSelection replaceValues(
+      LogicalNode node, List<Expression> leadingValues, boolean filtersRows) {
+    List<Expression> outputs = new ArrayList<>(leadingValues);
+    // The elements of a foreign or constant array do not depend on the scanned row.
+    boolean isForeign = node.getOperator().hasUnnest() && scan.isForeign(values.getLast());
+    for (TypeDescriptor type : node.getTypes().subList(outputs.size(), node.getColumnCount())) {
+      outputs.add(isForeign ? scan.createForeignValue(type) : scan.createUnknownValue(type));
+    }
+    return new PartitionSelection(
+        scan, conditions, joins, outputs, isFiltered || filtersRows, isSummary);
+  }
+
+  private PartitionSelection followProject(ProjectNode project) {
+    Set<Expression> newConditions = new LinkedHashSet<>(conditions);
+    boolean filtersRows = false;
+    for (Expression conjunct : Nodes.listConjuncts(project)) {
+      Expression condition = Expressions.substituteColumns(conjunct, values::get);
+      newConditions.add(weakenCondition(condition, scan::isPartitionLevel));
+      filtersRows |= !weakenCondition(condition, scan::isPartitionColumn).equals(condition);
+    }
+    newConditions.remove(Expressions.TRUE);
+    return new PartitionSelection(
+        scan,
+        List.copyOf(newConditions),
+        joins,
+        project.getProjectionsList().stream().map(this::substituteValues).toList(),
+        isFiltered || filtersRows,
+        isSummary);
+  }
+
+  private Expression substituteValues(Expression projection) {
+    Expression value = Expressions.substituteColumns(projection, values::get);
+    if (projection.hasColumnIndex() || value.getSerializedSize() <= MAX_VALUE_BYTE_COUNT) {
+      return value;
+    }
+    return scan.isForeign(value)
+        ? scan.createForeignValue(value.getType())
+        : scan.createUnknownValue(value.getType());
+  }
+
+  /** Returns a condition that {@code condition} implies, and that reads only accepted columns. */
+  private static Expression weakenCondition(Expression condition, IntPredicate isAccepted) {
+    BitSet columns = Expressions.findColumns(condition);
+    if (!columns.isEmpty()
+        && columns.stream().allMatch(isAccepted)
+        && Expressions.isDeterministic(condition)) {
+      return condition;
+    }
+    boolean isConjunction = Expressions.isCall(condition, BuiltInScalar.AND);
+    if (!isConjunction && !Expressions.isCall(condition, BuiltInScalar.OR)) {
+      return Expressions.TRUE;
+    }
+    List<Expression> terms = new ArrayList<>();
+    Expressions.getArguments(condition)
+        .forEach(term -> terms.add(weakenCondition(term, isAccepted)));
+    boolean hasTrueTerm = terms.removeIf(Expressions.TRUE::equals);
+    if (isConjunction) {
+      return Expressions.combineConjuncts(terms);
+    }
+    return hasTrueTerm ? Expressions.TRUE : Expressions.combineDisjuncts(terms);
+  }
+
+  private PartitionSelection followAggregate(AggregateNode aggregate) {
+    List<Expression> keys = aggregate.getKeyColumnsList().stream().map(values::get).toList();
+    List<Expression> outputs = new ArrayList<>(keys);
+    for (AggregateCall call : aggregate.getCallsList()) {
+      // An aggregate without keys, such as the latest day, is a parameter and not a copy of rows.
+      outputs.add(
+          keys.isEmpty() ? scan.createForeignValue(call.getResultType()) : getCallValue(call));
+    }
+    return new PartitionSelection(
+        scan, conditions, joins, outputs, isFiltered, isSummary || isPartitionLevel(keys));
+  }
+
+  /** A call such as MIN(day) may return the scanned row's own argument. */
+  private Expression getCallValue(AggregateCall call) {
+    List<Expression> arguments = call.getArgumentColumnsList().stream().map(values::get).toList();
+    if (arguments.stream().allMatch(scan::isForeign)) {
+      return scan.createForeignValue(call.getResultType());
+    }
+    return arguments.getFirst().getType().equals(call.getResultType())
+            && call.getClassName().isEmpty()
+        ? scan.createChoice(arguments.subList(0, 1))
+        : scan.createUnknownValue(call.getResultType());
+  }
+
+  private boolean isPartitionLevel(List<Expression> expressions) {
+    return Expressions.findColumns(expressions).stream().allMatch(scan::isPartitionLevel)
+        && expressions.stream().allMatch(Expressions::isDeterministic);
+  }
+
   private Optional<PartitionSelection> followJoin(LogicalNode node, int inputIndex) {
-    JoinNode.Type type = node.getOperator().getJoin().getType();
-    int columnCount = node.getInput(inputIndex).getColumnCount();
-    // Such an input supplies only a list of partitions.
-    if ((Joins.isFiltering(type) && inputIndex == 1) || valuesByColumn.size() == columnCount) {
+    JoinNode join = node.getOperator().getJoin();
+    JoinNode.Type type = join.getType();
+    if (suppliesOnlyKeys(node, inputIndex)) {
       return Optional.empty();
     }
-    int probeCount = node.getInput(0).getColumnCount();
-    int offset = inputIndex * probeCount;
-    Map<Integer, Expression> ownValues = new HashMap<>();
-    valuesByColumn.forEach((column, value) -> ownValues.put(column + offset, value));
     LogicalNode other = node.getInput(1 - inputIndex);
-    List<Expression> joinedColumns = Joins.listInputColumns(partitions, other);
-    Map<Integer, Expression> values = new HashMap<>(ownValues);
-    for (int column = 0; column < other.getColumnCount(); column++) {
-      values.put(
-          probeCount - offset + column, joinedColumns.get(partitions.getColumnCount() + column));
-    }
+    int columnCount =
+        scan.getColumnCount()
+            + joins.stream().mapToInt(earlier -> earlier.other.getColumnCount()).sum();
+    List<Expression> otherValues =
+        other.getColumns().stream()
+            .map(column -> Expressions.remapColumns(column, index -> index + columnCount))
+            .toList();
     List<Expression> conjuncts = Joins.listConjuncts(node);
+    Expression condition =
+        Expressions.substituteColumns(
+            Expressions.combineConjuncts(conjuncts), listInputValues(otherValues, inputIndex)::get);
     boolean dropsUnmatchedRows = !Joins.emitsUnmatchedRows(type, inputIndex);
-    Optional<Expression> condition =
-        translateValue(Expressions.combineConjuncts(conjuncts), values);
-    if (condition.isEmpty()) {
-      return Optional.of(
-          new PartitionSelection(
-              scan,
-              partitions,
-              ownValues,
-              hasPartitionJoin,
-              isFiltered || dropsUnmatchedRows || type == JoinNode.Type.ANTI));
+    boolean selectsMatches = false;
+    List<PartitionJoin> newJoins = new ArrayList<>(joins);
+    if (isPartitionLevel(List.of(condition))) {
+      boolean readsPartition = !Expressions.findColumns(condition).get(0, columnCount).isEmpty();
+      selectsMatches = dropsUnmatchedRows && readsPartition;
+      JoinNode.Type pairingType = selectsMatches ? JoinNode.Type.INNER : JoinNode.Type.LEFT;
+      newJoins.add(
+          new PartitionJoin(
+              Joins.isFiltering(type) && readsPartition ? type : pairingType,
+              other,
+              condition,
+              selectsMatches));
+    } else {
+      otherValues = other.getTypes().stream().map(scan::createForeignValue).toList();
     }
-    if (type == JoinNode.Type.INNER) {
-      conjuncts.forEach(conjunct -> addEqualColumn(conjunct, ownValues, values));
-    }
-    JoinNode.Type pairingType = dropsUnmatchedRows ? JoinNode.Type.INNER : JoinNode.Type.LEFT;
-    LogicalNode joined =
-        Joins.createJoin(
-            Joins.isFiltering(type) ? type : pairingType,
-            partitions,
-            other,
-            Expressions.splitConjuncts(condition.get()));
-    BitSet comparedColumns = Expressions.findColumns(conjuncts).get(offset, offset + columnCount);
+    List<Expression> inputValues = listInputValues(otherValues, inputIndex);
+    // A query may output either operand of an equality of columns.
+    findEqualColumns(node, inputIndex)
+        .forEach(
+            (otherColumn, ownColumn) -> inputValues.set(otherColumn, inputValues.get(ownColumn)));
     return Optional.of(
         new PartitionSelection(
             scan,
-            joined,
-            values,
-            hasPartitionJoin || (dropsUnmatchedRows && !comparedColumns.isEmpty()),
-            isFiltered));
+            conditions,
+            newJoins,
+            join.getOutputColumnsList().stream().map(inputValues::get).toList(),
+            isFiltered || type == JoinNode.Type.ANTI || (dropsUnmatchedRows && !selectsMatches),
+            isSummary));
   }
 
-  /** A query may output either operand of an equality of columns. */
-  private static void addEqualColumn(
-      Expression conjunct, Map<Integer, Expression> ownValues, Map<Integer, Expression> values) {
-    List<Expression> operands = Expressions.getArguments(conjunct);
-    if (Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
-        && operands.stream().allMatch(Expression::hasColumnIndex)) {
-      for (int index = 0; index < 2; index++) {
-        Expression value = ownValues.get(operands.get(index).getColumnIndex());
-        if (value != null) {
-          values.put(operands.get(1 - index).getColumnIndex(), value);
+  private List<Expression> listInputValues(List<Expression> otherValues, int inputIndex) {
+    return inputIndex == 0
+        ? Nodes.concatenate(values, otherValues)
+        : Nodes.concatenate(otherValues, values);
+  }
+
+  /**
+   * Returns whether the join {@code node} emits the rows of its other input, for which this path is
+   * only an existence test or a list of partitions.
+   */
+  private boolean suppliesOnlyKeys(LogicalNode node, int inputIndex) {
+    JoinNode join = node.getOperator().getJoin();
+    if (Joins.isFiltering(join.getType())) {
+      return inputIndex == 1;
+    }
+    Set<Integer> equalColumns = findEqualColumns(node, inputIndex).keySet();
+    return isPartitionLevel(values)
+        || (isSummary
+            && join.getOutputColumnsList().stream()
+                .anyMatch(
+                    column ->
+                        getInputIndex(node, column) != inputIndex
+                            && !equalColumns.contains(column)));
+  }
+
+  /** Maps columns of the other input of an inner join to equal columns of {@code inputIndex}. */
+  private static Map<Integer, Integer> findEqualColumns(LogicalNode node, int inputIndex) {
+    Map<Integer, Integer> equalColumns = new HashMap<>();
+    for (Expression conjunct : Joins.listConjuncts(node)) {
+      List<Expression> operands = Expressions.getArguments(conjunct);
+      if (node.getOperator().getJoin().getType() == JoinNode.Type.INNER
+          && Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
+          && operands.stream().allMatch(Expression::hasColumnIndex)) {
+        List<Integer> columns = operands.stream().map(Expression::getColumnIndex).sorted().toList();
+        if (getInputIndex(node, columns.getFirst()) != getInputIndex(node, columns.getLast())) {
+          equalColumns.put(columns.get(1 - inputIndex), columns.get(inputIndex));
         }
       }
     }
+    return equalColumns;
   }
 
-  private static Optional<Expression> translateValue(
-      Expression value, Map<Integer, Expression> values) {
-    return Expressions.isDeterministic(value)
-            && Expressions.findColumns(value).stream().allMatch(values::containsKey)
-        ? Optional.of(
-            Expressions.substituteColumns(
-                value, column -> Objects.requireNonNull(values.get(column))))
-        : Optional.empty();
+  private static int getInputIndex(LogicalNode join, int column) {
+    return column < join.getInput(0).getColumnCount() ? 0 : 1;
   }
 }

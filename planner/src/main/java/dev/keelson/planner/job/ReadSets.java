@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Finds what a batch job reads from each table that it writes, so that its commit can detect
@@ -31,44 +30,29 @@ final class ReadSets {
     this.scanSources = scanSources;
   }
 
-  /** Returns {@code definition} with the job's scans of {@code table}, if it has any. */
-  SinkDefinition addReadSet(SinkDefinition definition, TableSink table) {
+  /**
+   * Returns {@code definition} with the job's scans of {@code table}, and with the {@code
+   * checkedScans} of {@link EmptiedPartitionCheck}.
+   */
+  SinkDefinition addReadSet(
+      SinkDefinition definition, TableSink table, Set<ReadSet.Scan> checkedScans) {
     SinkDefinition.Builder result = definition.toBuilder();
     for (LogicalNode node : nodes) {
       Optional.ofNullable(scanSources.get(node))
           .flatMap(table::trackScan)
           .ifPresent(
-              scan -> result.getReadSetBuilder().addAllScans(completeScan(scan, node, definition)));
+              scan -> result.getReadSetBuilder().addScans(completeScan(scan, node, definition)));
     }
+    checkedScans.forEach(scan -> result.getReadSetBuilder().addScans(scan));
     return result.build();
   }
 
-  /**
-   * Returns the scan, followed by any narrower scans whose rows the job filters and writes back.
-   */
-  private List<ReadSet.Scan> completeScan(
+  private ReadSet.Scan completeScan(
       ReadSet.Scan version, LogicalNode scanNode, SinkDefinition sink) {
-    ScanNode operator = scanNode.getOperator().getScan();
-    ReadSet.Scan scan =
-        version.toBuilder()
-            .addAllColumns(operator.getTable().getColumnsList())
-            .addAllConditions(listPartitionConditions(scanNode, sink))
-            .build();
-    Set<List<Expression>> copies =
-        new FilteredCopies(consumers, sink, scanNode).listPartitionConditions();
-    if (copies.contains(List.<Expression>of())) {
-      return List.of(scan.toBuilder().setIsFilteredCopy(true).build());
-    }
-    return Stream.concat(
-            Stream.of(scan),
-            copies.stream()
-                .map(
-                    conditions ->
-                        scan.toBuilder()
-                            .addAllConditions(conditions)
-                            .setIsFilteredCopy(true)
-                            .build()))
-        .toList();
+    return version.toBuilder()
+        .addAllColumns(scanNode.getOperator().getScan().getTable().getColumnsList())
+        .addAllConditions(listPartitionConditions(scanNode, sink))
+        .build();
   }
 
   /**
@@ -84,7 +68,7 @@ final class ReadSets {
         .toList();
   }
 
-  static boolean isPartitionColumn(ScanNode scan, int column, SinkDefinition sink) {
+  private static boolean isPartitionColumn(ScanNode scan, int column, SinkDefinition sink) {
     return TableColumns.findName(
             sink.getTable().getPartitionColumnsList(), scan.getTable().getColumns(column).getName())
         .isPresent();

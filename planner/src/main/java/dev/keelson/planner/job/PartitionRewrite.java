@@ -1,0 +1,262 @@
+package dev.keelson.planner.job;
+
+import com.google.common.collect.Lists;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A path from a scan to an overwrite of the same table, which may write rows back to their own
+ * partitions. If it does so for any selected row, the job must write every selected partition.
+ *
+ * @param conditions the conjuncts that select the partitions
+ * @param identityConditions the conjuncts under which a row keeps its partition values
+ */
+record PartitionRewrite(
+    PartitionedScan scan,
+    List<PartitionSelection.PartitionJoin> joins,
+    List<Expression> conditions,
+    List<Expression> identityConditions) {
+  private static final int MAX_ALTERNATIVE_COUNT = 4096;
+
+  /**
+   * Returns the rewrite, or nothing if {@code selection} cannot empty a partition.
+   *
+   * @param columns the output columns of {@code selection} that become the partition values
+   */
+  static Optional<PartitionRewrite> findRewrite(
+      PartitionSelection selection, List<Integer> columns) {
+    PartitionedScan scan = selection.scan();
+    boolean selectsByJoin =
+        selection.joins().stream().anyMatch(PartitionSelection.PartitionJoin::selectsMatches);
+    // An anti join alone is more likely to erase rows than to select partitions.
+    List<Expression> conditions =
+        new ArrayList<>((selectsByJoin ? selection : selection.removeJoins()).conditions());
+    List<Expression> identityConditions = new ArrayList<>();
+    boolean removesRows = selection.isFiltered();
+    for (int index = 0; index < columns.size(); index++) {
+      Expression value = selection.values().get(columns.get(index));
+      int scanColumn = scan.partitionColumns().get(index);
+      Expression column =
+          scanColumn == PartitionedScan.UNDECLARED
+              ? scan.createUnknownValue(value.getType())
+              : scan.getTableColumn(scanColumn);
+      List<Expression> alternatives = listAlternatives(value, scan);
+      // A value such as MIN(day) or a CASE moves some rows out of their partition.
+      removesRows |= alternatives.size() > 1 && alternatives.contains(column);
+      List<Expression> terms =
+          alternatives.stream()
+              .filter(
+                  alternative -> !scan.isForeign(alternative) || !scan.hasPlaceholder(alternative))
+              .map(alternative -> createEquality(column, alternative, scan))
+              .toList();
+      if (terms.isEmpty()) {
+        return Optional.empty();
+      }
+      if (!terms.contains(Expressions.TRUE)) {
+        // A literal or a parameter rewrites only the partition that it names.
+        boolean readsRow =
+            Expressions.findColumns(alternatives).stream().anyMatch(scan::isTableColumn);
+        (readsRow ? identityConditions : conditions).add(Expressions.combineDisjuncts(terms));
+      }
+    }
+    conditions.removeIf(Expressions.TRUE::equals);
+    boolean needsJoins =
+        selectsByJoin
+            || Expressions.findColumns(Nodes.concatenate(conditions, identityConditions)).length()
+                > scan.getColumnCount();
+    return removesRows
+        ? Optional.of(
+            new PartitionRewrite(
+                scan, needsJoins ? selection.joins() : List.of(), conditions, identityConditions))
+        : Optional.empty();
+  }
+
+  /** Returns expressions without branches, one of which equals {@code value} in each row. */
+  private static List<Expression> listAlternatives(Expression value, PartitionedScan scan) {
+    List<Expression> arguments = Expressions.getArguments(value);
+    BuiltInScalar function = BuiltInScalar.getFunction(value.getCall());
+    if (function == BuiltInScalar.CASE || function == BuiltInScalar.COALESCE) {
+      return IntStream.range(0, arguments.size())
+          .filter(
+              index ->
+                  function != BuiltInScalar.CASE || index % 2 == 1 || index == arguments.size() - 1)
+          .mapToObj(index -> listAlternatives(arguments.get(index), scan))
+          .flatMap(List::stream)
+          .distinct()
+          .toList();
+    }
+    List<List<Expression>> factors =
+        arguments.stream().map(argument -> listAlternatives(argument, scan)).toList();
+    if (factors.stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right)
+        > MAX_ALTERNATIVE_COUNT) {
+      return List.of(scan.createUnknownValue(value.getType()));
+    }
+    return arguments.isEmpty()
+        ? List.of(value)
+        : Lists.cartesianProduct(factors).stream()
+            .map(
+                operands ->
+                    value.toBuilder()
+                        .setCall(
+                            value.getCall().toBuilder().clearArguments().addAllArguments(operands))
+                        .build())
+            .toList();
+  }
+
+  /** Returns a condition that is true wherever {@code column} may equal {@code value}. */
+  private static Expression createEquality(
+      Expression column, Expression value, PartitionedScan scan) {
+    if (value.equals(column)
+        || scan.hasPlaceholder(column)
+        || scan.hasPlaceholder(value)
+        || !value.getType().equals(column.getType())
+        || !Expressions.isDeterministic(value)) {
+      return Expressions.TRUE;
+    }
+    if (Expressions.isNull(value)) {
+      return Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, column);
+    }
+    return value.hasLiteral()
+        ? Expressions.createCall(BuiltInScalar.EQUAL, Expressions.BOOLEAN, column, value)
+        : Joins.createNullSafeEquality(column, value);
+  }
+
+  /**
+   * Returns the conditions with which the commit finds the partitions in the table's metadata, or
+   * nothing if only the job can evaluate them.
+   */
+  Optional<List<Expression>> findCommitConditions() {
+    List<Expression> comparisons =
+        conditions.stream().filter(this::isComparisonWithLiterals).toList();
+    boolean isExact =
+        joins.isEmpty() && identityConditions.isEmpty() && comparisons.equals(conditions);
+    return isExact || scan.partitionColumns().contains(PartitionedScan.UNDECLARED)
+        ? Optional.of(comparisons)
+        : Optional.empty();
+  }
+
+  private boolean isComparisonWithLiterals(Expression condition) {
+    List<Expression> arguments = Expressions.getArguments(condition);
+    return switch (BuiltInScalar.getFunction(condition.getCall())) {
+      case AND, OR -> arguments.stream().allMatch(this::isComparisonWithLiterals);
+      case IS_NULL,
+          IS_NOT_NULL,
+          IN,
+          EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_OR_EQUAL,
+          GREATER,
+          GREATER_OR_EQUAL ->
+          arguments.getFirst().hasColumnIndex()
+              && scan.isPartitionColumn(arguments.getFirst().getColumnIndex())
+              && arguments.stream()
+                  .skip(1)
+                  .allMatch(argument -> argument.hasLiteral() && !Expressions.isNull(argument));
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns a node that emits the values of the partitions that the job must write.
+   *
+   * @param registerScan receives each new scan node
+   */
+  LogicalNode createPartitionNode(Consumer<LogicalNode> registerScan) {
+    LogicalNode partitions =
+        selectRows(List.of(), registerScan).selectColumns(scan.partitionColumns());
+    return identityConditions.isEmpty()
+        ? partitions
+        : Joins.createJoin(
+            JoinNode.Type.SEMI,
+            partitions,
+            Nodes.createDistinct(
+                selectRows(identityConditions, registerScan)
+                    .selectColumns(scan.partitionColumns())),
+            List.of());
+  }
+
+  /** Returns the selected rows that satisfy {@code rowConditions}, with the selection's columns. */
+  private LogicalNode selectRows(
+      List<Expression> rowConditions, Consumer<LogicalNode> registerScan) {
+    List<Expression> pending = Nodes.concatenate(conditions, rowConditions);
+    // The query's filters on rows may have removed the values for which a condition fails.
+    pending.replaceAll(
+        condition ->
+            Predicates.isInfallible(condition) ? condition : Predicates.tolerateFailure(condition));
+    List<Integer> tableColumns = Nodes.listRange(0, scan.getTable().getColumnsCount());
+    // A separate scan lets the query's own scan keep its pushed filters.
+    LogicalNode rows =
+        LogicalNode.create(
+                PlanNode.newBuilder()
+                    .setScan(
+                        ScanNode.newBuilder()
+                            .setTable(scan.getTable())
+                            .addAllColumns(tableColumns)),
+                Lists.transform(scan.getTable().getColumnsList(), FieldDescriptor::getType))
+            .setName(scan.node().getName());
+    registerScan.accept(rows);
+    rows = applyConditions(rows, pending);
+
+    BitSet usedColumns = findUsedColumns(pending, 0);
+    scan.partitionColumns().forEach(usedColumns::set);
+    List<Integer> keys = tableColumns.stream().filter(usedColumns::get).toList();
+    rows = Nodes.createDistinct(rows.selectColumns(keys));
+    rows =
+        rows.selectColumns(
+            IntStream.range(0, scan.getColumnCount())
+                .mapToObj(column -> Math.max(0, keys.indexOf(column)))
+                .toList());
+    for (int index = 0; index < joins.size(); index++) {
+      PartitionSelection.PartitionJoin join = joins.get(index);
+      int start = rows.getColumnCount();
+      int end = start + join.other().getColumnCount();
+      if (join.type() != JoinNode.Type.LEFT
+          || !findUsedColumns(pending, index + 1).get(start, end).isEmpty()) {
+        rows =
+            Joins.createJoin(
+                join.type(), rows, join.other(), Expressions.splitConjuncts(join.condition()));
+      }
+      List<Expression> padding = Collections.nCopies(end - rows.getColumnCount(), Expressions.TRUE);
+      rows =
+          applyConditions(rows.addProject(Nodes.concatenate(rows.getColumns(), padding)), pending);
+    }
+    return rows;
+  }
+
+  /** Returns the columns that {@code pending} and the joins from {@code joinIndex} on read. */
+  private BitSet findUsedColumns(List<Expression> pending, int joinIndex) {
+    BitSet columns = Expressions.findColumns(pending);
+    joins
+        .subList(joinIndex, joins.size())
+        .forEach(join -> columns.or(Expressions.findColumns(join.condition())));
+    return columns;
+  }
+
+  /** Applies the elements of {@code pending} whose columns {@code rows} has, and removes them. */
+  private static LogicalNode applyConditions(LogicalNode rows, List<Expression> pending) {
+    List<Expression> applicable =
+        pending.stream()
+            .filter(
+                condition -> Expressions.findColumns(condition).length() <= rows.getColumnCount())
+            .toList();
+    pending.removeAll(applicable);
+    return rows.addFilter(applicable);
+  }
+}
