@@ -10,3 +10,5 @@
   that of the descendants. The other uses of measured sizes, such as join pages, are checked or have a fallback at run time.
 - **Test:** `LineageCheckpointSimulationTest.plansJobAgainWhenRandomInputOfRecursionIsLost` and
   `StagePlannerTest.marksNondeterministicStageThatFeedsRecursion`.
+- **Across the upgrade:** The steps of 272d3c3b have no marks. A leader that reads one marks each stage that was planned while a recursion
+  remained (`StagePlannerTest.marksRecursionInputsInStepsOfEarlierRelease`). `PlanStep.marks_recursion_inputs` identifies the newer steps.

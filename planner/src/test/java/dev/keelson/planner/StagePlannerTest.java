@@ -614,6 +614,28 @@ class StagePlannerTest {
   }
 
   @Test
+  void marksRecursionInputsInStepsOfEarlierRelease() {
+    ByteString recursiveState =
+        runScript(
+                "WITH RECURSIVE r(n) AS (SELECT RAND_INTEGER(3) UNION ALL SELECT n - 1 FROM r WHERE n > 0) SELECT MIN(n) FROM r")
+            .plan()
+            .getBatchPlannerState();
+    ByteString plainState = runScript("SELECT RAND()").plan().getBatchPlannerState();
+    PlanStep oldStep =
+        PlanStep.newBuilder()
+            .addStages(Stage.getDefaultInstance())
+            .setPlannerState(plainState)
+            .build();
+    PlanStep newStep = StagePlanner.planNextStep(plainState, List.of(), CLUSTER).orElseThrow();
+
+    assertThat(StagePlanner.upgradeSteps(recursiveState, List.of(oldStep, oldStep)))
+        .extracting(step -> step.getStages(0).getFeedsRecursion())
+        .containsExactly(true, false);
+    assertThat(StagePlanner.upgradeSteps(recursiveState, List.of(newStep)))
+        .containsExactly(newStep);
+  }
+
+  @Test
   void marksNondeterministicStageThatFeedsRecursion() {
     JobResult job =
         runScript(
