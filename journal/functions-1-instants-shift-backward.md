@@ -9,3 +9,5 @@
   The new types would change the operator ids and sink columns of a resumed stream job, so
   the log records an SQL version, which a resume inherits. Cost: results and new tables have the new type.
 - **Test:** `FunctionTest` (instants), `QueryStructureTest` and `RefusalTest.keepsTimestampTypesOfResumedJob`.
+- **Flink's forms:** They keep their type, on which sinks depend. As the direct operand of AT TIME ZONE, a call whose pattern requires an offset
+  is an instant, and a call without a pattern fails for an offset, as a cast does.

@@ -57,6 +57,14 @@ class InitialSqlVersionTest {
    HEX(OVERLAY(X'01A902' PLACING X'00' FROM 2 FOR 1)) => 0100
    SUBSTRING_INDEX('a:::b', '::', -1) => :b
    REGEXP_COUNT(CHR(128512), 'x*') => 3
+   YEAR('2027-01-01 00:30:00+01:00') => 2026
+   TO_DATE('2027-01-01 00:30+01:00', 'yyyy-MM-dd HH:mmXXX') => 2026-12-31
+   CONVERT_TZ('2027-01-01 12:00:00+01:00', 'Europe/Warsaw', 'UTC') => 2027-01-01 10:00:00
+   HOUR(TO_TIMESTAMP('2027-01-01 12:00+01:00', 'yyyy-MM-dd HH:mmXXX') AT TIME ZONE 'Asia/Tokyo') => 2
+   HOUR(TIMESTAMP '2027-07-01 12:00:00' AT TIME ZONE 'CET') => 10
+   TRUNC(CAST(0.7 AS REAL), 1) => 0.6
+   NANVL(1e0, NULL) => NULL
+   COUNT(*) FROM (SELECT x / 100 AS x FROM VALUES (250) t(x) GROUP BY x / 100 HAVING x / 100 > 1) => 0
    'a_b' ILIKE 'AX_B' ESCAPE 'X' => false
    WIDTH_BUCKET(0.9999999999999999e0, -1, 1, 10) => 11
    """)

@@ -160,6 +160,21 @@ public class UserFunctionTest {
   }
 
   @Test
+  void matchesSubqueryWithEqualKey() {
+    String key = "(SELECT MAX(f(y, 'a')) FROM (VALUES (1), (2)) u(y) WHERE y <= x)";
+
+    assertThat(
+            queryText(
+                Describe.class,
+                "SELECT %s, COUNT(*) FROM (VALUES (2), (1), (2)) t(x) GROUP BY %s ORDER BY %s"
+                    .formatted(key, key, key)))
+        .containsExactly("[1:a, 1]", "[2:a, 2]");
+    assertThat(
+            queryText(RandomValue.class, "SELECT (SELECT f()) = (SELECT f()), (SELECT f() = f())"))
+        .containsExactly("[false, false]");
+  }
+
+  @Test
   void matchesCallWithEqualKey() {
     String rows = " FROM (VALUES (2), (1), (2)) t(x)";
     assertThat(

@@ -2,6 +2,7 @@ package dev.keelson.cli.client;
 
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
+import dev.keelson.planner.script.BlockComments;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * precede every later statement.
  */
 final class ShellScript {
+  /** Of a block comment, this matches only the opening delimiter. */
   private static final Pattern QUOTED_TEXT_OR_COMMENT =
-      Pattern.compile(
-          "'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*.*?(\\*/|\\z)", Pattern.DOTALL);
+      Pattern.compile("'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*");
 
   /** The group is the declaration, from TABLE to the end of the options. */
   private static final Pattern TABLE_DECLARATION =
@@ -303,11 +304,18 @@ final class ShellScript {
 
   /** Replaces comments by spaces and quoted text by underscores, keeping every index. */
   private static String maskQuotedText(String text) {
-    return QUOTED_TEXT_OR_COMMENT
-        .matcher(text)
-        .replaceAll(
-            match ->
-                (match.group().startsWith("--") || match.group().startsWith("/*") ? " " : "_")
-                    .repeat(match.group().length()));
+    StringBuilder masked = new StringBuilder();
+    Matcher match = QUOTED_TEXT_OR_COMMENT.matcher(text);
+    while (match.find(masked.length())) {
+      boolean isBlockComment = match.group().equals("/*");
+      int end =
+          isBlockComment
+              ? BlockComments.findEnd(text, match.start()).orElse(text.length())
+              : match.end();
+      masked.append(text, masked.length(), match.start());
+      masked.repeat(
+          isBlockComment || match.group().startsWith("--") ? ' ' : '_', end - match.start());
+    }
+    return masked.append(text, masked.length(), text.length()).toString();
   }
 }

@@ -24,6 +24,8 @@ class ShellScriptTest {
   void ignoresSemicolonsInQuotesAndComments() {
     assertThat(ShellScript.isComplete("SELECT 'a;")).isFalse();
     assertThat(ShellScript.isComplete("SELECT 1 -- done;")).isFalse();
+    assertThat(ShellScript.isComplete("/* /* old */ INSERT INTO t VALUES (1);")).isFalse();
+    assertThat(ShellScript.isComplete("/* scans/*.csv */ SELECT 1;")).isTrue();
     assertThat(ShellScript.isComplete("SELECT 1; /* done */")).isTrue();
     assertThat(ShellScript.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
         .containsExactly("SELECT 'it''s;';", " SELECT \"a;b\";");

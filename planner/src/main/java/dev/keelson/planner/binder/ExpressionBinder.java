@@ -147,7 +147,7 @@ final class ExpressionBinder {
       return new BoundValue(new AggregateBinder(scope, call).bindCall(), position);
     }
     if (SubqueryBinder.isSubqueryOrQuantifier(call)) {
-      return new BoundValue(new SubqueryBinder(scope, position).bindCall(call), position);
+      return new BoundValue(new SubqueryBinder(scope, call).bindCall(call), position);
     }
     if (SqlUtil.isCallTo(call, SyntaxOperators.EXTRACT_DAY_OF_WEEK)) {
       return bindCall(
@@ -171,9 +171,11 @@ final class ExpressionBinder {
     SqlCall bound = call.getOperator().createCall(position, bindOperands(call.getOperandList()));
     if (isRandomCall(call)) {
       return new BoundValue(
-          RexNodes.addTag(new Operation.RandomCall(position), converter.convertExpression(bound)),
+          RexNodes.addTag(
+              scope.context().registerRandomCall(position), converter.convertExpression(bound)),
           position);
     }
+    InstantFunctions.convertZoneOperand(bound, scope.context());
     return InstantFunctions.castIfInstant(bound, scope.context());
   }
 

@@ -182,6 +182,10 @@ final class Grouping {
     return RexNodes.findOperation(node) instanceof Operation.Output;
   }
 
+  boolean isOperandOfKey(Column column) {
+    return !isKey(column) && !RexNodes.findNodes(keys, column.value()::equals).isEmpty();
+  }
+
   boolean isKey(Column column) {
     return keys.contains(column.value());
   }

@@ -2,7 +2,9 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.execution.expression.function.DateTimeFormats;
 import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.calcite.rex.RexCall;
@@ -10,6 +12,7 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -26,11 +29,38 @@ final class InstantFunctions {
   static SqlNode castIfInstant(SqlCall call, QueryContext context) {
     return context.environment().getSqlVersion() > SqlVersions.INITIAL
             && returnsInstant(call, context.converter())
-        ? SyntaxNodes.createCast(
-            call,
-            new SqlBasicTypeNameSpec(
-                SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE, call.getParserPosition()))
+        ? createCast(call, SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE)
         : call;
+  }
+
+  /**
+   * AT TIME ZONE reads a TIMESTAMP as a local time, which the result of TO_TIMESTAMP is not if its
+   * text has an offset. This makes such an operand of {@code call} an instant if the pattern
+   * requires an offset, and a cast that fails for one if there is no pattern.
+   */
+  static void convertZoneOperand(SqlCall call, QueryContext context) {
+    BuiltInScalar function = BuiltInScalar.getBySqlName(call.getOperator().getName());
+    int index = List.of(BuiltInScalar.AT_TIME_ZONE, BuiltInScalar.TIMEZONE).indexOf(function);
+    if (index < 0
+        || call.operandCount() != 2
+        || context.environment().getSqlVersion() == SqlVersions.INITIAL
+        || !(call.operand(index) instanceof SqlCall parser)
+        || !parser.getOperator().getName().equalsIgnoreCase("TO_TIMESTAMP")) {
+      return;
+    }
+    if (parser.operandCount() == 1
+        && SqlTypeUtil.isCharacter(
+            context.converter().convertExpression(parser.operand(0)).getType())) {
+      call.setOperand(index, createCast(parser.operand(0), SqlTypeName.TIMESTAMP));
+    } else if (parser.operandCount() == 2
+        && parser.operand(1) instanceof SqlCharStringLiteral pattern
+        && DateTimeFormats.requiresZone(pattern.getValueAs(String.class))) {
+      call.setOperand(index, createCast(parser, SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE));
+    }
+  }
+
+  private static SqlNode createCast(SqlNode value, SqlTypeName type) {
+    return SyntaxNodes.createCast(value, new SqlBasicTypeNameSpec(type, value.getParserPosition()));
   }
 
   /**

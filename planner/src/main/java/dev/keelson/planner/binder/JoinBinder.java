@@ -83,7 +83,8 @@ final class JoinBinder {
                 RexNodes.isTrueLiteral(condition)
                     ? right.relation()
                     : new BoundRelation.Filter(right.relation(), condition),
-                0),
+                0,
+                Optional.empty()),
             context.parameters().getArguments());
     ExpressionBinder.requireScalar(exists, "ON");
     return join.getJoinType() == JoinType.LEFT_ANTI_JOIN

@@ -1,10 +1,13 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.relational.Operation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param outerScope resolves the names that the query's own tables lack
  * @param parameters receives the values that the query reads from {@code outerScope}
  * @param commonTables the visible items of WITH, the innermost last
+ * @param randomCalls the positions of the nondeterministic calls in the innermost scalar subquery
+ *     or the statement. Each scalar subquery numbers its own, so that two with the same text have
+ *     equal relations.
  */
 record QueryContext(
     Environment environment,
@@ -20,7 +26,8 @@ record QueryContext(
     Consumer<SqlCall> currentTimeCalls,
     @Nullable Scope outerScope,
     Parameters parameters,
-    List<CommonTable> commonTables) {
+    List<CommonTable> commonTables,
+    List<SqlParserPos> randomCalls) {
   static QueryContext createRoot(Environment environment, Consumer<SqlCall> currentTimeCalls) {
     return new QueryContext(
         environment,
@@ -28,7 +35,8 @@ record QueryContext(
         currentTimeCalls,
         null,
         new Parameters(null),
-        List.of());
+        List.of(),
+        new IndexedList<>(List.of()));
   }
 
   QueryContext addCommonTable(CommonTable table) {
@@ -38,7 +46,12 @@ record QueryContext(
         currentTimeCalls,
         outerScope,
         parameters,
-        Nodes.concatenate(commonTables, List.of(table)));
+        Nodes.concatenate(commonTables, List.of(table)),
+        randomCalls);
+  }
+
+  Operation.RandomCall registerRandomCall(SqlParserPos position) {
+    return new Operation.RandomCall(Nodes.findOrAdd(randomCalls, position));
   }
 
   Optional<CommonTable> findCommonTable(String name) {

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
  * Resolves the names in one clause: among the clause's own columns, and then in the outer queries.
@@ -41,13 +42,18 @@ record Scope(
   }
 
   QueryContext createInnerContext(Parameters parameters) {
+    return createInnerContext(parameters, context.randomCalls());
+  }
+
+  QueryContext createInnerContext(Parameters parameters, List<SqlParserPos> randomCalls) {
     return new QueryContext(
         context.environment(),
         context.converter(),
         context.currentTimeCalls(),
         this,
         parameters,
-        context.commonTables());
+        context.commonTables(),
+        randomCalls);
   }
 
   /**

@@ -1,17 +1,21 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
+import dev.keelson.spi.function.SqlVersions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -154,19 +158,42 @@ final class SelectBinder {
     Grouping grouping = new Grouping(relation, listGroupElements(), scope, outputs);
     values.replaceAll(grouping::rewriteExpression);
     Optional<RexNode> having =
-        Optional.ofNullable(select.getHaving())
-            .map(
-                node ->
-                    new ExpressionBinder(scope.addAliases(outputs, grouping::isKey))
-                        .bindCondition(node, "HAVING"))
-            .map(condition -> ExpressionBinder.requireNoWindowFunction(condition, "HAVING"))
-            .map(grouping::rewriteExpression);
+        Optional.ofNullable(select.getHaving()).map(node -> bindHaving(node, grouping));
     relation = grouping.createAggregate();
     if (having.isPresent()) {
       values.add(having.get());
       relation = SharedOutputs.computeScalarOutputs(relation, values);
       addFilter(values.removeLast());
     }
+  }
+
+  /**
+   * A condition that is valid in standard SQL, such as one that repeats a computed key, reads no
+   * alias.
+   */
+  private RexNode bindHaving(SqlNode condition, Grouping grouping) {
+    if (scope.context().environment().getSqlVersion() > SqlVersions.INITIAL
+        && scope.namespace().columns().stream()
+            .anyMatch(
+                column ->
+                    grouping.isOperandOfKey(column)
+                        && outputs.stream().anyMatch(output -> output.hasName(column.name())))) {
+      Runnable rollback = scope.context().parameters().createRollback();
+      try {
+        return bindHaving(condition, grouping, _ -> true);
+      } catch (BindException | CalciteContextException | KeelsonException _) {
+        rollback.run();
+      }
+    }
+    return bindHaving(condition, grouping, grouping::isKey);
+  }
+
+  private RexNode bindHaving(
+      SqlNode condition, Grouping grouping, Predicate<Column> inputHidesAlias) {
+    RexNode bound =
+        new ExpressionBinder(scope.addAliases(outputs, inputHidesAlias))
+            .bindCondition(condition, "HAVING");
+    return grouping.rewriteExpression(ExpressionBinder.requireNoWindowFunction(bound, "HAVING"));
   }
 
   private void addFilter(RexNode condition) {

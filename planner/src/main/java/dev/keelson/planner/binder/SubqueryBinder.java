@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
@@ -31,13 +32,19 @@ final class SubqueryBinder {
   private final SqlParserPos position;
   private final ScalarConverter converter;
   private final ExpressionBinder expressions;
+  private final QueryContext outerContext;
   private final QueryContext innerContext;
 
-  SubqueryBinder(Scope scope, SqlParserPos position) {
-    this.position = position;
+  SubqueryBinder(Scope scope, SqlCall call) {
+    this.position = call.getParserPosition();
+    this.outerContext = scope.context();
     this.converter = scope.context().converter();
     this.expressions = new ExpressionBinder(scope);
-    this.innerContext = scope.createInnerContext();
+    this.innerContext =
+        call.isA(SqlKind.QUERY)
+            ? scope.createInnerContext(
+                new Parameters(outerContext.parameters()), new IndexedList<>(List.of()))
+            : scope.createInnerContext();
   }
 
   static boolean isSubqueryOrQuantifier(SqlCall call) {
@@ -109,7 +116,7 @@ final class SubqueryBinder {
       }
       RexNode candidate = expressions.bindExpression(candidates.getFirst());
       if (SqlTypeUtil.isArray(candidate.getType())) {
-        return compareWithArray(comparison, value, candidates.getFirst());
+        return compareWithArray(comparison, value, candidates.getFirst(), candidate);
       }
     }
     return compareWithList(comparison, value, candidates);
@@ -127,12 +134,18 @@ final class SubqueryBinder {
   }
 
   /** The result for a NULL array is NULL. */
-  private RexNode compareWithArray(SqlKind comparison, SqlNode value, SqlNode array) {
+  private RexNode compareWithArray(
+      SqlKind comparison, SqlNode value, SqlNode array, RexNode boundArray) {
+    // A window function belongs to the outer query.
+    SqlNode argument =
+        RexNodes.hasCall(boundArray, Operation.WindowFunction.class)
+            ? new BoundValue(innerContext.parameters().addParameter(boundArray), position)
+            : array;
     SqlNode elements =
         SyntaxNodes.createSelect(
             position,
             List.of(SqlIdentifier.star(position)),
-            SqlStdOperatorTable.UNNEST.createCall(position, array),
+            SqlStdOperatorTable.UNNEST.createCall(position, argument),
             null);
     return expressions.bindExpression(
         SqlCase.createSwitched(
@@ -182,10 +195,14 @@ final class SubqueryBinder {
 
   private RexNode createSubquery(
       SqlKind kind, RelDataType type, BoundRelation relation, List<RexNode> comparedValues) {
+    Optional<Operation.RandomCall> tag =
+        kind == SqlKind.SCALAR_QUERY && !innerContext.randomCalls().isEmpty()
+            ? Optional.of(outerContext.registerRandomCall(position))
+            : Optional.empty();
     return RexNodes.createCall(
         position,
         type,
-        new Operation.Subquery(kind, relation, comparedValues.size()),
+        new Operation.Subquery(kind, relation, comparedValues.size(), tag),
         Nodes.concatenate(comparedValues, innerContext.parameters().getArguments()));
   }
 }

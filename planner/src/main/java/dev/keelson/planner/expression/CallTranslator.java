@@ -108,6 +108,9 @@ final class CallTranslator {
     if (function == BuiltInScalar.NONE) {
       throw new KeelsonException(ErrorCode.UNSUPPORTED, operatorName + " is not supported");
     }
+    if (function == BuiltInScalar.NANVL && sqlVersion > SqlVersions.INITIAL) {
+      return createCall(BuiltInScalar.REPLACE_NAN, type, roundOperands(arguments, type));
+    }
     // A NULL literal has no type that a kernel could accept.
     if (!function.hasProperty(FunctionProperty.ACCEPTS_NULL)
         && call.getOperands().stream().anyMatch(operand -> SqlTypeUtil.isNull(operand.getType()))) {
@@ -169,7 +172,7 @@ final class CallTranslator {
 
   private Expression translateFunction(
       BuiltInScalar function, TypeDescriptor type, List<Expression> operands) {
-    List<Expression> arguments = Signatures.convertArguments(function, operands);
+    List<Expression> arguments = Signatures.convertArguments(function, operands, sqlVersion);
     return switch (function) {
       case YEAR, QUARTER, MONTH, WEEK, HOUR, MINUTE, SECOND ->
           extractField(function.name(), arguments.getFirst());

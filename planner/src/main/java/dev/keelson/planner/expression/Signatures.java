@@ -7,11 +7,14 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionDeclaration;
 import dev.keelson.spi.function.ParameterType;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCallBinding;
@@ -25,6 +28,8 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Checks the arguments of a call against a function's declaration. */
 final class Signatures {
+  private static final Pattern UTC_NAME = Pattern.compile("(?i)(Etc/)?(UTC|GMT)|Z|\\+00:00");
+
   private Signatures() {}
 
   static SqlOperandTypeChecker createCountChecker(FunctionDeclaration declaration) {
@@ -94,7 +99,8 @@ final class Signatures {
   }
 
   /** Applies the conversions that the parameter types of {@code function} declare. */
-  static List<Expression> convertArguments(BuiltInScalar function, List<Expression> arguments) {
+  static List<Expression> convertArguments(
+      BuiltInScalar function, List<Expression> arguments, int sqlVersion) {
     FunctionDeclaration declaration = function.getDeclaration();
     if (declaration.getSyntax() != FunctionDeclaration.Syntax.CALL) {
       return arguments;
@@ -106,11 +112,50 @@ final class Signatures {
             case TEXT -> Expressions.createCast(argument, Expressions.VARCHAR);
             case DATETIME, TEMPORAL ->
                 argument.getType().equals(Expressions.VARCHAR)
-                    ? Expressions.createCast(argument, TypeCodec.encodeType(DataType.TIMESTAMP))
+                    ? parseTimestamp(
+                        sqlVersion == SqlVersions.INITIAL ? BuiltInScalar.NONE : function,
+                        argument,
+                        arguments)
                     : argument;
             default -> argument;
           });
     }
     return converted;
+  }
+
+  /**
+   * Converts {@code text}, one of the {@code arguments} of {@code function}, which may have an
+   * offset.
+   */
+  private static Expression parseTimestamp(
+      BuiltInScalar function, Expression text, List<Expression> arguments) {
+    TypeDescriptor type = TypeCodec.encodeType(DataType.TIMESTAMP);
+    return switch (function) {
+      // A function of a date reads the written date, as a cast to DATE does.
+      case YEAR,
+          QUARTER,
+          MONTH,
+          WEEK,
+          DAY,
+          DAYOFMONTH,
+          DAYOFYEAR,
+          DAYOFWEEK,
+          DAYNAME,
+          MONTHNAME,
+          DATE_ADD,
+          DATE_SUB,
+          ADD_MONTHS,
+          LAST_DAY,
+          NEXT_DAY ->
+          Expressions.createCast(text, TypeCodec.encodeType(DataType.DATE));
+      // An offset and a source zone would both shift the value.
+      case TO_UTC_TIMESTAMP, CONVERT_TIMEZONE -> {
+        Expression sourceZone = arguments.get(function == BuiltInScalar.TO_UTC_TIMESTAMP ? 1 : 0);
+        yield UTC_NAME.matcher(sourceZone.getLiteral().getBytesValue().toStringUtf8()).matches()
+            ? Expressions.createCast(text, type)
+            : Expressions.createCall(BuiltInScalar.LOCAL_TIME_CAST, type, text);
+      }
+      default -> Expressions.createCast(text, type);
+    };
   }
 }

@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.parser.SqlParserPos;
 
 /**
  * The operator of an expression that no scalar kernel computes, because its value depends on other
@@ -24,8 +23,14 @@ public sealed interface Operation {
    * The call's operands are the values that ANY compares, then the arguments of the parameters.
    *
    * @param kind SCALAR_QUERY, EXISTS, or the comparison of ANY
+   * @param tag distinguishes equal scalar subqueries that contain a {@link RandomCall}
    */
-  record Subquery(SqlKind kind, BoundRelation relation, int comparedCount) implements Operation {}
+  record Subquery(SqlKind kind, BoundRelation relation, int comparedCount, Optional<RandomCall> tag)
+      implements Operation {
+    Subquery removeTag() {
+      return new Subquery(kind, relation, comparedCount, Optional.empty());
+    }
+  }
 
   /** The call's operands are the arguments, the FILTER condition if any, and the sort keys. */
   record Aggregation(
@@ -47,8 +52,10 @@ public sealed interface Operation {
    */
   sealed interface Tag extends Operation {}
 
-  /** Marks one call of a function such as RAND. */
-  record RandomCall(SqlParserPos position) implements Tag {}
+  /**
+   * Marks one call of a function such as RAND, or one scalar subquery that contains such a call.
+   */
+  record RandomCall(int index) implements Tag {}
 
   /** Marks an output of the select list, and each reference to it by its alias or ordinal. */
   record Output(int index) implements Tag {}

@@ -162,9 +162,20 @@ public final class RexNodes {
     return replaceNodes(
         expression,
         node ->
-            findOperation(node) instanceof Operation.Tag
-                ? Optional.of(removeTags(((RexCall) node).getOperands().getFirst()))
-                : Optional.empty());
+            switch (findOperation(node)) {
+              case Operation.Tag _ ->
+                  Optional.of(removeTags(((RexCall) node).getOperands().getFirst()));
+              case Operation.Subquery subquery -> {
+                RexCall call = (RexCall) node;
+                yield Optional.of(
+                    createCall(
+                        call.getParserPosition(),
+                        call.getType(),
+                        subquery.removeTag(),
+                        call.getOperands().stream().map(RexNodes::removeTags).toList()));
+              }
+              case null, default -> Optional.empty();
+            });
   }
 
   /** Ignores the relations of subqueries. */

@@ -7,6 +7,7 @@ import dev.keelson.planner.script.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,7 @@ final class Lexer {
   private int column = 1;
   private int nestingDepth;
   private int caseAndBracketDepth;
+  private boolean hasUnbalancedComment;
   private final int[] operatorCountsByDepth = new int[MAX_NESTING_DEPTH + 1];
 
   private Lexer(String script, Function<String, Optional<String>> variables) {
@@ -75,7 +77,15 @@ final class Lexer {
       if (script.startsWith("/*+", offset)) {
         validateHints(script.substring(offset, end));
       }
-      return consumeTrivia(end + 2);
+      // Earlier releases ended each comment at its first closing delimiter.
+      OptionalInt nestedEnd =
+          hasUnbalancedComment ? OptionalInt.empty() : BlockComments.findEnd(script, offset);
+      hasUnbalancedComment = nestedEnd.isEmpty();
+      return consumeTrivia(nestedEnd.orElse(end + 2));
+    }
+    if (script.regionMatches(true, offset, "N'", 0, 2)) {
+      // Every string is Unicode, whereas the query parser would limit this one to Latin-1.
+      return consumeTrivia(offset + 1);
     }
     int end = offset + 1;
     if (Character.isWhitespace(first)) {

@@ -9,6 +9,7 @@ import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.planner.relational.SortOrder;
@@ -21,12 +22,15 @@ import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.calcite.rex.RexCall;
@@ -42,8 +46,19 @@ final class WindowTranslator {
   private static final Set<SqlKind> COUNTING_KINDS =
       Set.of(SqlKind.LAG, SqlKind.LEAD, SqlKind.NTH_VALUE, SqlKind.NTILE);
 
+  /**
+   * A default of LAG or LEAD that can fail, and is therefore evaluated after the window.
+   *
+   * @param isMissing is true for the rows that take {@code value}
+   */
+  private record LazyDefault(Expression value, WindowCall isMissing) {}
+
   private record Call(
-      RexCall over, List<Integer> partitionColumns, List<SortKey> order, WindowCall call) {
+      RexCall over,
+      List<Integer> partitionColumns,
+      List<SortKey> order,
+      WindowCall call,
+      Optional<LazyDefault> lazyDefault) {
     /** A whole-partition aggregate has the same value in any order, so it can share any sort. */
     boolean canShareSort(Call other) {
       boolean isOrderFree =
@@ -105,12 +120,25 @@ final class WindowTranslator {
           WindowNode.newBuilder()
               .addAllPartitionColumns(first.partitionColumns())
               .addAllOrder(first.order());
-      group.forEach(call -> window.addCalls(call.call()));
+      for (Call call : group) {
+        window.addCalls(call.call());
+        call.lazyDefault().map(LazyDefault::isMissing).ifPresent(window::addCalls);
+      }
       int columnIndex = scope.getNode().getColumnCount();
       scope.setNode(Nodes.createWindow(scope.getNode(), window));
       for (Call call : group) {
         RexCall over = call.over();
         Expression result = scope.getNode().getColumn(columnIndex++);
+        if (call.lazyDefault().isPresent()) {
+          Expression isMissing = scope.getNode().getColumn(columnIndex++);
+          result =
+              Expressions.createCall(
+                  BuiltInScalar.CASE,
+                  result.getType(),
+                  isMissing,
+                  call.lazyDefault().get().value(),
+                  result);
+        }
         scope.putComputedValue(
             over,
             AggregateCalls.decodeResult(
@@ -145,10 +173,17 @@ final class WindowTranslator {
               addColumn(Coercions.toOrderKey(operands.next()), sources.next()).getColumnIndex()));
     }
     List<Expression> arguments = Lists.newArrayList(operands);
+    Optional<Expression> partialDefault = Optional.empty();
     if ((kind == SqlKind.LAG || kind == SqlKind.LEAD) && arguments.size() == 3) {
+      boolean canDefaultFail = Predicates.needsGuard(arguments.getLast());
       TypeDescriptor type = TypeMapping.toDescriptor(over.getType());
       arguments.set(0, Coercions.castImplicitly(arguments.getFirst(), type));
       arguments.set(2, Coercions.castImplicitly(arguments.getLast(), type));
+      if (scope.getSqlVersion() > SqlVersions.INITIAL
+          && canDefaultFail
+          && Expressions.isDeterministic(arguments.getLast())) {
+        partialDefault = Optional.of(arguments.removeLast());
+      }
     }
     int countIndex = kind == SqlKind.NTILE ? 0 : 1;
     if (COUNTING_KINDS.contains(kind) && countIndex < arguments.size()) {
@@ -173,7 +208,37 @@ final class WindowTranslator {
             .setFrameEnd(translateBound(frame.end()))
             .setIgnoresNulls(window.ignoresNulls())
             .build();
-    return new Call(over, List.copyOf(partitionColumns), order, call);
+    return new Call(
+        over,
+        List.copyOf(partitionColumns),
+        order,
+        call,
+        partialDefault.map(value -> new LazyDefault(value, createMissingRowTest(call))));
+  }
+
+  /**
+   * Returns a call that is true where {@code call}, a LAG or LEAD with a distance, finds no row.
+   */
+  private WindowCall createMissingRowTest(WindowCall call) {
+    List<Expression> arguments =
+        call.getFunction().getArgumentColumnsList().stream()
+            .map(scope.getNode()::getColumn)
+            .toList();
+    Expression isCounted =
+        call.getIgnoresNulls()
+            ? Expressions.createCall(
+                BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, arguments.getFirst())
+            : Expressions.TRUE;
+    return call.toBuilder()
+        .setFunction(
+            Nodes.createAggregateCall(
+                BuiltInAggregate.getFunction(call.getFunction()),
+                Expressions.BOOLEAN,
+                List.of(
+                    scope.addColumn(Expressions.maskValue(Expressions.FALSE, isCounted)),
+                    arguments.getLast(),
+                    scope.addColumn(Expressions.TRUE))))
+        .build();
   }
 
   private Expression addColumn(Expression value, RexNode source) {

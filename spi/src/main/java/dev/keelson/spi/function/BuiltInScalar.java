@@ -127,6 +127,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   ISNAN(declareCall(ResultType.BOOLEAN, NUMBER)),
   ISINF(declareCall(ResultType.BOOLEAN, NUMBER)),
   NANVL(declareCall(ResultType.DOUBLE, NUMBER, NUMBER)),
+  /** NANVL of two DOUBLE values, whose second may be NULL without making every result NULL. */
+  REPLACE_NAN(declareInternal().setProperties(ACCEPTS_NULL)),
   BITAND(declareCall(ResultType.COMMON, INTEGER, INTEGER)),
   BITOR(declareCall(ResultType.COMMON, INTEGER, INTEGER)),
   BITXOR(declareCall(ResultType.COMMON, INTEGER, INTEGER)),

@@ -118,17 +118,19 @@ final class DateTimeArithmetic {
         CastFunctions.castArguments(
             numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),
         isInMonths
-            ? RowKernels.mapLongs(DateTimeArithmetic::toWholeMonths)
+            ? RowKernels.mapLongs(bits -> toWholeMonths(call, bits))
             : CastFunctions.bindCast(DataType.DOUBLE, DataType.BIGINT));
   }
 
-  private static long toWholeMonths(long bits) {
+  private static long toWholeMonths(CallSignature call, long bits) {
     double monthCount = Double.longBitsToDouble(bits);
-    if (monthCount != Math.rint(monthCount)) {
+    // The conversion of a DECIMAL factor and the operation each round once, as in 100 * 0.07.
+    double tolerance = call.isInitialVersion() ? 0 : 2 * Math.ulp(monthCount);
+    if (Math.abs(monthCount - Math.rint(monthCount)) > tolerance || Double.isNaN(monthCount)) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,
           "An interval has %s months; expected a whole number".formatted(monthCount));
     }
-    return Math.toIntExact((long) monthCount);
+    return Math.toIntExact(Math.round(monthCount));
   }
 }

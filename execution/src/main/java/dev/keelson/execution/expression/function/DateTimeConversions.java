@@ -27,6 +27,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that convert timestamps to and from text, numbers and other time zones. */
 final class DateTimeConversions {
+  /**
+   * PostgreSQL reads these names as standard time. In Java and Spark they have daylight saving
+   * time.
+   */
+  private static final Map<String, ZoneOffset> OFFSETS_BY_ABBREVIATION =
+      Map.of(
+          "WET",
+          ZoneOffset.UTC,
+          "CET",
+          ZoneOffset.ofHours(1),
+          "MET",
+          ZoneOffset.ofHours(1),
+          "EET",
+          ZoneOffset.ofHours(2));
+
   private DateTimeConversions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
@@ -118,6 +133,13 @@ final class DateTimeConversions {
                 ? DateTimeFormats::compileAsFirstRelease
                 : DateTimeFormats::compileParser);
     TypeKind kind = call.resultType().kind();
+    if (kind == TypeKind.DATE && !call.isInitialVersion()) {
+      return call.bindLongs(
+          "ss",
+          (arguments, row) ->
+              DateTimeFormats.parseDate(
+                  formatters.getValue(arguments, row), RowKernels.getString(arguments[0], row)));
+    }
     return call.bindLongs(
         "ss",
         (arguments, row) ->
@@ -188,11 +210,11 @@ final class DateTimeConversions {
     ArgumentCache<ZoneId> sources =
         sourceIndex < 0
             ? null
-            : new ArgumentCache<>(call, sourceIndex, DateTimeConversions::parseZone);
+            : new ArgumentCache<>(call, sourceIndex, name -> parseZone(call, name));
     ArgumentCache<ZoneId> targets =
         targetIndex < 0
             ? null
-            : new ArgumentCache<>(call, targetIndex, DateTimeConversions::parseZone);
+            : new ArgumentCache<>(call, targetIndex, name -> parseZone(call, name));
     int valueIndex = pattern.indexOf('t');
     boolean prefersEarlier =
         call.function() == BuiltInScalar.TO_UTC_TIMESTAMP
@@ -226,8 +248,12 @@ final class DateTimeConversions {
             .collect(Collectors.toUnmodifiableMap(id -> id.toUpperCase(Locale.ROOT), id -> id));
   }
 
-  private static ZoneId parseZone(String name) {
+  private static ZoneId parseZone(CallSignature call, String name) {
     String upperCaseName = name.toUpperCase(Locale.ROOT);
+    ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(upperCaseName);
+    if (offset != null && call.function() == BuiltInScalar.TIMEZONE && !call.isInitialVersion()) {
+      return offset;
+    }
     try {
       return ZoneId.of(ZoneIds.BY_UPPER_CASE_NAME.getOrDefault(upperCaseName, upperCaseName));
     } catch (DateTimeException e) {

@@ -52,6 +52,8 @@ public final class DateTimeFormats {
           List.of("Q", "Q"));
 
   private static final Pattern JAVA_MONTH = Pattern.compile("MM|\\bM\\b");
+  private static final Pattern JAVA_ZONE = Pattern.compile("[XxZzVvO]");
+  private static final Pattern QUOTED_OR_OPTIONAL_PART = Pattern.compile("'[^']*+'|\\[[^]]*+]");
   private static final Pattern PADDED_NUMBER = Pattern.compile("MM|dd|DDD|HH|hh|mm|ss");
   private static final int MIN_TWO_DIGIT_YEAR = 1970;
 
@@ -60,6 +62,15 @@ public final class DateTimeFormats {
   /** Returns whether {@code pattern} is a Java pattern and not a PostgreSQL template. */
   public static boolean isJavaPattern(String pattern) {
     return pattern.contains("yy") && JAVA_MONTH.matcher(pattern).find();
+  }
+
+  /**
+   * Returns whether each text that matches the Java pattern {@code pattern} has an offset or a
+   * zone.
+   */
+  public static boolean requiresZone(String pattern) {
+    return isJavaPattern(pattern)
+        && JAVA_ZONE.matcher(QUOTED_OR_OPTIONAL_PART.matcher(pattern).replaceAll("")).find();
   }
 
   /** Compiles a pattern of {@link DateTimeFormatter}, as Spark and Flink use. */
@@ -198,6 +209,11 @@ public final class DateTimeFormats {
     Instant instant =
         getDate(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time).atZone(zone).toInstant();
     return ColumnValues.encodeLong(DataType.TIMESTAMP_TZ, instant);
+  }
+
+  /** Returns the written date in days, whatever the offset of {@code text}. */
+  static long parseDate(DateTimeFormatter formatter, String text) {
+    return ColumnValues.encodeLong(DataType.DATE, getDate(formatter.parse(text)));
   }
 
   /** A month without a day stands for its first day. */

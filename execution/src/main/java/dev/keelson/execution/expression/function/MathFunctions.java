@@ -1,6 +1,8 @@
 package dev.keelson.execution.expression.function;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnBuilder;
+import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -34,6 +36,7 @@ final class MathFunctions {
       case EXPM1 -> bindUnary(call, StrictMath::expm1);
       case HYPOT -> bindBinary(call, StrictMath::hypot);
       case NANVL -> bindBinary(call, (value, other) -> Double.isNaN(value) ? other : value);
+      case REPLACE_NAN -> MathFunctions::replaceNans;
       case WIDTH_BUCKET -> bindWidthBucket(call);
       case TRUNC -> bindRounding(call, RoundingMode.DOWN);
       case SIGN -> bindUnary(call, Math::signum);
@@ -195,6 +198,17 @@ final class MathFunctions {
               double right = Double.longBitsToDouble(rightBits);
               return checkResult(call, function.applyAsDouble(left, right), left, right);
             }));
+  }
+
+  private static Column replaceNans(Column[] arguments, int rowCount) {
+    ColumnBuilder output = ColumnBuilder.create(ColumnLayout.LONG, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      boolean isNan =
+          !arguments[0].isNull(row)
+              && Double.isNaN(Double.longBitsToDouble(RowKernels.getLong(arguments[0], row)));
+      output.appendRow(arguments[isNan ? 1 : 0], row);
+    }
+    return output.build();
   }
 
   private static Kernel bindDoubles(CallSignature call, Kernel kernel) {

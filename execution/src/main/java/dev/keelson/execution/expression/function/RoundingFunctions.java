@@ -3,6 +3,7 @@ package dev.keelson.execution.expression.function;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -68,7 +69,12 @@ final class RoundingFunctions {
       // The same as ROUND without a digit count.
       return LongColumn.encodeDouble(Math.rint(value));
     }
-    double result = roundDecimal(BigDecimal.valueOf(value), digitCount, mode).doubleValue();
+    // A value stands for the shortest decimal text of its own type.
+    BigDecimal decimal =
+        call.getKind(0) == TypeKind.REAL && !call.isInitialVersion() && value != Math.rint(value)
+            ? new BigDecimal(Float.toString((float) value))
+            : BigDecimal.valueOf(value);
+    double result = roundDecimal(decimal, digitCount, mode).doubleValue();
     if (Double.isInfinite(result)) {
       throw Decimals.createOverflowError("Rounded " + value, DataType.DOUBLE);
     }
