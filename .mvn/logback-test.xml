@@ -5,6 +5,7 @@
     </encoder>
   </appender>
   <logger name="dev.keelson" level="${keelson.log.level:-WARN}"/>
+  <logger name="org.apache.ratis.server.leader.LogAppenderDaemon" level="WARN"/>
   <root level="ERROR">
     <appender-ref ref="console"/>
   </root>

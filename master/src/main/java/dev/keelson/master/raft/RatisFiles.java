@@ -25,18 +25,28 @@ final class RatisFiles {
 
   private final Path logDirectory;
   private final Path snapshotDirectory;
+  private final Path transferDirectory;
   // Only Ratis's log writer thread accesses it.
   private @Nullable FileTime syncedModificationTime;
 
   RatisFiles(RaftStorageDirectory directory) throws IOException {
     logDirectory = directory.getCurrentDir().toPath();
     snapshotDirectory = directory.getStateMachineDir().toPath();
+    transferDirectory = directory.getTmpDir().toPath();
+    Path root = directory.getRoot().toPath();
+    String replacedGlob = snapshotDirectory.getFileName() + ".tmp*";
+    // An installation first renames the snapshot directory, and cuts the log only after replacing
+    // it.
+    try (DirectoryStream<Path> replacedDirectories = Files.newDirectoryStream(root, replacedGlob)) {
+      for (Path replacedDirectory : replacedDirectories) {
+        if (Files.notExists(snapshotDirectory)) {
+          Files.move(replacedDirectory, snapshotDirectory);
+        }
+      }
+    }
     // Ratis creates it only when it formats, and backup tools drop empty directories.
     Files.createDirectories(snapshotDirectory);
-    Path root = directory.getRoot().toPath();
-    deleteEntries(
-        root,
-        "{%s,%s.tmp*}".formatted(directory.getTmpDir().getName(), snapshotDirectory.getFileName()));
+    deleteEntries(root, "{%s,%s}".formatted(transferDirectory.getFileName(), replacedGlob));
     deleteEntries(snapshotDirectory, "*.tmp");
     LocalFiles.syncDirectory(root);
     LocalFiles.syncDirectory(root.resolve(".."));
@@ -73,11 +83,24 @@ final class RatisFiles {
 
   /** Makes a snapshot durable, because the log before it is deleted. */
   void syncSnapshot(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
-    }
+    syncPath(file);
     LocalFiles.syncDirectory(snapshotDirectory);
     LocalFiles.syncDirectory(snapshotDirectory.resolve(".."));
+  }
+
+  /** Makes a received snapshot durable, before it replaces the previous one and the log. */
+  void syncReceivedSnapshots() throws IOException {
+    try (Stream<Path> paths = Files.walk(transferDirectory)) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   private static void deleteEntries(Path directory, String glob) throws IOException {

@@ -30,7 +30,6 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -249,19 +248,21 @@ final class RatisMember implements AutoCloseable {
     }
   }
 
-  /** Blocks until the group has exactly {@code members}. Only the leader can do this. */
-  void setMembers(List<RaftMember> members) throws IOException {
-    RaftClientReply reply =
-        server.setConfiguration(
+  /** Completes once the group has exactly {@code members}. Only the leader can do this. */
+  CompletableFuture<Void> setMembers(List<RaftMember> members) throws IOException {
+    return server
+        .setConfigurationAsync(
             new SetConfigurationRequest(
                 clientId,
                 server.getId(),
                 groupId,
                 lastCallId.incrementAndGet(),
-                members.stream().map(RaftMember::toPeer).toList()));
-    if (!reply.isSuccess()) {
-      throw reply.getException();
-    }
+                members.stream().map(RaftMember::toPeer).toList()))
+        .thenCompose(
+            reply ->
+                reply.isSuccess()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(reply.getException()));
   }
 
   /** Does not block. A request while another is pending has no effect. */

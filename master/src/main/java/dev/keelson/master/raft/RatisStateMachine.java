@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.protocol.raft.RecordBatch;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.Objects;
@@ -60,8 +61,16 @@ final class RatisStateMachine extends BaseStateMachine {
     getFiles().checkLogStart(getLastAppliedTermIndex().getIndex());
   }
 
+  /**
+   * Ratis calls it between a snapshot's last chunk and its installation, which a failure prevents.
+   */
   @Override
   public synchronized void pause() {
+    try {
+      getFiles().syncReceivedSnapshots();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }

@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,7 @@ public final class ReplicatedLog implements AutoCloseable {
   // A longer gap between two polls means that this process did not run.
   private static final long MIN_PAUSE_MILLIS = 400;
   private static final long MAX_APPEND_MILLIS = 15_000;
+  private static final long CHANGE_CONFIRMATION_INTERVAL_MILLIS = 1000;
 
   // Bounds the log of a stream job whose checkpoints are large records.
   static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 64 << 20;
@@ -44,8 +48,8 @@ public final class ReplicatedLog implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable Thread monitorThread;
 
-  // Only the monitor thread accesses these.
-  private @Nullable LeaderLog leaderLog;
+  // Only the monitor thread writes these.
+  private volatile @Nullable LeaderLog leaderLog;
   private long lastOwnEpoch;
   private long lastPollNanos = System.nanoTime();
   private long lastPauseEndNanos = lastPollNanos;
@@ -138,7 +142,25 @@ public final class ReplicatedLog implements AutoCloseable {
    * running, have caught up.
    */
   public void setMembers(List<RaftMember> members) throws IOException {
-    member.setMembers(members);
+    CompletableFuture<Void> change = member.setMembers(members);
+    while (true) {
+      try {
+        change.get(CHANGE_CONFIRMATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return;
+      } catch (TimeoutException _) {
+        // Ratis has no timeout for a change's entries. A later append either commits them too, or
+        // makes this leader resign after MAX_APPEND_MILLIS, which fails the change.
+        LeaderLog log = leaderLog;
+        if (log != null) {
+          var _ = log.confirmLeadership();
+        }
+      } catch (ExecutionException e) {
+        throw IOUtils.toIOException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw IOUtils.toInterruptedIOException("interrupted during a change of the group", e);
+      }
+    }
   }
 
   public void recordWorkerHeartbeat() {

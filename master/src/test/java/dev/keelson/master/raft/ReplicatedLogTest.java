@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.AfterEach;
@@ -215,8 +217,19 @@ class ReplicatedLogTest {
     waitUntil(() -> listFiles(directories.get(findLeader().identity), "log_0-").isEmpty());
     directories.remove(follower);
 
-    startMember(follower);
-    assertConverged();
+    Path recordingFile = root.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      startMember(follower);
+      assertConverged();
+      recording.dump(recordingFile);
+    }
+    // Ratis deletes the previous snapshot and the log as soon as it has moved the file out of tmp.
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .map(event -> String.valueOf(event.getString("path")))
+        .filteredOn(path -> path.startsWith(directories.get(follower).toString()))
+        .anyMatch(path -> path.matches(".*/tmp/snapshot-[^/]+/snapshot\\.[0-9_]+"));
     assertThat(listFiles(directories.get(follower), "snapshot.")).isNotEmpty();
     stopGroup();
     startGroup();
@@ -243,8 +256,15 @@ class ReplicatedLogTest {
     waitUntil(() -> listFiles(directories.get(follower), "log_0-").isEmpty());
     assertThat(listFiles(directories.get(follower), "snapshot.")).isNotEmpty();
 
+    // The state after a crash between the two renames of a snapshot's installation.
     stopMember(follower);
-    MoreFiles.deleteRecursively(listFiles(directories.get(follower), "sm").getFirst());
+    Path snapshotDirectory = listFiles(directories.get(follower), "sm").getFirst();
+    Files.move(snapshotDirectory, snapshotDirectory.resolveSibling("sm.tmp20270101"));
+    startMember(follower);
+    assertConverged();
+
+    stopMember(follower);
+    MoreFiles.deleteRecursively(snapshotDirectory);
     assertThatThrownBy(() -> startMember(follower))
         .hasMessageContaining("has no snapshot of the earlier entries");
   }
