@@ -20,6 +20,12 @@ public interface FileFormat {
     return false;
   }
 
+  /**
+   * Throws if {@code sampledFiles} together show that the declared columns do not describe the
+   * table's records.
+   */
+  default void validateDeclaration(List<ObjectMetadata> sampledFiles) {}
+
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);
 

@@ -94,6 +94,7 @@ class ParquetSchemaTest {
         Arguments.of("5::DECIMAL(38, 0)", "5.5", DataType.BIGINT, "5"),
         Arguments.of("5::UBIGINT", "18446744073709551615::UBIGINT", DataType.BIGINT, "5"),
         Arguments.of("0.1::DOUBLE", "0.125::DOUBLE", DataType.ofDecimal(10, 2), "0.10"),
+        Arguments.of("2147483648::REAL", "0.5::REAL", DataType.ofDecimal(20, 0), "2147483648"),
         Arguments.of("1.5", "9007199254740993.0", DataType.DOUBLE, "1.5"),
         Arguments.of("5::SMALLINT", "16777217", DataType.REAL, "5.0"),
         Arguments.of("0.5::DOUBLE", "0.1::DOUBLE", DataType.REAL, "0.5"),
@@ -172,6 +173,27 @@ class ParquetSchemaTest {
             memory)) {
       reader.readNextSplit(_ -> assertThat(memory.getReservedBytes()).isPositive());
     }
+  }
+
+  @Test
+  void infersIntervalsFromSchemaOfSpark() throws SQLException {
+    String schema =
+"""
+{"type":"struct","fields":[{"name":"a","type":{"type":"array","elementType":"interval year"}},\
+{"name":"n","type":"long"},{"name":"d","type":"interval day to second"}]}""";
+    ParquetTest.copyWithDuckDb(
+        "SELECT [12] AS a, 1::BIGINT AS n, 86400000000 AS d",
+        directory.resolve("1.parquet"),
+        "KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '%s'}".formatted(schema));
+
+    List<Field> columns = createSource().getColumns();
+    assertThat(columns)
+        .extracting(column -> column.type().kind())
+        .containsExactly(TypeKind.ARRAY, TypeKind.BIGINT, TypeKind.INTERVAL_DAY);
+    assertThat(columns.getFirst().type().fields().getFirst().type().kind())
+        .isEqualTo(TypeKind.INTERVAL_MONTH);
+    assertThat(readText()).endsWith("1, PT24H]]");
+    assertThat(readText(new Field("d", DataType.BIGINT))).isEqualTo("[[86400000000]]");
   }
 
   @Test

@@ -98,6 +98,7 @@ class TextVariantsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void readsOtherEventTypeThatNestsColumnName(int recordCount) {
+    readText("2.json", "{'type':'scan','id':1}", List.of(ID));
     String text = "{'type':'heartbeat','host':{'id':'h1'}}\n".repeat(recordCount);
 
     assertThat(readText("1.json", text, List.of(ID))).startsWith("[[null]");
@@ -297,6 +298,91 @@ class TextVariantsTest {
     readText("2.json", "{'id':2}", List.of(ID));
 
     assertThat(readText("3.json", "{'id':3}", List.of(ID))).isEqualTo("[[1], [3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Depot,\nJanuary,\ndepot,amount\nHH,\n",
+        "depot,\nPrinted,2027\ndepot,note\nHH,late\n",
+        ",Depot\nid,depot\n1,HH\n",
+        "Depot,Hamburg\nid,depot\n1,HH\n",
+        "depot,Hamburg\ndepot,amount\nHH,5\n",
+        "Depot,Hamburg,\nid,depot,note\n1,HH,late\n",
+        "Depot\ndepot\nHH\n"
+      })
+  void asksWhetherRecordWithOnlyDeclaredNameIsTitle(String text) {
+    assertRefusal("csv.skip-lines", "1.csv", text, List.of(DEPOT), HEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "depot\nHH\ndepot\nB\n",
+        "id,depot\n1,HH\n2,depot\n3,B\n",
+        "depot,note\nHH,a\ndepot,b\nB,c\n",
+        ",depot\n0,HH\n1,depot\n2,B\n",
+        "depot,kind\nHH,hub\ndepot,hub\nB,depot\n"
+      })
+  void readsValueThatEqualsColumnName(String text) {
+    assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH], [depot], [B]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'page':1,'data':[{'id':1}]}\n", "{'op':'c','after':{'id':1}}\n"})
+  void refusesTableWhoseFilesHaveColumnOnlyInNestedValues(String line) {
+    assertRefusal("UNNEST", "1.json", line.repeat(2), List.of(ID, DEPOT));
+    assertThat(readText("2.json", "{'id':5}", List.of(ID, DEPOT))).endsWith("[5, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{ 'id': 1,\r\n  'depot': 'HH' }\r\n", "{ 'id': 1\n, 'depot': 'HH'\n}\n"})
+  void readsIndentedObjectsWithMemberOnFirstLine(String text) {
+    assertThat(readText("1.json", text.repeat(2), List.of(ID, DEPOT)))
+        .isEqualTo("[[1, HH], [1, HH]]");
+  }
+
+  @Test
+  void asksWhetherBackslashInFileOfSparkIsEscape() {
+    String text = "'C:\\\\dir, x'\n";
+    String name = "part-00000-1a1f93aa-b769-4ba0-8800-559fb69f3efc-c000.csv";
+    assertRefusal("csv.escape-character", name, text, List.of(DEPOT));
+    assertThat(readText(name, text, List.of(DEPOT), "csv.escape-character", "\\"))
+        .isEqualTo("[[C:\\dir, x]]");
+    assertThat(readText(name, text, List.of(DEPOT), "csv.escape-character", "\""))
+        .isEqualTo("[[C:\\\\dir, x]]");
+    assertThat(readText(name, "a\\\\b\n", List.of(DEPOT))).isEqualTo("[[a\\\\b]]");
+    assertThat(readText("1.csv", text, List.of(DEPOT))).startsWith("[[C:\\\\dir, x]");
+  }
+
+  @Test
+  void keepsValuesOfUnnamedInferredColumn() {
+    assertThat(readText("1.csv", ",id,depot,\nx,1,HH,\n", List.of(), HEADER))
+        .isEqualTo("[[x, 1, HH]]");
+    String text = "id,depot,\n" + "1,HH,\n".repeat(40) + "2,B,late\n";
+    assertRefusal("_c2", "1.csv", text, List.of(), HEADER);
+    assertThat(readText("1.csv", text, List.of(ID, new Field("_c2", DataType.VARCHAR)), HEADER))
+        .endsWith("[2, late]]");
+  }
+
+  @Test
+  void prefersByteOrderMarkToDeclaredEncoding() {
+    assertThat(readText("1.csv", "\uFEFFKöln\n", List.of(DEPOT), "encoding", "windows-1252"))
+        .isEqualTo("[[Köln]]");
+  }
+
+  @Test
+  void neverReadsGzipDataAsText() throws IOException {
+    Path file = directory.resolve("1.csv.gzip");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write("7\n".getBytes(UTF_8));
+    }
+    TableDefinition table = TestTables.defineFiles(List.of(ID), directory, "csv");
+    assertThat(new TestTables(directory).readRows(table)).hasToString("[[7]]");
+
+    Files.move(file, directory.resolve("1.csv"));
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT, () -> new TestTables(directory).readRows(table), "suffix .gz");
   }
 
   @Test

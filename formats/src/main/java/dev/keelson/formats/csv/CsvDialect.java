@@ -22,6 +22,8 @@ import java.util.regex.Pattern;
  * @param allowsQuotedNulls whether the NULL literal is NULL in quotes too
  * @param skipsEmptyRecords whether a record of only delimiters is ignored
  * @param isKeelsonOutput whether the file is known to have the spellings of {@link CsvEncoder}
+ * @param mayEscapeWithBackslash whether neither an option nor the file's name rules out Spark's
+ *     escapes
  */
 record CsvDialect(
     byte delimiter,
@@ -35,10 +37,14 @@ record CsvDialect(
     Optional<Boolean> skipsInitialSpace,
     Optional<Boolean> allowsQuotedNulls,
     Optional<Boolean> skipsEmptyRecords,
-    boolean isKeelsonOutput) {
+    boolean isKeelsonOutput,
+    boolean mayEscapeWithBackslash) {
   /** A task names its files by its stage, index, epoch and attempt, and further numbers. */
   private static final Pattern OUTPUT_FILE_NAME =
       Pattern.compile("part-s\\d+-t\\d+-e\\d+-a\\d+-.*");
+
+  private static final Pattern SPARK_FILE_NAME =
+      Pattern.compile("part-\\d{5,}-.*[-.]c\\d{3}(\\..*)?");
 
   /** Stands for a disabled quote character. UTF-8 never has this byte. */
   static final byte NO_QUOTE = -1;
@@ -72,7 +78,8 @@ record CsvDialect(
         options.findBoolean("csv.skip-initial-space"),
         options.findBoolean("csv.allow-quoted-nulls"),
         options.findBoolean("csv.skip-empty-records"),
-        false);
+        false,
+        options.findString("csv.escape-character").isEmpty());
   }
 
   static boolean isLineBreak(int value) {
@@ -90,7 +97,8 @@ record CsvDialect(
   }
 
   CsvDialect withSyntax(byte newDelimiter, byte newQuote, Optional<Boolean> newSkipsInitialSpace) {
-    return copyDialect(newDelimiter, newQuote, newSkipsInitialSpace, isKeelsonOutput);
+    return copyDialect(
+        newDelimiter, newQuote, newSkipsInitialSpace, isKeelsonOutput, mayEscapeWithBackslash);
   }
 
   /** Returns this dialect with what the name of the file at {@code uri} shows about its writer. */
@@ -99,7 +107,8 @@ record CsvDialect(
         delimiter,
         quote,
         skipsInitialSpace,
-        OUTPUT_FILE_NAME.matcher(ObjectUris.getFileName(uri)).matches());
+        OUTPUT_FILE_NAME.matcher(ObjectUris.getFileName(uri)).matches(),
+        mayEscapeWithBackslash && SPARK_FILE_NAME.matcher(ObjectUris.getFileName(uri)).matches());
   }
 
   /** Returns whether an empty record may be padding. Keelson writes one only for a row of NULLs. */
@@ -111,7 +120,8 @@ record CsvDialect(
       byte newDelimiter,
       byte newQuote,
       Optional<Boolean> newSkipsInitialSpace,
-      boolean newIsKeelsonOutput) {
+      boolean newIsKeelsonOutput,
+      boolean newMayEscapeWithBackslash) {
     return new CsvDialect(
         newDelimiter,
         detectsDelimiter,
@@ -124,7 +134,8 @@ record CsvDialect(
         newSkipsInitialSpace,
         allowsQuotedNulls,
         skipsEmptyRecords,
-        newIsKeelsonOutput);
+        newIsKeelsonOutput,
+        newMayEscapeWithBackslash);
   }
 
   /** Returns this dialect, and then one for each other delimiter that a file may have. */

@@ -1,6 +1,7 @@
 package dev.keelson.formats.csv;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnValues;
@@ -31,6 +32,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Delimited text. With a header, fields map to columns by name; otherwise by position. */
 public final class CsvFormat implements FileFormat {
@@ -78,23 +80,24 @@ public final class CsvFormat implements FileFormat {
   }
 
   private List<Field> readHeader(ObjectMetadata file) {
-    List<String> names =
-        dialect.hasHeader() ? preambles.readPreamble(file, List.of()).fieldNames() : List.of();
-    if (names.isEmpty()) {
+    CsvPreamble preamble = dialect.hasHeader() ? preambles.readPreamble(file, List.of()) : null;
+    if (preamble == null || preamble.fieldNames().isEmpty()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL,
           "The table of CSV file %s needs a column list, or a header and 'csv.header' = 'true'"
               .formatted(file.uri()));
     }
+    List<String> names = preamble.fieldNames();
     if (2 * Collections.frequency(names, "") > names.size()) {
       throw new KeelsonException(
           ErrorCode.MALFORMED_INPUT,
           "Most names in the header of CSV file %s are empty; set 'csv.skip-lines' if it is a title, or declare the columns"
               .formatted(file.uri()));
     }
-    return names.stream()
-        .filter(name -> !name.isEmpty())
-        .map(name -> new Field(name, DataType.VARCHAR))
+    List<Integer> paddingIndexes = preambles.listPaddingFields(file, preamble);
+    return IntStream.range(0, names.size())
+        .filter(index -> !paddingIndexes.contains(index))
+        .mapToObj(index -> new Field(preamble.columnNames().get(index), DataType.VARCHAR))
         .toList();
   }
 
@@ -122,6 +125,15 @@ public final class CsvFormat implements FileFormat {
             .mapToInt(
                 column -> preamble.lacksField(column) ? MISSING_FIELD : preamble.findField(column))
             .toArray();
+    // A query of all inferred columns must not omit a value of a field that was taken for padding.
+    int[] paddingIndexes =
+        read.isSchemaInferred()
+                && columns.size() >= TitleHeuristics.countValues(preamble.fieldNames())
+            ? preambles.listPaddingFields(file, preamble).stream()
+                .mapToInt(Integer::intValue)
+                .filter(index -> !Ints.contains(fieldIndexes, index))
+                .toArray()
+            : new int[0];
     BatchParser batch = new BatchParser(columns);
     CsvBoundaries boundaries =
         new CsvBoundaries(
@@ -138,7 +150,7 @@ public final class CsvFormat implements FileFormat {
           output,
           () ->
               input.getPosition() < read.end()
-                  && parseRecord(tokenizer, preamble, fieldIndexes, batch));
+                  && parseRecord(tokenizer, preamble, fieldIndexes, paddingIndexes, batch));
     }
   }
 
@@ -173,7 +185,11 @@ public final class CsvFormat implements FileFormat {
 
   /** Returns false at the end of the file. */
   private boolean parseRecord(
-      CsvTokenizer tokenizer, CsvPreamble preamble, int[] fieldIndexes, BatchParser batch) {
+      CsvTokenizer tokenizer,
+      CsvPreamble preamble,
+      int[] fieldIndexes,
+      int[] paddingIndexes,
+      BatchParser batch) {
     if (!tokenizer.peekRecord()) {
       return false;
     }
@@ -194,6 +210,13 @@ public final class CsvFormat implements FileFormat {
             "csv.skip-empty-records");
       }
     } else if (tokenizer.getFieldCount() == fieldCount) {
+      for (int index : paddingIndexes) {
+        if (tokenizer.hasValue(index)) {
+          throw TextValues.createRecordError(
+              "field %d has a value, but the header and the first records have none there; name it in the header, or declare the columns, where its name is %s"
+                  .formatted(index + 1, preamble.columnNames().get(index)));
+        }
+      }
       for (int index = 0; index < fieldIndexes.length; index++) {
         if (fieldIndexes[index] == MISSING_FIELD) {
           batch.getColumn(index).setNull(batch.getRowIndex());

@@ -6,6 +6,7 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.columnar.text.Excerpts;
 import dev.keelson.columnar.text.Utf8Validator;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.text.ColumnParser;
@@ -77,6 +78,16 @@ final class CsvTokenizer {
 
   int getRecordLength() {
     return nextRecordOffset - input.getOffset();
+  }
+
+  /** Returns false for an empty field, also in quotes, and for the NULL literal. */
+  boolean hasValue(int fieldIndex) {
+    int start = getFieldStart(fieldIndex);
+    int end = fieldStarts[fieldIndex + 1] - 1;
+    unescapeField(start, end);
+    return unescaped.getSize() > 0
+        && !isNullLiteral(start, end)
+        && !ByteSearch.isBlank(input.getBuffer(), start, end);
   }
 
   boolean isBlankRecord() {
@@ -192,6 +203,9 @@ final class CsvTokenizer {
       unescaped.writeBytes(bytes, start, end - start);
       return;
     }
+    if (dialect.mayEscapeWithBackslash()) {
+      rejectBackslashEscape(bytes, start, end);
+    }
     for (int offset = start + 1; offset < end - 1; ) {
       int runEnd = findQuoteOrEscape(bytes, offset, end - 1);
       unescaped.writeBytes(bytes, offset, runEnd - offset);
@@ -202,6 +216,19 @@ final class CsvTokenizer {
       offset = runEnd + (isPair ? 2 : 1);
     }
     unescaped.reserve(BufferPool.PADDING_BYTES);
+  }
+
+  private void rejectBackslashEscape(byte[] bytes, int start, int end) {
+    for (int offset = start;
+        (offset = ByteSearch.findByte(bytes, offset + 1, end - 1, (byte) '\\')) < end - 1; ) {
+      if (isEscapedPair(bytes, offset, end)) {
+        throw TextValues.createRecordError(
+            "the backslash in %s may be an escape character; set 'csv.escape-character' to '\\' for Spark's default, or to '%c' if the file doubles its quotes"
+                .formatted(
+                    Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8)),
+                    (char) dialect.quote()));
+      }
+    }
   }
 
   /** Returns the offset after the record's line break, or INCOMPLETE if that needs more input. */

@@ -138,8 +138,11 @@ record PreambleReader(
    */
   private Optional<List<String>> findBetterHeader(ObjectMetadata file, CsvPreamble preamble) {
     List<String> names = preamble.fieldNames();
-    boolean isPadded = 2 * countValues(names) <= names.size();
-    if (storedColumns.isEmpty() || (countMatches(names) == storedColumns.size() && !isPadded)) {
+    // A title has a value beside each label, so most of its cells are not column names.
+    boolean isCertainHeader =
+        countMatches(names) == storedColumns.size()
+            && 2 * storedColumns.size() > Math.max(2, names.size());
+    if (storedColumns.isEmpty() || isCertainHeader) {
       return Optional.empty();
     }
     List<List<String>> records = readNextRecords(file, preamble);
@@ -147,9 +150,11 @@ record PreambleReader(
         records.stream()
             .max(Comparator.<List<String>>comparingLong(this::countMatches))
             .filter(texts -> countMatches(texts) > countMatches(names));
-    if (betterHeader.isEmpty() && isPadded && !isHeaderLineDeclared) {
+    if (betterHeader.isEmpty() && !isHeaderLineDeclared) {
       for (int index = 0; index < records.size(); index++) {
-        if (mayBeHeaderAfter(names, records.get(index), index)) {
+        if (countMatches(records.get(index)) == countMatches(names)
+            && TitleHeuristics.mayBeTitle(
+                names, records, index, name -> countMatches(List.of(name)) > 0)) {
           throw files.addLocation(
               file,
               0,
@@ -165,22 +170,19 @@ record PreambleReader(
   }
 
   /**
-   * Returns whether the mostly empty {@code names} may be a title above the header {@code texts}. A
-   * record that only repeats a name in that name's own field is a row.
+   * Returns the indexes of the fields that have neither a name nor a value in the first records.
    */
-  private boolean mayBeHeaderAfter(List<String> names, List<String> texts, int recordIndex) {
-    long addedValueCount = countValues(texts) - countValues(names);
-    if (addedValueCount <= 0 || countMatches(texts) < countMatches(names)) {
-      return false;
-    }
-    return addedValueCount > 1
-        || (recordIndex == 0 && !names.getFirst().isEmpty())
-        || texts.size() != names.size()
-        || IntStream.range(0, names.size())
-            .anyMatch(
-                index ->
-                    !names.get(index).isEmpty()
-                        && !names.get(index).equalsIgnoreCase(texts.get(index)));
+  List<Integer> listPaddingFields(ObjectMetadata file, CsvPreamble preamble) {
+    List<String> names = preamble.fieldNames();
+    List<List<String>> records = names.contains("") ? readNextRecords(file, preamble) : List.of();
+    return IntStream.range(0, names.size())
+        .filter(
+            index ->
+                names.get(index).isEmpty()
+                    && records.stream()
+                        .allMatch(texts -> index >= texts.size() || texts.get(index).isEmpty()))
+        .boxed()
+        .toList();
   }
 
   private Optional<CsvPreamble> findHeader(ObjectMetadata file, CsvDialect candidate) {
@@ -204,6 +206,7 @@ record PreambleReader(
     try (TextInput input = files.openFile(file, 0, 0)) {
       try {
         input.skipByteOrderMark();
+        rejectGzipData(input);
         CsvTokenizer tokenizer = new CsvTokenizer(candidate, input);
         for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
           tokenizer.skipLine();
@@ -237,6 +240,16 @@ record PreambleReader(
     }
   }
 
+  /** Binary data would pass for the records of one column. */
+  private static void rejectGzipData(TextInput input) {
+    if (input.getLimit() >= 2
+        && input.getBuffer()[0] == 0x1F
+        && input.getBuffer()[1] == (byte) 0x8B) {
+      throw TextValues.createRecordError(
+          "the file is compressed with gzip; give its name the suffix .gz");
+    }
+  }
+
   private List<String> peekHeader(
       CsvTokenizer tokenizer, CsvDialect candidate, Predicate<List<String>> isTitle) {
     for (int titleCount = 0; tokenizer.peekRecord(); tokenizer.consumeRecord()) {
@@ -261,21 +274,18 @@ record PreambleReader(
    */
   private boolean isTitle(List<String> texts) {
     return !storedColumns.isEmpty()
-        && countValues(texts) <= Math.max(1, storedColumns.size() / 2)
+        && TitleHeuristics.countValues(texts) <= Math.max(1, storedColumns.size() / 2)
         && countMatches(texts) == 0;
   }
 
   private static boolean isTitleBefore(List<String> header, List<String> texts) {
-    if (!texts.equals(header) && countValues(texts) > Math.max(1, header.size() / 2)) {
+    if (!texts.equals(header)
+        && TitleHeuristics.countValues(texts) > Math.max(1, header.size() / 2)) {
       throw TextValues.createRecordError(
           "the later record %s has more of the declared columns; set 'csv.skip-lines' if it is the header"
               .formatted(Excerpts.getExcerpt(header.toString())));
     }
     return !texts.equals(header);
-  }
-
-  private static long countValues(List<String> texts) {
-    return texts.stream().filter(text -> !text.isEmpty()).count();
   }
 
   private long countMatches(CsvPreamble preamble) {

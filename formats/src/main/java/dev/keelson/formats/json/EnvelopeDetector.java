@@ -3,14 +3,17 @@ package dev.keelson.formats.json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.Lists;
+import com.google.common.io.ByteStreams;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.text.TextValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,34 +28,59 @@ final class EnvelopeDetector {
   private final Map<String, DataType> typesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private @Nullable String fieldWithColumnNames;
   private @Nullable String fieldWithObjects;
+  private @Nullable String fieldWithNestedColumn;
+  private long recordCount;
 
   EnvelopeDetector(List<Field> columns) {
     this.columns = columns;
     columns.forEach(column -> typesByName.put(column.name(), column.type()));
   }
 
-  /** Reads {@code text} up to the first record that has one of the columns. */
+  /** Throws if {@code text} is an envelope whatever the table's other files hold. */
   void checkText(InputStream text) {
-    long recordCount = 0;
-    try (JsonParser parser = JsonDocumentReader.FACTORY.createParser(text)) {
-      for (JsonToken token; (token = parser.nextToken()) != null; ) {
-        if (token == JsonToken.START_OBJECT) {
-          recordCount++;
-          if (scanRecord(parser)) {
-            return;
-          }
-        }
-      }
-    } catch (IOException e) {
-      throw TextValues.createRecordError("invalid JSON: " + e.getMessage());
+    if (findColumn(text, Long.MAX_VALUE)) {
+      return;
     }
     String field =
         fieldWithColumnNames == null && recordCount == 1 ? fieldWithObjects : fieldWithColumnNames;
     if (field != null) {
-      throw TextValues.createRecordError(
-          "no record has a value for one of the columns %s; expected one object per row. If the field '%s' has the rows, declare it with a nested type, such as an ARRAY of ROW, and use UNNEST"
-              .formatted(Lists.transform(columns, Field::name), field));
+      throw createEnvelopeError(field);
     }
+  }
+
+  /**
+   * Returns whether a record in the first {@code maxBytes} of {@code text} has one of the columns.
+   * A record that crosses that limit is malformed.
+   */
+  boolean findColumn(InputStream text, long maxBytes) {
+    try (JsonParser parser =
+        JsonDocumentReader.FACTORY.createParser(ByteStreams.limit(text, maxBytes))) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token == JsonToken.START_OBJECT) {
+          recordCount++;
+          if (scanRecord(parser)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw TextValues.createRecordError("invalid JSON: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns an error if a nested value has a column's name. It applies if no file of the table has
+   * a column, because the records could otherwise be events of another type.
+   */
+  Optional<KeelsonException> findNestedColumnError() {
+    return Optional.ofNullable(fieldWithNestedColumn).map(this::createEnvelopeError);
+  }
+
+  private KeelsonException createEnvelopeError(String field) {
+    return TextValues.createRecordError(
+        "no record has a value for one of the columns %s; expected one object per row. If the field '%s' has the rows, declare it with a nested type, such as an ARRAY of ROW, and use UNNEST. If each record is a row, also declare one of its own fields"
+            .formatted(Lists.transform(columns, Field::name), field));
   }
 
   /** Returns whether the record has a value for one of the columns. */
@@ -89,6 +117,7 @@ final class EnvelopeDetector {
               parser.getParsingContext().inArray()
                   || parser.getParsingContext().getParent().inArray();
           fieldWithAnyName = name;
+          fieldWithNestedColumn = name;
         } else if (previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT) {
           fieldWithObjects = name;
         }

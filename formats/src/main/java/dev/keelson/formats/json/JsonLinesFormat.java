@@ -31,8 +31,15 @@ import java.util.regex.Pattern;
 public final class JsonLinesFormat implements FileFormat {
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
-  private static final int HEAD_BYTES = 256;
-  private static final Pattern DOCUMENT_START = Pattern.compile("\\s*(\\[|\\{[ \\t\\r]*\\n)");
+  private static final int HEAD_BYTES = 1024;
+  private static final int MAX_SAMPLED_BYTES = 1 << 20;
+
+  /**
+   * An array, or an object whose first line ends before a member or a value, or whose second line
+   * continues it.
+   */
+  private static final Pattern DOCUMENT_START =
+      Pattern.compile("\\s*(\\[|\\{[^\\n]*(?<=[,:\\[{])[ \\t\\r]*\\n|\\{[^\\n]*+\\n\\s*[,}])");
 
   private final TextFiles files;
   private final List<Field> tableColumns;
@@ -80,6 +87,34 @@ public final class JsonLinesFormat implements FileFormat {
         refuseEnvelope(read.file());
       }
     };
+  }
+
+  @Override
+  public void validateDeclaration(List<ObjectMetadata> sampledFiles) {
+    KeelsonException failure = null;
+    for (ObjectMetadata file : sampledFiles) {
+      EnvelopeDetector detector = new EnvelopeDetector(tableColumns);
+      try (TextInput input = files.openFile(file, 0, 1)) {
+        if (detector.findColumn(input.openRemainingText(), MAX_SAMPLED_BYTES)) {
+          return;
+        }
+      } catch (KeelsonException e) {
+        if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+          throw e;
+        }
+        // Only a query that reads the malformed file fails, and it names the line.
+      }
+      if (failure == null) {
+        failure =
+            detector
+                .findNestedColumnError()
+                .map(error -> files.addLocation(file, 0, error))
+                .orElse(null);
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   private void refuseEnvelope(ObjectMetadata file) {

@@ -42,6 +42,11 @@ final class ColumnCoercions {
     if (source.kind() == TypeKind.VARBINARY && target.kind() == TypeKind.VARCHAR) {
       return ColumnCoercions::validateUtf8;
     }
+    if ((source.kind() == TypeKind.INTERVAL_DAY || source.kind() == TypeKind.INTERVAL_MONTH)
+        && TextValues.isNumber(target)) {
+      // A declared number is the stored count of microseconds or months.
+      return createCoercion(DataType.BIGINT, target);
+    }
     int sourceBitWidth = IntegerTypes.getBitWidth(source);
     int targetBitWidth = IntegerTypes.getBitWidth(target);
     if (sourceBitWidth > 0 && targetBitWidth >= sourceBitWidth) {
@@ -98,7 +103,11 @@ final class ColumnCoercions {
       return value;
     }
     try {
-      BigDecimal decimal = new BigDecimal(value.toString());
+      // The shortest spelling of a large whole number replaces its last digits by zeros.
+      BigDecimal decimal =
+          source.isFloatingPoint() && value.doubleValue() == Math.rint(value.doubleValue())
+              ? new BigDecimal(value.doubleValue())
+              : new BigDecimal(value.toString());
       if (!target.isFloatingPoint()) {
         return decimal.setScale(target.scale(), RoundingMode.UNNECESSARY);
       }

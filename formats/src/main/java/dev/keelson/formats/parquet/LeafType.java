@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -43,9 +44,13 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
     if (logical.isSetDECIMAL()) {
       return inferDecimal(element, logical);
     }
+    boolean isInterval = element.getConverted_type() == ConvertedType.INTERVAL;
     return switch (requireNonNull(element.getType())) {
       case BOOLEAN -> createUnconverted(DataType.BOOLEAN);
-      case INT32, INT64 -> inferInteger(element.getType() == Type.INT64, logical);
+      case INT32 ->
+          isInterval ? createUnconverted(DataType.INTERVAL_MONTH) : inferInteger(false, logical);
+      case INT64 ->
+          isInterval ? createUnconverted(DataType.INTERVAL_DAY) : inferInteger(true, logical);
       case INT96 -> new LeafType(DataType.TIMESTAMP, LeafType::convertInt96);
       case FLOAT ->
           createMapped(

@@ -104,17 +104,22 @@ final class PageCodecs {
     Lz4Decompressor decompressor = Lz4Decompressor.create();
     ByteBuffer frames = ByteBuffer.wrap(bytes, start, size);
     int outputOffset = 0;
-    while (frames.remaining() >= 2 * Integer.BYTES) {
-      int frameLength = frames.getInt();
-      int frameSize = frames.getInt();
-      if (Integer.compareUnsigned(frameLength, length - outputOffset) > 0
-          || Integer.compareUnsigned(frameSize, frames.remaining()) > 0) {
+    // A block has its uncompressed length, and then chunks that each have their compressed size.
+    for (int blockEnd = 0; frames.remaining() >= Integer.BYTES; ) {
+      int count = frames.getInt();
+      boolean startsBlock = outputOffset == blockEnd;
+      if (Integer.compareUnsigned(count, startsBlock ? length - outputOffset : frames.remaining())
+          > 0) {
         break;
       }
-      outputOffset +=
-          decompressor.decompress(
-              bytes, frames.position(), frameSize, output, outputOffset, frameLength);
-      frames.position(frames.position() + frameSize);
+      if (startsBlock) {
+        blockEnd += count;
+      } else {
+        outputOffset +=
+            decompressor.decompress(
+                bytes, frames.position(), count, output, outputOffset, blockEnd - outputOffset);
+        frames.position(frames.position() + count);
+      }
     }
     return outputOffset > 0
         ? outputOffset

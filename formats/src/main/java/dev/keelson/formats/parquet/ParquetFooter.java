@@ -167,6 +167,7 @@ record ParquetFooter(
     try {
       FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes), bytes.length);
       SchemaNode root = SchemaNode.parseSchema(requireNonNull(metadata.getSchema()));
+      SparkIntervals.annotateLeaves(metadata, root);
       List<SchemaNode> leaves = root.getLeaves();
       List<RowGroup> rowGroups =
           requireNonNull(metadata.getRow_groups()).stream()

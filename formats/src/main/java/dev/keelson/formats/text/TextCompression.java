@@ -20,10 +20,10 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The compression of a text file, which its name's suffix gives. */
 enum TextCompression {
-  GZIP(".gz"),
-  ZSTD(".zst"),
+  GZIP(".gz", ".gzip"),
+  ZSTD(".zst", ".zstd"),
   // The codecs of Hadoop, which are only read.
-  BZIP2(".bz2"),
+  BZIP2(".bz2", ".bzip2"),
   DEFLATE(".deflate"),
   LZ4(".lz4"),
   SNAPPY(".snappy"),
@@ -38,14 +38,21 @@ enum TextCompression {
   private static final int ZSTD_LEVEL = 1;
 
   private final String suffix;
+  private final String longSuffix;
 
   TextCompression(String suffix) {
+    this(suffix, suffix);
+  }
+
+  TextCompression(String suffix, String longSuffix) {
     this.suffix = suffix;
+    this.longSuffix = longSuffix;
   }
 
   static TextCompression ofFile(String uri) {
+    String name = uri.toLowerCase(Locale.ROOT);
     return Arrays.stream(values())
-        .filter(value -> uri.toLowerCase(Locale.ROOT).endsWith(value.suffix))
+        .filter(value -> name.endsWith(value.suffix) || name.endsWith(value.longSuffix))
         .findFirst()
         .orElse(NONE);
   }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Opens, splits and creates the files of a text format. Positions count bytes of UTF-8 text. */
@@ -90,11 +91,15 @@ public final class TextFiles {
       InputStream text =
           TextCompression.ofFile(file.uri()).decompress(openBytes(file, 0, expectedEnd));
       if (!charset.equals(UTF_8)) {
+        BOMInputStream marked =
+            BOMInputStream.builder().setInputStream(text).setInclude(true).get();
         text =
-            ReaderInputStream.builder()
-                .setReader(new InputStreamReader(text, charset.newDecoder()))
-                .setCharset(UTF_8)
-                .get();
+            marked.hasBOM()
+                ? marked
+                : ReaderInputStream.builder()
+                    .setReader(new InputStreamReader(marked, charset.newDecoder()))
+                    .setCharset(UTF_8)
+                    .get();
       }
       text.skipNBytes(position);
       return new TextInput(text, position, maxRecordBytes);

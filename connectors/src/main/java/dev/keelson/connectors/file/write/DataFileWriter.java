@@ -72,6 +72,17 @@ public final class DataFileWriter implements BatchConsumer, AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #completeFile}, but never replaces a file; see {@link
+   * ObjectUpload#completeIfAbsent}.
+   */
+  public boolean completeIfAbsent() {
+    try (upload) {
+      writer.finishFile();
+      return upload.completeIfAbsent();
+    }
+  }
+
   @Override
   public void close() {
     upload.close();
