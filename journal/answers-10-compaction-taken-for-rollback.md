@@ -11,4 +11,7 @@ its last one. That costs one commit, and a scan of the file list per check of a 
 until the cleanup still fails resumably. Tombstones are no evidence for it, because they expire before the log by default, and neither are
 row counts, which an append can restore. K6 stays fixed, because it lost rows silently.
 
+After a `DELETE` that removes the last file and adds none, the idle job records the table's newest remaining file.
+
 **Test.** `DeltaConflictTest.verifiesCompactionWhileStreamIsIdle`; the known issue `history/compaction_taken_for_rollback.py`.
+`verifiesDeletionOfLastFileWhileStreamIsIdle` covers the deletion.

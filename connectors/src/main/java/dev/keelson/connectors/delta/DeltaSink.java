@@ -66,7 +66,9 @@ record DeltaSink(DeltaTarget target) implements TableSink {
       return table;
     }
     try (DeltaLog log = target.openLog()) {
-      return DeltaCompatibility.adoptStoredNames(log.refreshSnapshot(), table);
+      DeltaSnapshot snapshot = log.refreshSnapshot();
+      return DeltaCompatibility.adoptStoredLengths(
+          snapshot, DeltaCompatibility.adoptStoredNames(snapshot, table));
     }
   }
 

@@ -347,6 +347,33 @@ class DeltaConflictTest extends DeltaTableFixture {
   }
 
   @Test
+  void verifiesDeletionOfLastFileWhileStreamIsIdle() {
+    table =
+        table.toBuilder()
+            .putOptions("log.retention", "0 s")
+            .putOptions("vacuum.retention", "0 s")
+            .build();
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 1, 300));
+    List<FileAction> earlierFiles = listLiveFiles();
+    SinkCommit lastCommit = stageStreamCommit(Mode.APPEND, 2, 400);
+    createCommitter(Mode.APPEND).publishCommit(lastCommit);
+    replaceFiles(
+        "DELETE",
+        listLiveFiles().stream().filter(file -> !earlierFiles.contains(file)).toList(),
+        List.of());
+
+    createCommitter(Mode.APPEND).renewMarker(lastCommit);
+    writeIds(Mode.OVERWRITE, 102);
+    assertThat(store.getMetadata(getCommitUri(3))).isEmpty();
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 3, 301));
+
+    assertThat(tables.readRows(table))
+        .extracting(List::getFirst)
+        .contains(300L, 301L)
+        .doesNotContain(400L);
+  }
+
+  @Test
   void rejectsEarlierAttemptThatIsFencedBetweenCheckAndWrite() {
     store.runBeforeNextPut(
         tables

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.TablePins;
@@ -19,9 +20,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -113,6 +116,18 @@ class DeltaFileRetentionTest extends DeltaTableFixture {
     source.readSplit(split, columnIndexes, batch -> ids.add(batch.getLongColumn(0).getLong(0)));
 
     assertThat(ids).containsExactly(100L);
+  }
+
+  @Test
+  void keepsLogOfStreamTableForLongTransactionsOfOtherEngines() {
+    createCommitter(Mode.APPEND).publishCommit(stageStreamCommit(Mode.APPEND, 1, 100));
+    DeltaRetention retention = new DeltaRetention(Optional.empty(), Optional.empty());
+    assertThat(retention.findLogRetention(readSnapshot())).hasValue(Duration.ofDays(1));
+    assertThat(retention.getMinForeignLogRetention(readSnapshot())).hasDays(30);
+
+    // Release 272d3c3b stored its default in this form.
+    setProperty("keelson.logRetentionDuration", "interval 900 seconds");
+    assertThat(retention.findLogRetention(readSnapshot())).hasValue(Duration.ofDays(1));
   }
 
   @Test

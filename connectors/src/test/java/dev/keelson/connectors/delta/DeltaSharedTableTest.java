@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.FileAction;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schemas, constraints and cleanup of a table that another engine also maintains. */
 class DeltaSharedTableTest extends DeltaTableFixture {
@@ -308,6 +310,25 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     tables.writeRows(table, Mode.OVERWRITE, List.of(createRow(2L, time)));
 
     assertThat(tables.readRows(table)).containsExactly(createRow(2L, time));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"varchar(3)", "char(3)"})
+  void rejectsValueAboveLengthThatSparkHasDeclared(String sparkType) {
+    table =
+        TestTables.defineTable(
+            List.of(new Field("code", DataType.VARCHAR)), "connector", "delta", "path", tableUri);
+    tables.writeRows(table, Mode.CREATE, List.of(List.of("a")));
+    ObjectNode schema = readSnapshot().getSchema().deepCopy();
+    schema.withObject("/fields/0/metadata").put("__CHAR_VARCHAR_TYPE_STRING", sparkType);
+    changeMetadata(metadata -> metadata.put("schemaString", schema.toString()));
+    table = tables.createSink(table, Mode.APPEND).resolveColumnNames(table);
+
+    tables.writeRows(table, Mode.APPEND, List.of(List.of("äöü")));
+    assertFailure(
+        ErrorCode.ROW_REJECTED,
+        () -> tables.writeRows(table, Mode.APPEND, List.of(List.of("long"))),
+        "length 3");
   }
 
   @Test

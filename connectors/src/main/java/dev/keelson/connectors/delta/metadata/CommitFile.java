@@ -58,7 +58,7 @@ public final class CommitFile implements LogEntries {
   }
 
   /** Returns false if the file has been deleted or replaced. */
-  boolean isStored() {
+  public boolean isStored() {
     return head.length == length
         ? Arrays.equals(head, store.readObject(uri).orElse(null))
         : findObject()

@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Checks that rows can be added to an existing Delta table. */
 public final class DeltaCompatibility {
+  private static final Pattern SPARK_STRING_TYPE = Pattern.compile("(?:var)?char\\((\\d{1,9})\\)");
+
   private DeltaCompatibility() {}
 
   /**
@@ -86,6 +90,28 @@ public final class DeltaCompatibility {
         .getMaxLengthsMap()
         .forEach((name, length) -> renamed.putMaxLengths(renamer.apply(name), length));
     return renamed.build();
+  }
+
+  /**
+   * Returns {@code table} with the lengths of the columns that Spark has declared as VARCHAR(n) or
+   * CHAR(n).
+   */
+  public static TableDefinition adoptStoredLengths(DeltaSnapshot snapshot, TableDefinition table) {
+    TableDefinition.Builder limited = table.toBuilder();
+    for (JsonNode field : snapshot.getSchema().path("fields")) {
+      String name = field.path("name").asText();
+      Matcher type =
+          SPARK_STRING_TYPE.matcher(field.at("/metadata/__CHAR_VARCHAR_TYPE_STRING").asText());
+      if (type.matches()
+          && table.getColumnsList().stream().anyMatch(column -> column.getName().equals(name))) {
+        limited.putMaxLengths(
+            name,
+            Math.min(
+                Integer.parseInt(type.group(1)),
+                table.getMaxLengthsOrDefault(name, Integer.MAX_VALUE)));
+      }
+    }
+    return limited.build();
   }
 
   private static List<Field> renameFields(List<Field> fields, List<Field> storedFields) {

@@ -105,7 +105,10 @@ public final class DeltaLog implements AutoCloseable {
     return files;
   }
 
-  private boolean holdsLastCommit() {
+  /**
+   * Returns false if the snapshot's commit has been cleaned up, or the table deleted or replaced.
+   */
+  public boolean holdsLastCommit() {
     return lastCommit != null && lastCommit.isStored();
   }
 

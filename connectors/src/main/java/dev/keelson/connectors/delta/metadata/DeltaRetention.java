@@ -35,6 +35,12 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   /** An upsert can rewrite the whole table at every commit, so days of copies would not fit. */
   private static final Duration STREAM_RETENTION = Duration.ofMinutes(15);
 
+  /**
+   * Spark commits the version after the one that it has read, and succeeds without effect if
+   * cleanup has deleted that version. The log must therefore outlast its transactions.
+   */
+  private static final Duration STREAM_LOG_RETENTION = Duration.ofDays(1);
+
   private static final Pattern INTERVAL =
       Pattern.compile("(?:interval +)?(\\d{1,9}) +(week|day|hour|minute|second|millisecond)s?");
 
@@ -91,7 +97,9 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
   public Optional<Duration> findLogRetention(DeltaSnapshot snapshot) {
     return logOption.or(
         () ->
-            findSetting(snapshot, LOG, LOG.defaultValue)
+            (hasStreamDefault(snapshot)
+                    ? Optional.of(STREAM_LOG_RETENTION)
+                    : findSetting(snapshot, LOG, LOG.defaultValue))
                 .filter(
                     _ ->
                         Boolean.parseBoolean(
@@ -111,6 +119,14 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
                 .filter(text -> !text.equals(formatInterval(STREAM_RETENTION)))
                 .isPresent();
     return isExplicit ? Duration.ZERO : LOG.defaultValue;
+  }
+
+  /** In every release, a table that a stream job creates without the option gets this value. */
+  private static boolean hasStreamDefault(DeltaSnapshot snapshot) {
+    return snapshot.getProperty(LOG.getDeltaKey()).isEmpty()
+        && snapshot
+            .getProperty(LOG.getKeelsonKey())
+            .equals(Optional.of(formatInterval(STREAM_RETENTION)));
   }
 
   /** Returns the age from which another engine's checkpoint may drop a tombstone. */

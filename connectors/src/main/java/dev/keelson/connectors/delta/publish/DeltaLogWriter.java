@@ -7,18 +7,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaCheckpoint;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.LogEntries;
 import dev.keelson.connectors.file.write.DataFileWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.storage.ChunkBuffer;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.io.ByteArrayOutputStream;
@@ -60,7 +64,35 @@ final class DeltaLogWriter {
         new CommitUpload(log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1))) {
       commit.addEntry(DeltaJson.createEntry("commitInfo", information));
       entries.forEachEntry(commit::addEntry);
-      return commit.completeIfAbsent().map(log::confirmCommit).orElse(false);
+      Optional<CommitFile> created = commit.completeIfAbsent();
+      if (created.isEmpty() || log.confirmCommit(created.get())) {
+        return created.isPresent();
+      }
+      withdrawIfTableReplaced(created.get());
+      return false;
+    }
+  }
+
+  /**
+   * Deletes {@code commit} if its table was deleted or created again before the write, because it
+   * would make the new table unreadable. Its predecessor can also be missing after a cleanup, but
+   * then a checkpoint covers that version.
+   */
+  private void withdrawIfTableReplaced(CommitFile commit) {
+    if (!log.getSnapshot().exists()) {
+      return;
+    }
+    DeltaLogFiles files = log.getFiles();
+    long version = log.getSnapshot().getVersion();
+    JsonNode tableId = log.getSnapshot().getMetadata().path("id");
+    String uri = files.getCommitUri(version + 1);
+    List<ObjectMetadata> logFiles = files.listFiles(version);
+    if (logFiles.isEmpty() || !logFiles.getLast().uri().equals(uri)) {
+      return;
+    }
+    if ((logFiles.size() == 1 || !log.refreshSnapshot().getMetadata().path("id").equals(tableId))
+        && commit.isStored()) {
+      store.deleteObject(uri);
     }
   }
 
@@ -71,6 +103,7 @@ final class DeltaLogWriter {
     List<Field> columns = DeltaCheckpoint.ENTRY_TYPE.fields();
     List<DataType> types = columns.stream().map(Field::type).toList();
     ObjectNode hint = DeltaJson.createObject().put("version", snapshot.getVersion());
+    boolean isCreated;
     try (DataFileWriter writer = new DataFileWriter(store, format, columns, uri, List.of())) {
       ChunkBuffer<List<?>> rows =
           new ChunkBuffer<>(
@@ -95,10 +128,38 @@ final class DeltaLogWriter {
                 }
               });
       rows.flush();
-      hint.put("size", writer.completeFile().getRowCount());
+      hint.put("size", writer.getRowCount());
+      checkSnapshotStored(() -> {});
+      isCreated = writer.completeIfAbsent();
     }
-    store.writeObject(log.getFiles().getHintUri(), hint.toString().getBytes(UTF_8));
+    // No write can depend on another object, so each one is undone if the table has changed before
+    // it.
+    checkSnapshotStored(
+        () -> {
+          if (isCreated) {
+            store.deleteObject(uri);
+          }
+        });
+    String hintUri = log.getFiles().getHintUri();
+    byte[] hintBytes = hint.toString().getBytes(UTF_8);
+    store.writeObject(hintUri, hintBytes);
+    checkSnapshotStored(
+        () -> {
+          if (Arrays.equals(hintBytes, store.readObject(hintUri).orElse(null))) {
+            store.deleteObject(hintUri);
+          }
+        });
     store.getMetadata(uri).ifPresent(log::restartFromCheckpoint);
+  }
+
+  private void checkSnapshotStored(Runnable rollback) {
+    if (!log.holdsLastCommit()) {
+      rollback.run();
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "%s was deleted or replaced while its checkpoint was written"
+              .formatted(log.getFiles().getCommitUri(log.getSnapshot().getVersion())));
+    }
   }
 
   /** Buffers a commit, and starts an upload only if it outgrows a single request. */

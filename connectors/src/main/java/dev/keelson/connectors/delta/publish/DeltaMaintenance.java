@@ -67,7 +67,7 @@ final class DeltaMaintenance implements AutoCloseable {
               new DeltaVacuum(target, snapshot, rewrittenFiles, target.getPinCutoffMillis());
           // A nightly job would reach a checkpoint only every few months.
           boolean hasDeletedFiles =
-              (isCheckpointDue || !isStream) && vacuum.deleteExpiredFiles(snapshot);
+              (isCheckpointDue || !isStream) && vacuum.deleteExpiredFiles(log);
           if (isCheckpointDue || hasDeletedFiles) {
             DeltaTransactions.expireBatchMarkers(snapshot);
             logWriter.writeCheckpoint(vacuum::isExpired);

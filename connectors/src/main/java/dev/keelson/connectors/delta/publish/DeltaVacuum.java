@@ -1,5 +1,8 @@
 package dev.keelson.connectors.delta.publish;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
@@ -12,6 +15,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
@@ -29,6 +33,9 @@ final class DeltaVacuum {
   private final long cutoffMillis;
   private final long supersededCutoffMillis;
 
+  /** The latest version whose added files are known. */
+  private long checkedVersion;
+
   /** Files that were removed after {@code maxCutoffMillis} stay. */
   DeltaVacuum(
       DeltaTarget target,
@@ -37,6 +44,7 @@ final class DeltaVacuum {
       long maxCutoffMillis) {
     this.target = target;
     this.rewrittenFiles = rewrittenFiles;
+    checkedVersion = snapshot.getVersion();
     hasShortHistory = DeltaRetention.hasShortHistory(snapshot);
     cutoffMillis = Math.min(maxCutoffMillis, computeCutoffMillis(snapshot, false));
     supersededCutoffMillis = Math.min(maxCutoffMillis, computeCutoffMillis(snapshot, true));
@@ -78,7 +86,8 @@ final class DeltaVacuum {
   }
 
   /** Returns whether a file has expired. */
-  boolean deleteExpiredFiles(DeltaSnapshot snapshot) {
+  boolean deleteExpiredFiles(DeltaLog log) {
+    DeltaSnapshot snapshot = log.getSnapshot();
     AtomicBoolean hasExpiredFiles = new AtomicBoolean();
     snapshot
         .getFiles()
@@ -93,19 +102,47 @@ final class DeltaVacuum {
           .getFiles()
           .forEachFile(file -> liveNames.addKey(RewrittenFiles.hashName(file.uri())));
       ChunkBuffer<String> deletions =
-          new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteFiles);
+          new ChunkBuffer<>(
+              ObjectStore.DELETION_CHUNK_SIZE,
+              uris -> {
+                addLaterFiles(log, liveNames);
+                deleteFiles(
+                    uris.stream()
+                        .filter(uri -> !liveNames.containsKey(RewrittenFiles.hashName(uri)))
+                        .toList());
+              });
       snapshot
           .getFiles()
           .forEachAction(
               action -> {
-                if (isExpired(action)
-                    && !liveNames.containsKey(RewrittenFiles.hashName(action.uri()))) {
+                if (isExpired(action)) {
                   deletions.accept(action.uri());
                 }
               });
       deletions.flush();
     }
     return true;
+  }
+
+  /** A RESTORE after the snapshot, or a restored backup, can make a removed file live again. */
+  private void addLaterFiles(DeltaLog log, FingerprintMap liveNames) {
+    for (Optional<CommitFile> commit;
+        (commit = log.getFiles().readCommit(checkedVersion + 1)).isPresent();
+        checkedVersion++) {
+      commit
+          .get()
+          .forEachEntry(
+              entry ->
+                  FileAction.parseEntry(target.tableUri(), entry)
+                      .filter(FileAction::isAdd)
+                      .ifPresent(file -> liveNames.addKey(RewrittenFiles.hashName(file.uri()))));
+    }
+    if (!log.holdsLastCommit()) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "%s was deleted or replaced during the deletion of expired files"
+              .formatted(log.getFiles().getCommitUri(log.getSnapshot().getVersion())));
+    }
   }
 
   private long computeCutoffMillis(DeltaSnapshot snapshot, boolean isStreamRewrite) {

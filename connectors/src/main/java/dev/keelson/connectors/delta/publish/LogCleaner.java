@@ -64,7 +64,12 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, long foreignCutoffMill
       if (Thread.currentThread().isInterrupted()) {
         return false;
       }
-      files.store().deleteObject(file.uri());
+      // After a pause, the name may belong to a table that has been created again.
+      Optional<ObjectMetadata> current = files.store().getMetadata(file.uri());
+      if (current.isPresent() && !current.get().equals(file)) {
+        return false;
+      }
+      current.ifPresent(_ -> files.store().deleteObject(file.uri()));
     }
     return true;
   }

@@ -82,11 +82,28 @@ final class RollbackDetector {
           false,
           file -> fileId.compareAndSet(DeltaTransactions.computeFileId(file.uri()), 0));
     }
-    if (fileId.get() == 0) {
-      idleCheckVersion = version;
-      return Optional.empty();
-    }
-    return Optional.of(DeltaTransactions.createLastFileEntry(fileId.get()));
+    return Optional.of(
+        DeltaTransactions.createLastFileEntry(
+            fileId.get() != 0 ? fileId.get() : findNewestFileId()));
+  }
+
+  /**
+   * A rollback that removes any of the remaining files removes the newest. Returns 0 for an empty
+   * table.
+   */
+  private long findNewestFileId() {
+    AtomicLong fileId = new AtomicLong();
+    AtomicLong maxTimeMillis = new AtomicLong(Long.MIN_VALUE);
+    log.getSnapshot()
+        .getFiles()
+        .forEachFile(
+            file -> {
+              long timeMillis = file.action().path("modificationTime").asLong();
+              if (timeMillis >= maxTimeMillis.getAndAccumulate(timeMillis, Math::max)) {
+                fileId.set(DeltaTransactions.computeFileId(file.uri()));
+              }
+            });
+    return fileId.get();
   }
 
   private void checkChanges(SinkCommit commit, List<Change> changes) {
