@@ -23,6 +23,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -64,6 +65,7 @@ final class S3Clients {
                 configuration ->
                     configuration
                         .addExecutionInterceptor(new S3ResponseVerifier())
+                        .addExecutionInterceptor(new S3CredentialMonitor())
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
@@ -112,7 +114,13 @@ final class S3Clients {
           .build();
     }
     return findVariable(environment, "AWS_PROFILE")
-        .map(ProfileCredentialsProvider::create)
+        // This supplier reads the profile's files again when they change.
+        .map(
+            name ->
+                ProfileCredentialsProvider.builder()
+                    .profileName(name)
+                    .profileFile(ProfileFileSupplier.defaultSupplier())
+                    .build())
         .orElseThrow(
             () ->
                 new KeelsonException(

@@ -54,7 +54,8 @@ record S3Location(String bucket, String key) {
 
   private static ErrorCode classifyResponse(int status, String errorName) {
     return switch (errorName) {
-      case "ExpiredToken", "InvalidToken", "TokenRefreshRequired" -> ErrorCode.ACCESS_DENIED;
+      case S3CredentialMonitor.OUTAGE_ERROR_NAME -> ErrorCode.SERVICE_UNAVAILABLE;
+      case "InvalidToken" -> ErrorCode.ACCESS_DENIED;
       // The connection broke, or an upload was completed by a request whose response was lost.
       case "IncompleteBody", "RequestTimeout", "NoSuchUpload" -> ErrorCode.SERVICE_UNAVAILABLE;
       default ->

@@ -5,6 +5,7 @@ import dev.keelson.columnar.KeelsonException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -45,11 +47,25 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     if (location.key().isEmpty()) {
       return Optional.empty();
     }
-    return readIfPresent(
-            location,
-            () ->
-                client.headObject(request -> request.bucket(location.bucket()).key(location.key())))
+    return readIfPresent(location, () -> requestMetadata(location))
         .map(response -> new ObjectMetadata(uri, response.contentLength(), response.eTag()));
+  }
+
+  private HeadObjectResponse requestMetadata(S3Location location) {
+    try {
+      return client.headObject(request -> request.bucket(location.bucket()).key(location.key()));
+    } catch (S3Exception e) {
+      if (e.statusCode() != HttpURLConnection.HTTP_BAD_REQUEST
+          && e.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+      // Only the error's name shows expired credentials, and the response to HEAD has no body.
+      var _ =
+          client.getObject(
+              request -> request.bucket(location.bucket()).key(location.key()).range("bytes=0-0"),
+              (headers, _) -> headers);
+      throw RetryableException.create("the server refused HEAD, but then accepted GET", e);
+    }
   }
 
   @Override

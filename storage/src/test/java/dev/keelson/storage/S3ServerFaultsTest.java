@@ -113,7 +113,8 @@ class S3ServerFaultsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "400,ExpiredToken,ACCESS_DENIED",
+    "400,ExpiredToken,SERVICE_UNAVAILABLE",
+    "403,InvalidAccessKeyId,ACCESS_DENIED",
     "404,NoSuchUpload,SERVICE_UNAVAILABLE",
     "404,NoSuchBucket,PATH_NOT_FOUND",
     "501,NotImplemented,UNSUPPORTED"
@@ -122,6 +123,30 @@ class S3ServerFaultsTest {
     startServer(exchange -> sendError(exchange, status, errorName));
 
     assertThatThrownBy(() -> store.writeObject("s3://bucket/key", new byte[1]))
+        .hasFieldOrPropertyWithValue("errorCode", expectedCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400,ExpiredToken,SERVICE_UNAVAILABLE",
+    "403,InvalidAccessKeyId,SERVICE_UNAVAILABLE",
+    "403,AccessDenied,ACCESS_DENIED"
+  })
+  void classifiesErrorAfterCredentialsWereAccepted(
+      int status, String errorName, ErrorCode expectedCode) throws IOException {
+    startServer(
+        exchange -> {
+          switch (exchange.getRequestMethod()) {
+            case "PUT" -> sendResponse(exchange, 200, "");
+            case "HEAD" -> sendResponse(exchange, status, "");
+            default -> sendError(exchange, status, errorName);
+          }
+        });
+    store.writeObject("s3://bucket/key", new byte[1]);
+
+    assertThatThrownBy(() -> store.readObject("s3://bucket/key"))
+        .hasFieldOrPropertyWithValue("errorCode", expectedCode);
+    assertThatThrownBy(() -> store.getMetadata("s3://bucket/key"))
         .hasFieldOrPropertyWithValue("errorCode", expectedCode);
   }
 
