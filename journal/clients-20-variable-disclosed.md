@@ -6,8 +6,11 @@
 
 **Cause.** The driver took the password as a part of the user or database name. The log identifies tables by their resolved locations.
 
-**Fix.** Such a URL is refused without being quoted. The second part is open, and no fix was built. A resolved location is also in file
-lists, checkpoints, pins and errors, so encrypting the identity would not suffice, and refusing variables in locations would break
-documented scripts.
+**Fix.** Such a URL is refused without being quoted. A resolved location is also in file lists, checkpoints, pins, dead letters and errors, so
+it cannot be kept secret. The planner refuses a variable there before it accesses any table, unless `job.location-variables` lists it.
+That is an upgrade step for scripts with such variables. Credentials, running jobs, resumes of unchanged scripts and temporary clusters need no change.
+A variable with a whole JDBC URL and its parameters is accepted too, although its host and database are stored.
 
-**Test.** `PostgresUrlTest`. `variable_in_path_is_stored.py` is the expected failure for the open part.
+A PostgreSQL username had the same leak. The log now has the role's OID, and login errors omit a username that comes from a variable.
+
+**Test.** `EnvironmentVariableTest`, `LocationVariablesTest`, `PostgresUrlTest` and the `omitsUsername` tests of `PostgresTableTest`.

@@ -25,7 +25,7 @@ public final class TableOptions {
   public static final String CONNECTOR = "connector";
   public static final String PATH = "path";
   public static final String VARIABLE_PREFIX = "${env:";
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{env:([^}]*)}");
+  public static final Pattern VARIABLE = Pattern.compile("\\$\\{env:([^}]*)}");
 
   private final TableDefinition table;
   private final Map<String, String> environment;
@@ -45,6 +45,11 @@ public final class TableOptions {
                     .matcher(value)
                     .replaceAll(
                         match -> Matcher.quoteReplacement(getVariable(key, match.group(1)))));
+  }
+
+  /** Returns whether the declared value of {@code key} reads an environment variable. */
+  public boolean hasVariable(String key) {
+    return table.getOptionsOrDefault(key, "").contains(VARIABLE_PREFIX);
   }
 
   public String getString(String key) {

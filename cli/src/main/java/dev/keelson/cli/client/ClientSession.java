@@ -17,6 +17,7 @@ import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
 import dev.keelson.cli.output.ProgressLine;
 import dev.keelson.cli.output.ResultPrinter;
+import dev.keelson.planner.script.JobOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -25,7 +26,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -37,6 +40,7 @@ public final class ClientSession implements AutoCloseable {
 
   private final KeelsonClient client;
   private final @Nullable TemporaryCluster temporaryCluster;
+  private final List<String> temporaryVariableNames;
   private final PrintWriter output;
   private final PrintWriter errorOutput;
 
@@ -49,9 +53,10 @@ public final class ClientSession implements AutoCloseable {
     errorOutput = commandLine.getErr();
     if (connection.hasCluster()) {
       temporaryCluster = null;
+      temporaryVariableNames = List.of();
       client = connection.createClient();
     } else {
-      List<String> variableNames =
+      temporaryVariableNames =
           VARIABLE_REFERENCE
               .matcher(script)
               .results()
@@ -60,7 +65,7 @@ public final class ClientSession implements AutoCloseable {
               .toList();
       temporaryCluster =
           new TemporaryCluster(
-              createTemporarySettings().withAllowedVariableNames(variableNames),
+              createTemporarySettings().withAllowedVariableNames(temporaryVariableNames),
               LocalCluster.LaunchOptions.ATTACHED);
       client = temporaryCluster.getCluster().createClient(KeelsonClient.DEFAULT_RETRY_TIMEOUT);
     }
@@ -90,7 +95,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** Submits a job, and prints the warnings of its planning. */
   public SubmittedJob submitJob(SubmitJobRequest request) {
-    String jobId = client.submitJob(request);
+    String jobId = client.submitJob(addLocationVariables(request));
     try {
       client.getJobLog(jobId).stream()
           .filter(entry -> entry.level().equals("WARN"))
@@ -100,6 +105,16 @@ public final class ClientSession implements AutoCloseable {
       errorOutput.printf("warning: cannot read the log of job %s: %s%n", jobId, e.getMessage());
     }
     return new SubmittedJob(jobId, request.requestId());
+  }
+
+  /** A temporary cluster's files are deleted with it, and only its user sees its errors. */
+  private SubmitJobRequest addLocationVariables(SubmitJobRequest request) {
+    if (temporaryVariableNames.isEmpty()) {
+      return request;
+    }
+    Map<String, String> options = new HashMap<>(request.options());
+    options.putIfAbsent(JobOptions.LOCATION_VARIABLES, String.join(",", temporaryVariableNames));
+    return request.withOptions(options);
   }
 
   /**

@@ -51,7 +51,7 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
         runQuery(
                 session ->
                     session.queryText(
-                        "SELECT format('PostgreSQL role %I in database %s, started at %s', current_user, CAST(? AS text), extract(epoch FROM pg_postmaster_start_time()))",
+                        "SELECT format('PostgreSQL role %s in database %s, started at %s', CAST(CAST(quote_ident(current_user) AS regrole) AS oid), CAST(? AS text), extract(epoch FROM pg_postmaster_start_time()))",
                         TableName.readDatabaseIdentity(session)))
             + ", with settings "
             + definition.database().getSettingsDigest());

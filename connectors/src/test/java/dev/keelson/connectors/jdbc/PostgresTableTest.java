@@ -4,7 +4,9 @@ import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -43,6 +45,28 @@ class PostgresTableTest {
   @BeforeEach
   void createTables(@TempDir Path directory) throws SQLException {
     tables = new TestTables(directory);
+  }
+
+  @Test
+  void omitsUsernameOfVariableFromErrors() {
+    TableDefinition table =
+        defineTable(COLUMNS).toBuilder().putOptions("username", "role4711${env:PASSWORD}").build();
+
+    assertThatThrownBy(() -> tables.createSink(table, Mode.APPEND).resolveTransactionGroup())
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.ACCESS_DENIED)
+        .satisfies(
+            error ->
+                assertThat(Throwables.getStackTraceAsString(error)).doesNotContain("role4711"));
+  }
+
+  @Test
+  void omitsUsernameFromTransactionGroup() {
+    assertThat(
+            tables
+                .createSink(defineTable(COLUMNS), Mode.APPEND)
+                .resolveTransactionGroup()
+                .orElseThrow())
+        .doesNotContain(PostgresServer.USERNAME);
   }
 
   static Stream<Arguments> listNarrowingTypes() {

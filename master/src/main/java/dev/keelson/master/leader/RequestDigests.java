@@ -18,6 +18,7 @@ record RequestDigests(EncryptionKey key) {
   private static final Set<String> TUNING_OPTIONS =
       Set.of(
           JobOptions.PARALLELISM,
+          JobOptions.LOCATION_VARIABLES,
           JobOptions.CHECKPOINT_INTERVAL,
           JobOptions.RELOAD_TABLES,
           JobOptions.ALLOW_STALE_ROWS,

@@ -61,6 +61,7 @@ public final class JobCompiler {
   private final ScriptRequest request;
 
   private final ConnectorRegistry connectors;
+  private final Map<String, String> environment;
   private final Catalog catalog;
   private final List<Table> tables = new ArrayList<>();
   private final Map<LogicalNode, TableSource> scanSources = new HashMap<>();
@@ -79,6 +80,7 @@ public final class JobCompiler {
 
   public JobCompiler(ScriptRequest request, ConnectorContext context) {
     this.request = request;
+    this.environment = context.environment();
     this.catalog = new Catalog(this::readsUnboundedTable, request.sqlVersion());
     this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
 
@@ -105,6 +107,10 @@ public final class JobCompiler {
     Map<String, String> overrides = new TreeMap<>(request.definitions());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
     overrides.forEach(options::addOverride);
+    // The resumed job has already stored the locations of an unchanged script.
+    if (!request.resumesUnchangedScript()) {
+      LocationVariableCheck.checkStatements(statements, overrides, environment);
+    }
 
     statements.forEach(statement -> applyStatement(statement, outputs));
     if (options.getValues().get(JobOptions.DEAD_LETTER_TABLE) instanceof String name

@@ -35,6 +35,7 @@ public final class JobOptions {
   public static final String WATERMARK_RESET = "stream.watermark.reset-to";
   public static final String LAST_FINAL_TIME = "stream.resume.last-final-time";
   public static final String REJECTED_ROWS = "stream.rejected-rows";
+  public static final String LOCATION_VARIABLES = "job.location-variables";
   private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
@@ -53,6 +54,11 @@ public final class JobOptions {
   private static final Map<String, Rule> RULES =
       Map.ofEntries(
           Map.entry("job.weight", requireInteger(1, 1000)),
+          Map.entry(
+              LOCATION_VARIABLES,
+              new Rule(
+                  "names of environment variables, separated by commas",
+                  value -> !value.isBlank())),
           Map.entry(SHUFFLE_PARTITIONS, requireInteger(1, 100_000)),
           Map.entry(SCAN_MAX_TASK_ROWS, requireInteger(1, Integer.MAX_VALUE)),
           Map.entry(SKEW_MIN_ROWS, requireInteger(1, Integer.MAX_VALUE)),

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,11 +103,29 @@ public final class ConnectionPool {
   }
 
   /** A connection is reused only with the same URL and credentials. */
-  record Login(String url, Properties properties) {
+  record Login(String url, Properties properties, boolean isUsernameSecret) {
     Connection openConnection() throws SQLException {
-      Connection connection = requireNonNull(new Driver().connect(url, properties));
+      Connection connection;
+      try {
+        connection = requireNonNull(new Driver().connect(url, properties));
+      } catch (SQLException e) {
+        throw isUsernameSecret ? redactUsername(e) : e;
+      }
       connection.setAutoCommit(false);
       return connection;
+    }
+
+    /** The server quotes the username when it refuses a login. */
+    private SQLException redactUsername(SQLException failure) {
+      String username =
+          PGProperty.USER.getOrDefault(requireNonNull(Driver.parseURL(url, properties)));
+      String message = String.valueOf(failure.getMessage());
+      String redactedMessage = message.replace("\"" + username + "\"", "\"***\"");
+      // SQLSTATE 55000 quotes only the database, and its classification needs the original
+      // exception.
+      return redactedMessage.equals(message) || "55000".equals(failure.getSQLState())
+          ? failure
+          : new SQLException(redactedMessage, failure.getSQLState());
     }
   }
 

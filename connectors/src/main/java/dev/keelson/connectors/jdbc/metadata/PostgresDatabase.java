@@ -33,6 +33,7 @@ public final class PostgresDatabase {
   private final String url;
   private final Properties properties = new Properties();
   private final String address;
+  private final boolean isUsernameSecret;
 
   public PostgresDatabase(TableOptions options) {
     url = options.getString("url");
@@ -50,6 +51,7 @@ public final class PostgresDatabase {
                 PGProperty.PG_HOST.getOrDefault(parsed),
                 PGProperty.PG_PORT.getOrDefault(parsed),
                 PGProperty.PG_DBNAME.getOrDefault(parsed));
+    isUsernameSecret = options.hasVariable(PGProperty.USER.isPresent(parsed) ? "url" : "username");
     options.findString("username").ifPresent(value -> PGProperty.USER.set(properties, value));
     // Without a password, the driver would use the password file of the node's own account.
     PGProperty.PASSWORD.set(properties, options.findString("password").orElse(""));
@@ -81,11 +83,12 @@ public final class PostgresDatabase {
   }
 
   public Connection openConnection() throws SQLException {
-    return new ConnectionPool.Login(url, properties).openConnection();
+    return new ConnectionPool.Login(url, properties, isUsernameSecret).openConnection();
   }
 
   public ConnectionPool.Lease acquireConnection() throws SQLException {
-    return ConnectionPool.acquireConnection(new ConnectionPool.Login(url, properties));
+    return ConnectionPool.acquireConnection(
+        new ConnectionPool.Login(url, properties, isUsernameSecret));
   }
 
   /** Reads metadata within one transaction. */

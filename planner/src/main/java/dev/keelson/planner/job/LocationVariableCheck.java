@@ -1,0 +1,70 @@
+package dev.keelson.planner.job;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.LocationVariables;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Refuses a script that would disclose the value of an environment variable that it does not list.
+ */
+final class LocationVariableCheck {
+  private LocationVariableCheck() {}
+
+  /** Must precede every access to a table, because the errors of an access quote the location. */
+  static void checkStatements(
+      List<Statement> statements, Map<String, String> overrides, Map<String, String> environment) {
+    Map<String, String> options = new HashMap<>(overrides);
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.SetOption option) {
+        options.putIfAbsent(option.subject().value(), option.value());
+      }
+    }
+    List<String> listedNames =
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToList(options.getOrDefault(JobOptions.LOCATION_VARIABLES, ""));
+    for (Statement statement : statements) {
+      findDeclaration(statement)
+          .ifPresent(declaration -> checkDeclaration(declaration, listedNames, environment));
+    }
+  }
+
+  private static Optional<Statement.CreateTable> findDeclaration(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable declaration -> Optional.of(declaration);
+      case Statement.CreateTableAs create -> Optional.of(create.declaration());
+      case Statement.Explain explain -> findDeclaration(explain.statement());
+      default -> Optional.empty();
+    };
+  }
+
+  private static void checkDeclaration(
+      Statement.CreateTable declaration,
+      List<String> listedNames,
+      Map<String, String> environment) {
+    for (LocationVariables.Reference reference :
+        LocationVariables.listReferences(declaration.table(), environment)) {
+      if (!listedNames.contains(reference.name())) {
+        throw declaration
+            .subject()
+            .createError(
+                ErrorCode.INVALID_OPTION,
+                "Option '%s' reads environment variable %s, but a table's location is stored and shown in plain text; if the value is no secret, pass -D %s=%s"
+                    .formatted(
+                        reference.optionKey(),
+                        reference.name(),
+                        JobOptions.LOCATION_VARIABLES,
+                        String.join(
+                            ",", Iterables.concat(listedNames, List.of(reference.name())))));
+      }
+    }
+  }
+}
