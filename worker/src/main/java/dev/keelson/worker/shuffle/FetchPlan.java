@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whom one input asks, and when. The first round asks the fewest workers that are likely to have
  * the slice. Each later round asks for the missing maps by index: at once the sources that have new
- * outputs, and otherwise every source, with backoff.
+ * outputs, then again those whose answer may change, and rarely every source.
  */
 final class FetchPlan {
   private static final int MAX_LISTED_MAP_COUNT = 4096;
@@ -31,6 +31,13 @@ final class FetchPlan {
    * hundreds of sources, frequent ones would take the CPU time that the recomputation needs.
    */
   private static final long BACKOFF_NANOS_PER_SOURCE = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /**
+   * Bounds the time between two rounds that ask every source. No announcement shortens that time,
+   * because an overloaded cluster announces changes of the sources all the time.
+   */
+  private static final long MAX_FULL_ROUND_INTERVAL_NANOS_PER_SOURCE =
+      TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The workers to ask and what to ask them. */
   record Round(List<String> workerIds, SliceRead read) {}
@@ -48,6 +55,10 @@ final class FetchPlan {
   private boolean isRelaying;
   // The sources that got outputs after the latest round had started.
   private final Set<String> changedSources = new LinkedHashSet<>();
+  // The sources that have recently changed or failed to answer.
+  private final Set<String> retriedSources = new LinkedHashSet<>();
+  private long lastFullRoundNanos;
+  private long fullRoundIntervalNanos;
   private boolean hasStarted;
   private boolean hasAskedAll;
   private int listedFromMissingCount;
@@ -83,6 +94,11 @@ final class FetchPlan {
     if (hasStarted) {
       changedSources.addAll(workerIds);
     }
+  }
+
+  /** Records that {@code workerId} was not asked, or that its connection failed. */
+  void recordMissingAnswer(String workerId) {
+    retriedSources.add(workerId);
   }
 
   /** Returns whether the current round asks an ancestor in the relay tree. */
@@ -152,6 +168,8 @@ final class FetchPlan {
     }
     if (!changedSources.isEmpty()) {
       Round round = new Round(List.copyOf(changedSources), listMaps(slice, missingMaps));
+      // A source may get the leader's approval of an output after this request.
+      retriedSources.addAll(changedSources);
       changedSources.clear();
       return round;
     }
@@ -169,6 +187,20 @@ final class FetchPlan {
               mode == Mode.PREFETCH ? slice.toBuilder().setIsBackground(true).build() : slice)
           : new Round(hintedSources, slice.toBuilder().setIncludesCopies(true).build());
     }
+    boolean hasListedAllMaps = hasAskedAll && listedFromMissingCount <= MAX_LISTED_MAP_COUNT;
+    if (hasListedAllMaps && nowNanos - lastFullRoundNanos < fullRoundIntervalNanos) {
+      return new Round(
+          sources.stream().filter(retriedSources::contains).toList(), listMaps(slice, missingMaps));
+    }
+    if (hasAskedAll) {
+      retriedSources.clear();
+    }
+    lastFullRoundNanos = nowNanos;
+    fullRoundIntervalNanos =
+        Math.clamp(
+            2 * fullRoundIntervalNanos,
+            sources.size() * BACKOFF_NANOS_PER_SOURCE,
+            sources.size() * MAX_FULL_ROUND_INTERVAL_NANOS_PER_SOURCE);
     hasAskedAll = true;
     listedFromMissingCount = missingMaps.cardinality();
     return new Round(sources, listMaps(slice, missingMaps));

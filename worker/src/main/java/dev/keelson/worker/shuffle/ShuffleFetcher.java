@@ -365,6 +365,7 @@ public final class ShuffleFetcher {
   private void sendRead(ExchangeInput input, String workerId, SliceRead read) {
     Peer peer = peers.getPeer(workerId);
     if (peer == null || input.pendingReads.containsKey(peer)) {
+      input.plan.recordMissingAnswer(workerId);
       return;
     }
     input.pendingReads.put(peer, peer.addRead(input, read));
@@ -443,6 +444,8 @@ public final class ShuffleFetcher {
         input.plan.recordAnswer();
         fetchedBytes += answer.getByteCount();
         addAnswer(input, answer, listAnsweringSources(peer, read));
+      } else {
+        input.plan.recordMissingAnswer(peer.getWorker().getWorkerId());
       }
       if (input.pendingReads.isEmpty()) {
         advanceInput(input);

@@ -6,6 +6,7 @@ import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FetchPlanTest {
@@ -50,6 +51,29 @@ class FetchPlanTest {
     assertThat(plan.isRetryDue(TimeUnit.SECONDS.toNanos(1), SOURCES.size())).isTrue();
     plan.resetBackoff();
     assertThat(plan.isExhausted(missingMaps, () -> true)).isFalse();
+  }
+
+  @Test
+  void retriesOnlyTheAnnouncedSourcesInALargeCluster() {
+    List<String> sources = IntStream.range(0, 600).mapToObj(index -> "worker-" + index).toList();
+    int requestCount = 0;
+    for (int second = 0; second < 60; second++) {
+      long nowNanos = TimeUnit.SECONDS.toNanos(second);
+      plan.addChangedSources(List.of(sources.get(second)));
+      plan.resetBackoff();
+      while (!plan.isExhausted(missingMaps, () -> true)) {
+        requestCount += plan.startRound(SLICE, missingMaps, sources, nowNanos).workerIds().size();
+      }
+      List<String> retriedSources =
+          plan.startRound(SLICE, missingMaps, sources, nowNanos).workerIds();
+      assertThat(retriedSources).contains(sources.get(second));
+      requestCount += retriedSources.size();
+    }
+
+    assertThat(requestCount).isLessThan(8 * sources.size());
+    assertThat(
+            plan.startRound(SLICE, missingMaps, sources, TimeUnit.SECONDS.toNanos(120)).workerIds())
+        .isEqualTo(sources);
   }
 
   private FetchPlan.Round startRound() {
