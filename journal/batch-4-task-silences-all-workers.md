@@ -10,6 +10,6 @@ running.
 
 **Fix.** An attempt on a `LOST` worker counts as a crash, unless the worker was already silent at its assignment. Without that exception,
 one loss of many workers could hit a task three times. A task whose isolated attempt is on a suspect worker waits until that worker is back
-or `LOST`, which can cost it 35 to 60 s. The counts are in the leader's memory, so a failover resets them.
+or `LOST`, which can cost it 35 to 60 s. 
 
 **Test.** `RetrySimulationTest.failsATaskThatSilencesItsWorkers`. The two tests after it check that losses and pauses still fail no job.

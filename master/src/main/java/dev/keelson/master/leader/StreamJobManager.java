@@ -81,7 +81,8 @@ final class StreamJobManager {
             directory,
             StoredStreams.upgradeCheckpoint(job.getSubmission(), plan, checkpoint, Instant.now()),
             publishedCheckpointId,
-            isRecovered),
+            isRecovered,
+            job.getStreamFailures()),
         loop.getNowMillis());
     if (!isRecovered) {
       warnAboutUnboundedState(jobId, plan);
@@ -192,6 +193,13 @@ final class StreamJobManager {
                 send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
         case StreamAction.DecideCheckpoint decision ->
             executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
+        case StreamAction.LogFailures request ->
+            context
+                .log()
+                .startAppend(
+                    LogRecord.newBuilder()
+                        .setJobId(request.jobId())
+                        .setStreamFailures(request.failures()));
         case StreamAction.FailJob failure ->
             endJob(
                 failure.jobId(),

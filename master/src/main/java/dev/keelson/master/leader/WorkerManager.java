@@ -234,6 +234,7 @@ public final class WorkerManager {
       membership.advanceTime(nowMillis).forEach(this::applyChange);
       updateSilentWorkers();
       sessions.setSuspectTimeout(membership.getSuspectTimeoutMillis());
+      scheduler.setOverloadDelayMillis(membership.getOverloadDelayMillis());
       for (Member member : membership.getMembers()) {
         sessions.setWorkerExcluded(member, scheduler.isWorkerExcluded(member.index()));
       }

@@ -167,6 +167,11 @@ public final class Membership {
     return suspectTimeout.getTimeoutMillis(runningMillis);
   }
 
+  /** Returns the time by which overload has lengthened the suspect timeout. */
+  public long getOverloadDelayMillis() {
+    return Math.max(0, getSuspectTimeoutMillis() - settings.suspectTimeoutMillis());
+  }
+
   /**
    * Returns the ALIVE workers that stream tasks and publishers leave. They do so before the suspect
    * timeout, because one silent worker stops a whole stream job, and a move discards little.

@@ -73,6 +73,9 @@ final class AttemptTracker {
     Attempt attempt =
         new Attempt(id, assignment.getKind(), task, worker, reason, assignment.getPriority());
     attempt.isIsolated = assignment.getIsIsolated();
+    if (attempt.isIsolated) {
+      stage.job.failureLog.recordChange(task);
+    }
     trackAttempt(attempt, nowMillis);
   }
 
@@ -125,6 +128,7 @@ final class AttemptTracker {
     setNeedsSlot(attempt, false);
     if (attempt.isIsolated) {
       worker.isolatedTask = null;
+      task.stage.job.failureLog.recordChange(task);
     }
   }
 

@@ -155,7 +155,8 @@ public final class BatchScheduler {
   /** Applies a decision that is in the log. */
   public void applyDecision(String jobId, SchedulerDecision decision) {
     ScheduledJob job = jobs.get(jobId);
-    if (job != null) {
+    // The failure counts in memory are at least as new as those that this leader has logged.
+    if (job != null && !decision.hasTaskFailures()) {
       results.applyDecision(job, decision, nowMillis);
     }
   }
@@ -202,6 +203,11 @@ public final class BatchScheduler {
       worker.isStopping = true;
       workers.recordChange();
     }
+  }
+
+  /** Sets the time by which overload has lengthened the suspect timeout. */
+  public void setOverloadDelayMillis(long delayMillis) {
+    stuckReaders.setOverloadDelayMillis(delayMillis);
   }
 
   /** Names the workers that host stream tasks; see {@link WorkerPool#reserveWorkers}. */
@@ -260,6 +266,7 @@ public final class BatchScheduler {
       workers.avoidFullWorkers();
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
+      jobs.values().forEach(this::logFailures);
     }
     boolean hasAnalyzed = advanceJobs(List.copyOf(jobs.values()));
     if (isMaintenanceDue) {
@@ -284,6 +291,14 @@ public final class BatchScheduler {
       advanceDrains();
     }
     return outbox.drainCommands();
+  }
+
+  private void logFailures(ScheduledJob job) {
+    FailurePolicy.expireUnreportedAttempts(job, nowMillis);
+    job.failureLog
+        .pollDecision()
+        .ifPresent(
+            decision -> outbox.addCommand(new SchedulerCommand.LogDecision(job.id, decision)));
   }
 
   /** Runs the small jobs of this epoch while the inherited jobs are being restored. */

@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
@@ -22,6 +23,8 @@ final class FailurePolicy {
   private static final int MAX_ERROR_COUNT = 4;
   private static final int MAX_DATA_ERROR_COUNT = 2;
   private static final int MAX_CRASH_COUNT = 3;
+  private static final long UNREPORTED_ATTEMPT_TIMEOUT_MILLIS =
+      MembershipSettings.DEFAULT.lostTimeoutMillis();
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
   // A longer attempt may have worked for most of its time, between two separate outages.
   private static final long MAX_OUTAGE_MILLIS_PER_ATTEMPT = 60_000;
@@ -84,6 +87,7 @@ final class FailurePolicy {
       FailureHistory history = task.getOrCreateFailures();
       history.addFailedWorker(attempt.worker, false);
       int attemptCount = ++history.errorCount + history.crashCount;
+      job.failureLog.recordChange(task);
       if (history.errorCount >= getMaxErrorCount(code)) {
         failJob(task, failure, "failed %d times".formatted(attemptCount));
       }
@@ -171,6 +175,7 @@ final class FailurePolicy {
     }
     ScheduledTask task = attempt.task;
     task.getOrCreateFailures().crashCount++;
+    task.stage.job.failureLog.recordChange(task);
     int crashCount = task.countCrashes();
     if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
       Member member = attempt.worker.member;
@@ -185,6 +190,30 @@ final class FailurePolicy {
           task,
           FailureCodec.createFailure(ErrorCode.WORKER_CRASHED, message),
           "was on %d workers that crashed".formatted(crashCount));
+    }
+  }
+
+  /**
+   * Counts a crash for each isolated attempt of an earlier leader whose worker stays silent. The
+   * limit is one higher here, because that worker may have stopped in an orderly way.
+   */
+  static void expireUnreportedAttempts(ScheduledJob job, long nowMillis) {
+    if (nowMillis - job.startMillis < UNREPORTED_ATTEMPT_TIMEOUT_MILLIS) {
+      return;
+    }
+    for (ScheduledTask task : job.failureLog.removeUnreportedTasks()) {
+      job.failureLog.recordChange(task);
+      job.isLineageStale = true;
+      int crashCount = ++task.getOrCreateFailures().crashCount;
+      if (crashCount > MAX_CRASH_COUNT && task.isOutstanding()) {
+        failJob(
+            task,
+            FailureCodec.createFailure(
+                ErrorCode.WORKER_CRASHED,
+                "A worker failed during a failover while it ran only this task"
+                    + describeInput(task)),
+            "was on %d workers that crashed".formatted(crashCount));
+      }
     }
   }
 
@@ -214,6 +243,7 @@ final class FailurePolicy {
       return;
     }
     task.failures = null;
+    task.stage.job.failureLog.recordSuccess(task);
     for (ScheduledWorker worker : history.failedWorkers) {
       if (worker.equals(successfulWorker)) {
         continue;

@@ -66,6 +66,11 @@ final class ProgressReporter {
     if (job.isRecovered) {
       causes.add("Waiting for the workers to report their tasks to the new leader");
     }
+    if (job.failureLog.countUnreportedAttempts() > 0) {
+      causes.add(
+          "%d tasks that ran alone after worker failures wait until their workers register with the new leader or time out"
+              .formatted(job.failureLog.countUnreportedAttempts()));
+    }
     if (workers.getSlotCount() == 0) {
       causes.add("No worker is available");
     }

@@ -83,8 +83,10 @@ final class ReportHandler {
       AttemptId id = status.getAttempt();
       ScheduledTask task = findTask(worker, id);
       if (task != null && !worker.attempts.containsKey(id)) {
-        attempts.trackAttempt(
-            new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0), nowMillis);
+        Attempt attempt =
+            new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0);
+        attempts.trackAttempt(attempt, nowMillis);
+        task.stage.job.failureLog.recordReport(attempt);
       }
     }
     applyReport(worker, state, true, nowMillis);

@@ -93,6 +93,7 @@ final class ResultRecorder {
           LineageCheckpointer.applyObsoleteCheckpoints(job, decision.getObsoleteCheckpoints());
       case SINK_CHECKPOINT ->
           LineageCheckpointer.applySinkCheckpoint(job, decision.getSinkCheckpoint());
+      case TASK_FAILURES -> job.failureLog.restoreFailures(job, decision.getTaskFailures());
       case KIND_NOT_SET -> throw new IllegalArgumentException("Unknown decision: " + decision);
     }
   }

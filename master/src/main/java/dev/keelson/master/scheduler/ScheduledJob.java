@@ -22,6 +22,7 @@ final class ScheduledJob {
   // Indexed by stage id, which is a topological order.
   final List<ScheduledStage> stages = new ArrayList<>();
   final ReadyTasks readyTasks = new ReadyTasks();
+  final FailureLog failureLog = new FailureLog();
   // Tasks that wait for the end of a retry delay.
   final Set<ScheduledTask> delayedTasks = new LinkedHashSet<>();
   // Digests that the next decision logs.

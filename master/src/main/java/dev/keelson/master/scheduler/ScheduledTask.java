@@ -83,6 +83,9 @@ final class ScheduledTask {
         crashCount++;
       }
     }
+    if (failures != null && failures.requiresIsolation) {
+      return Math.max(crashCount, Dispatcher.ISOLATION_CRASH_COUNT);
+    }
     // A moved task can crash two workers at once, and their disconnections arrive one by one.
     return crashCount == 1 && formerWorker != null ? 2 : crashCount;
   }
@@ -106,7 +109,9 @@ final class ScheduledTask {
 
   /** Returns whether the task needs a new attempt. */
   boolean needsAttempt() {
-    if (!isOutstanding() || stage.undecidedResults.containsKey(this)) {
+    if (!isOutstanding()
+        || stage.undecidedResults.containsKey(this)
+        || stage.job.failureLog.hasUnreportedAttempt(this)) {
       return false;
     }
     for (Attempt attempt : attempts) {

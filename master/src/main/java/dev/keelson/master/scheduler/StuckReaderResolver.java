@@ -30,6 +30,7 @@ final class StuckReaderResolver {
   private final AttemptTracker attempts;
   private final FailurePolicy failurePolicy;
   private final Outbox outbox;
+  private long overloadDelayMillis;
 
   StuckReaderResolver(
       WorkerPool workers, AttemptTracker attempts, FailurePolicy failurePolicy, Outbox outbox) {
@@ -37,6 +38,15 @@ final class StuckReaderResolver {
     this.attempts = attempts;
     this.failurePolicy = failurePolicy;
     this.outbox = outbox;
+  }
+
+  /** Under overload a slow source resembles a broken path, and moving its readers adds work. */
+  void setOverloadDelayMillis(long delayMillis) {
+    overloadDelayMillis = delayMillis;
+  }
+
+  private long getStuckMillis(Attempt attempt, long nowMillis) {
+    return nowMillis - attempt.stuckSinceMillis - overloadDelayMillis;
   }
 
   void resolveStuckAttempts(long nowMillis) {
@@ -54,7 +64,7 @@ final class StuckReaderResolver {
         attempt.isBlockExplained = true;
       } else if (attempt.stuckSinceMillis == Attempt.NEVER) {
         attempt.stuckSinceMillis = nowMillis;
-      } else if (nowMillis - attempt.stuckSinceMillis > timeoutMillis) {
+      } else if (getStuckMillis(attempt, nowMillis) > timeoutMillis) {
         moveAttempt(attempt);
         if (isEvidence) {
           actOnEvidence(attempt, nowMillis);
@@ -64,7 +74,7 @@ final class StuckReaderResolver {
       }
     }
     if (unexplainedAttempts.stream()
-        .anyMatch(attempt -> nowMillis - attempt.stuckSinceMillis > BROKEN_PATH_TIMEOUT_MILLIS)) {
+        .anyMatch(attempt -> getStuckMillis(attempt, nowMillis) > BROKEN_PATH_TIMEOUT_MILLIS)) {
       resolveBrokenPaths(unexplainedAttempts, nowMillis);
     }
   }
@@ -77,7 +87,7 @@ final class StuckReaderResolver {
       for (ScheduledWorker source : listUnreachableSources(attempt)) {
         if (!source.isPartlyReachable) {
           paths.addPath(attempt.worker, source);
-          if (nowMillis - attempt.stuckSinceMillis > BROKEN_PATH_TIMEOUT_MILLIS) {
+          if (getStuckMillis(attempt, nowMillis) > BROKEN_PATH_TIMEOUT_MILLIS) {
             overdueWorkers.add(attempt.worker);
             overdueWorkers.add(source);
           }

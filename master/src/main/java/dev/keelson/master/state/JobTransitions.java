@@ -73,6 +73,7 @@ final class JobTransitions {
     switch (record.getKindCase()) {
       case PLAN_STEP -> next.addPlanSteps(record.getPlanStep());
       case SCHEDULER_DECISION -> next.addSchedulerDecisions(record.getSchedulerDecision());
+      case STREAM_FAILURES -> next.setStreamFailures(record.getStreamFailures());
       case COMMIT_DECISION -> decideCommit(next, record, sequenceNumber);
       case PUBLISHED_CHECKPOINT_ID -> {
         List<Commit> pendingCommits =

@@ -3,6 +3,7 @@ package dev.keelson.master.stream;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.Failure;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -77,6 +78,30 @@ final class RestartPolicy {
   private int outageRestartCount;
   private int storageTimeoutCount;
   private boolean isOutageRestart;
+
+  /** Continues with the {@code failures} that earlier leaders have logged. */
+  RestartPolicy(StreamFailures failures, long nowMillis) {
+    crashCount = failures.getCrashCount();
+    crashBackoffStartMillis = nowMillis;
+    // An earlier leader's clock may have been ahead.
+    failures
+        .getDataErrorTimesMillisList()
+        .forEach(time -> dataErrorTimes.add(Math.min(time, nowMillis)));
+    failures
+        .getTaskErrorTimesMillisList()
+        .forEach(time -> taskErrorTimes.add(Math.min(time, nowMillis)));
+    silencedWorkerIds.addAll(failures.getSilencedWorkerIdsList());
+    relocationCountSinceProgress = silencedWorkerIds.size();
+  }
+
+  StreamFailures getFailures() {
+    return StreamFailures.newBuilder()
+        .setCrashCount(crashCount)
+        .addAllDataErrorTimesMillis(dataErrorTimes)
+        .addAllTaskErrorTimesMillis(taskErrorTimes)
+        .addAllSilencedWorkerIds(silencedWorkerIds)
+        .build();
+  }
 
   /** Returns the job's failure if {@code failure} exceeds its limit. */
   Optional<Failure> recordTaskFailure(Failure failure, int workerCount, long nowMillis) {

@@ -2,6 +2,7 @@ package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.Failure;
 import java.util.List;
 
@@ -24,6 +25,9 @@ public sealed interface StreamAction {
       List<String> garbageFiles,
       List<String> garbageDirectories)
       implements StreamAction {}
+
+  /** Appends {@code failures} to the log, for the next leader. */
+  record LogFailures(String jobId, StreamFailures failures) implements StreamAction {}
 
   /** Ends the job as FAILED. The coordinator has cancelled its tasks and removed it. */
   record FailJob(String jobId, Failure failure) implements StreamAction {}

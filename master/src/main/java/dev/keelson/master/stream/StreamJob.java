@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.master.stream.StreamAction.SendCommand;
@@ -13,6 +14,7 @@ import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.StreamSettings;
 import java.util.HashSet;
@@ -78,7 +80,7 @@ final class StreamJob {
   private final Consumer<StreamAction> actions;
   private final CheckpointCoordinator checkpoints;
   private final ParallelismPolicy parallelismPolicy;
-  private final RestartPolicy restartPolicy = new RestartPolicy();
+  private final RestartPolicy restartPolicy;
   private final ReaderRelocationPolicy readerRelocationPolicy = new ReaderRelocationPolicy();
   private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
   private final RebalancePolicy rebalancePolicy = new RebalancePolicy();
@@ -95,6 +97,7 @@ final class StreamJob {
   // The workers that had a problem with a disk, mount or server since the last stable execution.
   private final Set<String> avoidedWorkerIds = new HashSet<>();
 
+  private StreamFailures loggedFailures;
   private long executionCount;
   private long startTimeMillis;
 
@@ -121,6 +124,8 @@ final class StreamJob {
     this.epoch = epoch;
     this.workers = workers;
     this.actions = actions;
+    this.restartPolicy = new RestartPolicy(definition.failures(), nowMillis);
+    this.loggedFailures = definition.failures();
     this.spareWarmer = new SpareWarmer(workers, actions);
     this.checkpoints = new CheckpointCoordinator(definition, nowMillis);
     this.parallelismPolicy =
@@ -269,12 +274,27 @@ final class StreamJob {
     if (execution != null) {
       checkWorkers(execution, nowMillis);
     }
+    updateFailures(nowMillis);
     if (failure != null || isReadyToStop(nowMillis)) {
       endJob();
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
     } else if (!checkpoints.isDeciding() && nowMillis >= startTimeMillis) {
       startExecution(nowMillis);
+    }
+  }
+
+  private void updateFailures(long nowMillis) {
+    // A worker that went silent under an earlier leader never becomes LOST under this one.
+    if (nowMillis - adoptionDeadlineMillis > MembershipSettings.DEFAULT.lostTimeoutMillis()) {
+      loggedFailures.getSilencedWorkerIdsList().stream()
+          .filter(workerId -> !workers.isRegistered(workerId))
+          .forEach(this::handleWorkerLoss);
+    }
+    StreamFailures failures = restartPolicy.getFailures();
+    if (!failures.equals(loggedFailures)) {
+      loggedFailures = failures;
+      actions.accept(new StreamAction.LogFailures(definition.jobId(), failures));
     }
   }
 

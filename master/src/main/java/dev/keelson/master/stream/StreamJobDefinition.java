@@ -1,6 +1,7 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
 
 /**
@@ -11,6 +12,7 @@ import dev.keelson.protocol.plan.JobPlan;
  *     else the default instance
  * @param publishedCheckpointId the last checkpoint that is known to be in all sinks
  * @param isRecovered whether an earlier leader may have started an execution of the job
+ * @param failures those that earlier leaders have logged
  */
 public record StreamJobDefinition(
     String jobId,
@@ -18,4 +20,5 @@ public record StreamJobDefinition(
     String jobDirectory,
     StreamCheckpoint checkpoint,
     long publishedCheckpointId,
-    boolean isRecovered) {}
+    boolean isRecovered,
+    StreamFailures failures) {}

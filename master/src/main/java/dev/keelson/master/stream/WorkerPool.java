@@ -108,6 +108,10 @@ final class WorkerPool {
         .anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
   }
 
+  boolean isRegistered(String workerId) {
+    return workers.containsKey(workerId);
+  }
+
   int getWorkerCount() {
     return workers.size();
   }

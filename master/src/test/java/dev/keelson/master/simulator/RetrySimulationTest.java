@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,57 @@ class RetrySimulationTest {
     assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
     assertThat(poisoned.failure.getMessage()).contains("task 1 of stage 0");
     assertThat(cluster.hosts).filteredOn(host -> host.worker.isKilled()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, 3", "false, 2, 3", "true, 3, 6"})
+  void limitsCrashesAcrossFailovers(
+      boolean crashesSilently, int firstFailoverCrashCount, int expectedCrashCount) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 1, 10_000));
+    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
+    poisoned.crashesSilently = crashesSilently;
+
+    for (int count = firstFailoverCrashCount; count < 8 && !poisoned.hasEnded(); count++) {
+      int crashCount = count;
+      cluster.waitUntil(() -> poisoned.hasEnded() || countKilledWorkers(cluster) >= crashCount);
+      cluster.advanceTime(1_000);
+      cluster.killLeader();
+    }
+
+    assertThat(countKilledWorkers(cluster)).isEqualTo(expectedCrashCount);
+    assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
+  }
+
+  @Test
+  void limitsErrorsAcrossFailovers() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 1, 60_000));
+    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.OUT_OF_MEMORY);
+
+    for (int count = 0; count < 12; count++) {
+      cluster.advanceTime(47_000);
+      cluster.killLeader();
+    }
+
+    assertThat(cluster.metrics.assignmentCount).isEqualTo(4);
+    assertThat(poisoned.failure.getCode()).isEqualTo("OUT_OF_MEMORY");
+  }
+
+  @Test
+  void toleratesFailoversDuringAnIsolatedAttempt() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000_000));
+    cluster.crashWorker(findBusyHost(cluster));
+    cluster.crashWorker(findBusyHost(cluster));
+
+    for (int count = 0; count < 8; count++) {
+      findBusyHost(cluster).worker.pauseProcess(count % 2 * 29_000);
+      cluster.killLeader();
+      cluster.advanceTime(40_000);
+    }
+
+    cluster.waitForSuccess(job);
   }
 
   @Test
@@ -175,6 +227,10 @@ class RetrySimulationTest {
     cluster.advanceTime(30_000);
 
     assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly("worker-0");
+  }
+
+  private static long countKilledWorkers(SimulatedCluster cluster) {
+    return cluster.hosts.stream().filter(host -> host.worker.isKilled()).count();
   }
 
   private static void injectOutage(SimulatedCluster cluster, long durationMillis) {

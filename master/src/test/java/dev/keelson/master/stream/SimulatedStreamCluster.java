@@ -9,6 +9,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
@@ -63,6 +64,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
       new ArrayList<>(List.of(StreamCheckpoint.getDefaultInstance()));
   private final long[] sinkOffsets = new long[SimulatedStreamWorker.PARTITION_COUNT];
   private StreamAction.DecideCheckpoint pendingDecision;
+  private StreamFailures failures = StreamFailures.getDefaultInstance();
   private int publishedCheckpointId;
   private long timeMillis;
   private long sequenceNumber;
@@ -169,7 +171,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
     StreamCoordinator restored = new StreamCoordinator(epoch + 1);
     restored.addJob(
         new StreamJobDefinition(
-            JOB_ID, plan, "jobs/job", log.get(checkpointId), checkpointId, true),
+            JOB_ID, plan, "jobs/job", log.get(checkpointId), checkpointId, true, failures),
         timeMillis);
     workers.stream()
         .filter(worker -> getStatus().workerIds().contains(worker.workerId))
@@ -216,7 +218,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   private void addJob(boolean isRecovered) {
     coordinator.addJob(
         new StreamJobDefinition(
-            JOB_ID, plan, "jobs/job", log.getLast(), publishedCheckpointId, isRecovered),
+            JOB_ID, plan, "jobs/job", log.getLast(), publishedCheckpointId, isRecovered, failures),
         timeMillis);
   }
 
@@ -234,6 +236,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
         case StreamAction.SendCommand(String workerId, StreamCommand command) ->
             sendCommand(workerId, command);
         case StreamAction.DecideCheckpoint decision -> startDecision(decision);
+        case StreamAction.LogFailures request -> failures = request.failures();
         case StreamAction.FailJob _, StreamAction.StopJob _ -> endAction = action;
       }
     }

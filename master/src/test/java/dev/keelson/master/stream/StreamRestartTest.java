@@ -89,6 +89,40 @@ final class StreamRestartTest {
   }
 
   @Test
+  void keepsCrashCountAcrossFailovers() {
+    cluster.workers.forEach(worker -> worker.restoreDelayMillis = 600_000);
+    for (int count = 0; count < 5; count++) {
+      cluster.killWorker(cluster.findBusyWorker(), 1_000);
+      cluster.runFor(2_000);
+      cluster.replaceLeader();
+      cluster.runFor(5_000);
+    }
+    assertFailure("WORKER_CRASHED");
+  }
+
+  @Test
+  void restoresNoCrashThatPrecedesProgress() {
+    for (int count = 0; count < 10; count++) {
+      cluster.killWorker(cluster.findBusyWorker(), 1_000);
+      cluster.runFor(10_000);
+      cluster.replaceLeader();
+      cluster.runFor(350);
+    }
+    assertRecovery();
+  }
+
+  @Test
+  void keepsErrorCountAcrossFailovers() {
+    for (int count = 0; count < 2; count++) {
+      cluster.findBusyWorker().failTasks(ErrorCode.FUNCTION_FAILED, "");
+      cluster.runFor(1_000);
+      cluster.replaceLeader();
+      cluster.runFor(5_000);
+    }
+    assertFailure("FUNCTION_FAILED");
+  }
+
+  @Test
   void survivesARackWhoseWorkersDieOneAfterAnother() {
     cluster = new SimulatedStreamCluster(1, 8, 1);
     List<SimulatedStreamWorker> rackWorkers = cluster.workers.subList(0, 6);

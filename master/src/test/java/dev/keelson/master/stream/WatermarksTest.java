@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,7 +140,9 @@ final class WatermarksTest {
         .putOptions(JobOptions.MAX_CLOCK_SKEW, clockSkew);
     plan.getStreamBuilder().getSettingsBuilder().setWatermarkResetMicros(700);
     checkpoint =
-        Watermarks.applyReset(new StreamJobDefinition("job", plan.build(), "", stored, 0, false));
+        Watermarks.applyReset(
+            new StreamJobDefinition(
+                "job", plan.build(), "", stored, 0, false, StreamFailures.getDefaultInstance()));
 
     assertThat(advanceWatermark(createReader("a0", null, false))).isEqualTo(expectedMicros);
   }

@@ -1,0 +1,108 @@
+package dev.keelson.master.scheduler;
+
+import dev.keelson.protocol.control.SchedulerDecision;
+import dev.keelson.protocol.control.TaskFailures;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Keeps the failure counts of one job's tasks in the log, so that a failover resets no limit. */
+final class FailureLog {
+  private final Set<ScheduledTask> changedTasks = new LinkedHashSet<>();
+  // The workers of an earlier leader's isolated attempts, until they report them.
+  private final Map<ScheduledTask, String> unreportedWorkerIds = new LinkedHashMap<>();
+  private boolean isDecisionDue;
+
+  /** Records a new failure of {@code task}, or the start or end of an isolated attempt. */
+  void recordChange(ScheduledTask task) {
+    changedTasks.add(task);
+    isDecisionDue = true;
+  }
+
+  /** A success needs no decision of its own, because a worker reports it to each new leader. */
+  void recordSuccess(ScheduledTask task) {
+    changedTasks.add(task);
+    unreportedWorkerIds.remove(task);
+  }
+
+  Optional<SchedulerDecision> pollDecision() {
+    if (!isDecisionDue) {
+      return Optional.empty();
+    }
+    SchedulerDecision.Builder decision = SchedulerDecision.newBuilder();
+    for (ScheduledTask task : changedTasks) {
+      TaskFailures.Entry.Builder entry =
+          decision
+              .getTaskFailuresBuilder()
+              .addEntriesBuilder()
+              .setStageId(task.stage.id)
+              .setGeneration(task.stage.key.getGeneration())
+              .setTaskIndex(task.index)
+              .setIsolatedWorkerId(
+                  task.attempts.stream()
+                      .filter(attempt -> attempt.isIsolated)
+                      .map(attempt -> attempt.worker.member.getWorkerId())
+                      .findFirst()
+                      .orElse(unreportedWorkerIds.getOrDefault(task, "")));
+      if (task.failures != null) {
+        entry
+            .setErrorCount(task.failures.errorCount)
+            .setCrashCount(task.failures.crashCount)
+            .setRequiresIsolation(task.failures.requiresIsolation);
+      }
+    }
+    changedTasks.clear();
+    isDecisionDue = false;
+    return Optional.of(decision.build());
+  }
+
+  /** Applies a decision of an earlier leader. */
+  void restoreFailures(ScheduledJob job, TaskFailures failures) {
+    for (TaskFailures.Entry entry : failures.getEntriesList()) {
+      ScheduledStage stage = job.findStage(entry.getStageId(), entry.getGeneration());
+      if (stage == null) {
+        continue;
+      }
+      ScheduledTask task = stage.tasks[entry.getTaskIndex()];
+      FailureHistory history = new FailureHistory();
+      history.errorCount = entry.getErrorCount();
+      history.crashCount = entry.getCrashCount();
+      history.requiresIsolation =
+          entry.getRequiresIsolation() || !entry.getIsolatedWorkerId().isEmpty();
+      task.failures =
+          history.errorCount + history.crashCount > 0 || history.requiresIsolation ? history : null;
+      if (entry.getIsolatedWorkerId().isEmpty()) {
+        unreportedWorkerIds.remove(task);
+      } else {
+        unreportedWorkerIds.put(task, entry.getIsolatedWorkerId());
+      }
+    }
+  }
+
+  boolean hasUnreportedAttempt(ScheduledTask task) {
+    return task.failures != null && unreportedWorkerIds.containsKey(task);
+  }
+
+  /** Records an attempt that a worker has reported in its registration. */
+  void recordReport(Attempt attempt) {
+    if (attempt.isProducer()
+        && unreportedWorkerIds.remove(attempt.task, attempt.worker.member.getWorkerId())) {
+      attempt.isIsolated = true;
+      attempt.worker.isolatedTask = attempt.task;
+      recordChange(attempt.task);
+    }
+  }
+
+  int countUnreportedAttempts() {
+    return unreportedWorkerIds.size();
+  }
+
+  List<ScheduledTask> removeUnreportedTasks() {
+    List<ScheduledTask> tasks = List.copyOf(unreportedWorkerIds.keySet());
+    unreportedWorkerIds.clear();
+    return tasks;
+  }
+}
