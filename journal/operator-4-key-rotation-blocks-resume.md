@@ -7,6 +7,7 @@
 **Cause.** The resume decrypted the predecessor's plan.
 
 **Fix.** A submission also stores its state description, which has no option or literal, without encryption. A job of an earlier release is
-matched by operator ids, unless only filters distinguish its operators. A job that must keep its previous plan still needs the old key.
+matched by operator ids, unless only filters distinguish its operators. A job that must keep its previous plan needs the old key, because that plan has literals that may be secret.
+The masters therefore also decrypt, and compare digests, with the keys in `previous-encryption.keys`. The resumed job is stored under the new key.
 
-**Test.** `ResumedStreamTest.resumesByDescriptionAfterKeyRotation`.
+**Test.** `ResumedStreamTest.resumesByDescriptionAfterKeyRotation`, `previousKeyDecryptsPlanAfterRotation` and `RequestDigestsTest`.

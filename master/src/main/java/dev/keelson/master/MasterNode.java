@@ -53,7 +53,8 @@ public final class MasterNode implements AutoCloseable {
       throws IOException {
     String nodeId = configuration.nodeId();
     String clusterId = configuration.credentials().clusterId();
-    EncryptionKey key = new EncryptionKey(configuration.encryptionKey());
+    EncryptionKey key =
+        new EncryptionKey(configuration.encryptionKey(), configuration.previousEncryptionKeys());
     ReplicatedState state = new ReplicatedState();
     ObjectStores stores = addResource(new ObjectStores());
     StorageVerifier storageVerifier =

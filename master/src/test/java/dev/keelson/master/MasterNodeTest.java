@@ -356,6 +356,7 @@ class MasterNodeTest {
             new ClusterCredentials.ClientTokens(
                 Optional.of("submitter-token"), Optional.of("viewer-token"))),
         encryptionKey,
+        List.of(),
         ObjectUris.toUri(directory.resolve("storage")),
         Map.of(),
         options);

@@ -234,6 +234,7 @@ class MasterRecoveryTest {
             credentials.findTlsFiles(),
             ClusterCredentials.ClientTokens.NONE),
         credentials.readEncryptionKey(),
+        credentials.readPreviousEncryptionKeys(),
         ObjectUris.toUri(cluster.getLocalCluster().getDirectory().resolve("storage")),
         Map.of(),
         Map.of());

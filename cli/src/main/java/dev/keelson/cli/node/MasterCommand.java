@@ -49,6 +49,7 @@ public final class MasterCommand extends NodeLauncher {
                 parseMasters(),
                 readCredentials(nodeAddress, restAddress),
                 getCredentialsDirectory().readEncryptionKey(),
+                getCredentialsDirectory().readPreviousEncryptionKeys(),
                 resolveStorageUri(),
                 readAllowedEnvironment(),
                 options));

@@ -25,6 +25,7 @@ public record CredentialsDirectory(Path path) {
   private static final String SUBMITTER_TOKEN_FILE = "submitter.token";
   private static final String VIEWER_TOKEN_FILE = "viewer.token";
   private static final String ENCRYPTION_KEY_FILE = "encryption.key";
+  private static final String PREVIOUS_KEYS_FILE = "previous-encryption.keys";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Creates the cluster id and the tokens that are missing, readable only by their owner. */
@@ -58,6 +59,17 @@ public record CredentialsDirectory(Path path) {
                 CommandException.createUsageError(
                     "%s has no %s; copy it from another master. If the masters have so far run without that file, copy %s to it"
                         .formatted(path, ENCRYPTION_KEY_FILE, NODE_TOKEN_FILE)));
+  }
+
+  /** Reads an optional file that has one key per line. */
+  public List<String> readPreviousEncryptionKeys() throws IOException {
+    Path file = path.resolve(PREVIOUS_KEYS_FILE);
+    return Files.exists(file)
+        ? Files.readAllLines(file).stream()
+            .filter(line -> !line.isBlank())
+            .map(line -> requireToken(line, "A line of " + file))
+            .toList()
+        : List.of();
   }
 
   public Optional<String> findSubmitterToken() throws IOException {

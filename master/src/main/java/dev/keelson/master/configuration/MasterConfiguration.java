@@ -15,6 +15,7 @@ import java.util.Map;
  * @param restBindAddress where it serves the REST API, the web UI, metrics and health checks
  * @param masters every master, including this one, with the address at which this one reaches it
  * @param encryptionKey the secret under which all masters store plans and table options
+ * @param previousEncryptionKeys the secrets that rotations have replaced
  * @param storageUri the cluster's directory in durable storage, {@code file://} or {@code s3://}
  * @param environment the variables that {@code ${env:NAME}} may read
  * @param options the settings in docs/configuration.md, by key
@@ -27,6 +28,7 @@ public record MasterConfiguration(
     List<RaftMember> masters,
     ClusterCredentials credentials,
     String encryptionKey,
+    List<String> previousEncryptionKeys,
     String storageUri,
     Map<String, String> environment,
     Map<String, String> options) {

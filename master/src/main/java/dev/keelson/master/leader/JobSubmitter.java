@@ -140,7 +140,7 @@ public final class JobSubmitter {
                     new RequestRefusedException(
                         Reason.NOT_FOUND,
                         "Job %s has left the history".formatted(request.resumeJobId())));
-    if (job.getSubmission().getRequestDigest() != digests.computeRequestDigest(request)) {
+    if (!digests.isSameRequest(request, job.getSubmission())) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "Request id '%s' belongs to job %s, which has another script or other options"

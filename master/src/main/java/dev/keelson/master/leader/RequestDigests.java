@@ -41,8 +41,21 @@ record RequestDigests(EncryptionKey key) {
     return computeRequestDigest(removeOptions(request, TUNING_OPTIONS).withResumeJobId(null));
   }
 
+  boolean isSameRequest(SubmitJobRequest request, Submission submission) {
+    return key.listKeys().stream()
+        .map(RequestDigests::new)
+        .anyMatch(
+            digests -> digests.computeRequestDigest(request) == submission.getRequestDigest());
+  }
+
   /** Returns whether {@code request} has the script and the variables of {@code submission}. */
   boolean hasSameScript(SubmitJobRequest request, Submission submission) {
+    return key.listKeys().stream()
+        .map(RequestDigests::new)
+        .anyMatch(digests -> digests.hasSameScriptDigest(request, submission));
+  }
+
+  private boolean hasSameScriptDigest(SubmitJobRequest request, Submission submission) {
     if (submission.getScriptDigest() != 0) {
       return submission.getScriptDigest() == computeScriptDigest(request);
     }

@@ -203,7 +203,7 @@ final class StreamAdmission {
             .toList())) {
       throw new RequestRefusedException(
           Reason.INVALID_STATE,
-          "Job %s may run a plan of f316c2a; resume it under the encryption.key that it was submitted with"
+          "Job %s may run a plan of f316c2a; add the encryption.key that it was submitted with to the masters' previous-encryption.keys"
               .formatted(predecessor.job().getJobId()));
     }
     try {

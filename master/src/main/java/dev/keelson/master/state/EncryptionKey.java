@@ -10,6 +10,8 @@ import dev.keelson.columnar.KeelsonException;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -26,10 +28,22 @@ public final class EncryptionKey {
 
   private final HashFunction hmac;
   private final SecretKeySpec cipherKey;
+  private final List<EncryptionKey> previousKeys;
 
   public EncryptionKey(String secret) {
+    this(secret, List.of());
+  }
+
+  /** {@code previousSecrets} only decrypt what was stored before a rotation. */
+  public EncryptionKey(String secret, List<String> previousSecrets) {
+    previousKeys = previousSecrets.stream().map(EncryptionKey::new).toList();
     hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
     cipherKey = new SecretKeySpec(computeDigest("cipher key", "").asBytes(), "AES");
+  }
+
+  /** Returns this key and the previous ones. */
+  public List<EncryptionKey> listKeys() {
+    return Stream.concat(Stream.of(this), previousKeys.stream()).toList();
   }
 
   /** Returns a digest from which {@code text} cannot be guessed without the key. */
@@ -56,6 +70,13 @@ public final class EncryptionKey {
       return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(ciphertext, NONCE_BYTES))
           .doFinal(ciphertext, NONCE_BYTES, ciphertext.length - NONCE_BYTES);
     } catch (AEADBadTagException e) {
+      for (EncryptionKey previous : previousKeys) {
+        try {
+          return previous.decryptBytes(ciphertext);
+        } catch (KeelsonException _) {
+          // Another previous key may match.
+        }
+      }
       throw new KeelsonException(
           ErrorCode.CORRUPT_DATA,
           "The job's plan was stored under another encryption.key than this master's",

@@ -18,7 +18,7 @@ final class OperatorIdMatcher {
       throws IncompatibleResumeException {
     if (!predecessor.isScriptUnchanged() && OperatorMatcher.dependsOnFilters(current)) {
       throw new IncompatibleResumeException(
-          "only their filters distinguish some of its operators or inputs, and the previous plan is unavailable. Resume once with the unchanged script, under the encryption.key that the job was submitted with");
+          "only their filters distinguish some of its operators or inputs, and the previous plan is unavailable. Resume once with the unchanged script. After a rotation of encryption.key, first add the old key to the masters' previous-encryption.keys");
     }
     List<String> storedIds = StatefulOperator.listIds(predecessor.checkpoint());
     List<String> newIds = StatefulOperator.listIds(plan);

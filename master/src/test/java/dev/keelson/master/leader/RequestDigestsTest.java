@@ -1,0 +1,29 @@
+package dev.keelson.master.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.protocol.log.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RequestDigestsTest {
+  @Test
+  void recognizesRequestAndScriptUnderPreviousKey() {
+    SubmitJobRequest request = SubmitJobRequest.forScript("SELECT 1");
+    SubmitJobRequest edited = SubmitJobRequest.forScript("SELECT 2");
+    RequestDigests old = new RequestDigests(new EncryptionKey("old"));
+    Submission submission =
+        Submission.newBuilder()
+            .setRequestDigest(old.computeRequestDigest(request))
+            .setScriptDigest(old.computeScriptDigest(request))
+            .build();
+    RequestDigests rotated = new RequestDigests(new EncryptionKey("new", List.of("old")));
+
+    assertThat(rotated.isSameRequest(request, submission)).isTrue();
+    assertThat(rotated.hasSameScript(request.withResumeJobId("job"), submission)).isTrue();
+    assertThat(rotated.isSameRequest(edited, submission)).isFalse();
+    assertThat(rotated.hasSameScript(edited, submission)).isFalse();
+  }
+}
