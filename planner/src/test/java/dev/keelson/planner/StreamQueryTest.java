@@ -25,9 +25,6 @@ final class StreamQueryTest {
   private static final int CHECKPOINT_COUNT = 14;
   private static final long SEED = Long.getLong("keelson.test.seed", 1);
 
-  /** With these sizes, every access evicts the memory table, and most merges are partial. */
-  private static final StoreSizes TINY_SIZES = new StoreSizes(1, 0);
-
   @TempDir Path directory;
 
   private record Input(String tableName, RowBatch rows) {}
@@ -42,7 +39,7 @@ final class StreamQueryTest {
   @CsvFileSource(resources = "/stream/prefix_queries.txt", delimiter = '|', quoteCharacter = '`')
   void commitsBatchResultWithEvictedAndPartlyMergedState(String primaryKey, String query)
       throws IOException {
-    checkPrefixes(primaryKey, query, TINY_SIZES);
+    checkPrefixes(primaryKey, query, StoreSizes.TINY);
   }
 
   private void checkPrefixes(String primaryKey, String query, StoreSizes sizes) throws IOException {
@@ -71,7 +68,7 @@ final class StreamQueryTest {
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "/stream/final_queries.txt", delimiter = '|', quoteCharacter = '`')
   void appendsEachRowOnceWithEvictedAndPartlyMergedState(String query) throws IOException {
-    checkFinalRows(query, TINY_SIZES, 3 * CHECKPOINT_COUNT);
+    checkFinalRows(query, StoreSizes.TINY, 3 * CHECKPOINT_COUNT);
   }
 
   private void checkFinalRows(String query, StoreSizes sizes, int checkpointCount)

@@ -9,6 +9,7 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.security.TlsCertificates;
+import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -144,6 +146,12 @@ public final class HistoryCheckCommand implements Callable<Integer> {
 
   @Option(names = "--tls", description = "Use TLS in the local cluster.")
   private boolean useTls;
+
+  @Option(
+      names = "--tiny-stores",
+      description =
+          "Make the local workers evict all stream state from memory, and merge its files in part.")
+  private boolean useTinyStores;
 
   @Option(
       names = "--drain",
@@ -294,12 +302,17 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       TlsCertificates.createCertificates(
           Files.createDirectories(directory.resolve("cluster/credentials")), List.of());
     }
+    Map<String, String> environment = new HashMap<>();
+    environment.put(KafkaBillingEndpoints.PASSWORD_VARIABLE, services.password());
+    if (useTinyStores) {
+      environment.put("JDK_JAVA_OPTIONS", "-D%s=true".formatted(StoreSizes.TINY_PROPERTY));
+    }
     return register(
         new ProcessCluster(
             directory.resolve("cluster"),
             ClusterSettings.create(3, workerCount).withWorkerSize(2, MemorySize.parse("768m")),
             ProxyNetwork.Scope.ALL_LINKS,
-            Map.of(KafkaBillingEndpoints.PASSWORD_VARIABLE, services.password())));
+            environment));
   }
 
   private <T extends AutoCloseable> T register(T resource) {

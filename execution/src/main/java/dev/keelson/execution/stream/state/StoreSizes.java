@@ -7,5 +7,15 @@ package dev.keelson.execution.stream.state;
  * @param maxMemoryBytes bounds the memory table, whose rehashing delays barriers
  */
 public record StoreSizes(long minRunBytes, long maxMemoryBytes) {
-  public static final StoreSizes DEFAULT = new StoreSizes(256 << 10, 512L << 20);
+  /**
+   * The system property with which the history check gives every store of a worker {@link #TINY}
+   * sizes.
+   */
+  public static final String TINY_PROPERTY = "keelson.test.tiny-stores";
+
+  /** Makes even the smallest state leave memory, and be merged in part. */
+  public static final StoreSizes TINY = new StoreSizes(1, 0);
+
+  public static final StoreSizes DEFAULT =
+      Boolean.getBoolean(TINY_PROPERTY) ? TINY : new StoreSizes(256 << 10, 512L << 20);
 }
