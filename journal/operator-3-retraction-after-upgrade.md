@@ -10,8 +10,9 @@
 job without a stored plan the first version of `DAYNAME` and the other renamed functions. If 272d3c3b took the last checkpoint, the job
 keeps that release's results. State that both releases have changed cannot be retracted exactly.
 
-The earlier results for years BC, the rounding of an interval quotient, `POWER` of special values and classes in `SIMILAR TO` are not
-restored.
+A comparison of both releases' kernels found further changes for unusual arguments: years BC, interval quotients, fractions of a month or a day,
+`POWER` of special values, `LOCATE` from position 0, long shifts, and classes in `SIMILAR TO`. `FirstReleaseKernels` restores all but the last, which
+is a plan rewrite. The kernels are selected at each deployment of the job or a successor. In the stored plan they would have prevented every edit of a script that groups by `YEAR`.
 
-**Test.** `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease` and
+**Test.** `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease`, `firstReleaseKernelsAcceptArgumentsThatNowFail` and
 `ResumedStreamTest.firstReleasePlanKeepsTheFunctionsOfItsLastCheckpoint`.

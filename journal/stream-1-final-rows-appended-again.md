@@ -13,8 +13,11 @@ it is emitted, so its older entry reappeared. Tests had such small state that ev
 Stored checkpoints may have uncovered rows. Discarding all rows up to the stored watermark would lose windows, because that watermark had
 not yet taken effect. A merged run keeps the key ranges of its inputs, so `UncoveredKeyCursor` finds the rows whose time a newer run once
 had and has lost. All other rows are valid. If a suspect row is final at the stored watermark, only the sink shows whether it was emitted:
-the job fails resumably until `stream.resume.last-final-time` is set. Rows that a watermark reset under an earlier release put after the
-watermark are not detected.
+the job fails resumably until `stream.resume.last-final-time` is set. If the job that wrote the checkpoint had `stream.watermark.reset-to`, that also applies to
+suspect rows after the watermark.
 
-**Test.** `KeyedStateStoreTest.partialMergeKeepsExpiredEntryThatHidesOlderValue`, `FinalRowRepairTest`, and the `StreamQueryTest` cases with
+After such a reset, the earlier release may have merged an uncovered row with later entries before the upgrade. The files then equal those of a valid row, and the
+checkpoint before the reset is deleted, so no repair is possible. That row is appended again, as that release would have done.
+
+**Test.** `KeyedStateStoreTest.partialMergeKeepsExpiredEntryThatHidesOlderValue`, `FinalRowRepairTest`, `UpgradeTest`, and the `StreamQueryTest` cases with
 evicted and partly merged state.

@@ -88,9 +88,9 @@ final class FinalizeOperator implements Operator {
     if (finalTimes.getCount() > 0 && !settings.hasLastFinalTimeMicros()) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
-          ("An earlier release wrote the checkpoint, and may already have appended some of its rows that are final from %s, up to the watermark %s."
+          ("An earlier release wrote the checkpoint, and may already have appended some of its rows that are final from %s on."
                   + " Resume the job with 'stream.resume.last-final-time' set to the end of the latest window in its sinks; see docs/streaming.md")
-              .formatted(formatTime(finalTimes.getMin()), formatTime(watermarkMicros)));
+              .formatted(formatTime(finalTimes.getMin())));
     }
   }
 

@@ -39,6 +39,13 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
                           "that job has neither a checkpoint nor a readable plan"))
               .getStartPositionsList());
     }
+    if (predecessor.hasOwnCheckpoint()
+        && predecessor
+            .plan()
+            .filter(previous -> previous.getStream().getSettings().hasWatermarkResetMicros())
+            .isPresent()) {
+      checkpoint.setMayFollowWatermarkReset(true);
+    }
     convertDayWatermark(plan, checkpoint);
     Map<String, String> newIdsByOldId = ResumeCompatibility.matchState(plan, predecessor);
     for (OperatorSnapshot store : predecessor.checkpoint().getOperatorsList()) {

@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.SqlVersions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,9 +31,16 @@ public final class StoredStreams {
   /** Returns the plan with the function definitions under which {@code checkpoint} was taken. */
   public static JobPlan upgradePlan(
       Submission submission, JobPlan plan, StreamCheckpoint checkpoint) {
-    return usesFirstReleaseFunctions(submission, checkpoint)
+    return isFromFirstRelease(submission) && usesFirstReleaseFunctions(submission, checkpoint)
         ? plan.toBuilder().setStream(FirstReleaseFunctions.rewritePlan(plan.getStream())).build()
         : plan;
+  }
+
+  /** Returns the plan that the tasks of {@code job} run. */
+  static StreamPlan createDeployedPlan(StreamJobDefinition job) {
+    return job.checkpoint().getUsesFirstReleaseFunctions()
+        ? FirstReleaseFunctions.selectKernels(job.plan().getStream())
+        : job.plan().getStream();
   }
 
   /**
@@ -40,7 +48,7 @@ public final class StoredStreams {
    */
   private static boolean usesFirstReleaseFunctions(
       Submission submission, StreamCheckpoint checkpoint) {
-    return isFromFirstRelease(submission)
+    return getSqlVersion(submission) == SqlVersions.FIRST_RELEASE
         && (checkpoint.getUsesFirstReleaseFunctions() || !checkpoint.hasRecordLimit());
   }
 
@@ -56,6 +64,10 @@ public final class StoredStreams {
         ChronoUnit.MICROS.between(
             Instant.EPOCH,
             now.plus(JobOptions.getMaxClockSkew(plan.getSettings().getOptionsMap())));
+    boolean mayFollowReset =
+        checkpoint.getMayFollowWatermarkReset()
+            || (plan.getStream().getSettings().hasWatermarkResetMicros()
+                && checkpoint.getEffectiveWatermarkMicros() <= clockMicros);
     StreamCheckpoint.Builder result =
         checkpoint.toBuilder()
             .setUsesFirstReleaseFunctions(usesFirstReleaseFunctions(submission, checkpoint));
@@ -63,6 +75,10 @@ public final class StoredStreams {
       StreamNode node = nodesByStoreId.get(store.getOperatorId());
       if (node != null && !store.hasTimes() && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
         store.setTimes(StateTimeTracker.estimateTimes(node, checkpoint, clockMicros));
+        if (mayFollowReset) {
+          // The watermark before the reset is unknown, and has emitted rows beyond the stored one.
+          store.getTimesBuilder().setUnverifiedWatermarkMicros(Long.MAX_VALUE);
+        }
       }
     }
     return result.build();

@@ -369,7 +369,7 @@ final class StreamJob {
             checkpoints
                 .createDeployment(id)
                 .setSettings(definition.plan().getSettings())
-                .setPlan(definition.plan().getStream())
+                .setPlan(StoredStreams.createDeployedPlan(definition))
                 .setPlacement(placement));
   }
 

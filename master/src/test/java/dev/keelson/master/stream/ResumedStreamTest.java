@@ -356,6 +356,19 @@ final class ResumedStreamTest {
   }
 
   @Test
+  void previousKeyDecryptsPlanAfterRotation() {
+    JobPlan plan = planScript(SUMS);
+    BlobStore old = new BlobStore(objectStore, "", new EncryptionKey("old"));
+    BlobStore rotated =
+        new BlobStore(objectStore, "", new EncryptionKey("new", List.of("other", "old")));
+
+    assertThat(rotated.readBlobIfDecryptable(old.writeEncryptedBlob("job", plan), JobPlan.parser()))
+        .contains(plan);
+    assertThat(old.readBlobIfDecryptable(rotated.writeEncryptedBlob("job", plan), JobPlan.parser()))
+        .isEmpty();
+  }
+
+  @Test
   void jobWithoutCheckpointPassesOnItsStartPositions() throws Exception {
     JobPlan.Builder plan = planScript(SUMS).toBuilder();
     SourcePositions start =
@@ -386,6 +399,9 @@ final class ResumedStreamTest {
           """)
   void refusesMatchByPositionIfFirstReleaseMayHaveStoredOtherColumns(
       String value, String expectedMessage) {
+    // This is the expected failure of known issue K9. Remove that from README.md once these scripts
+    // resume.
+
     String script = TABLES + "SELECT k, %s FROM events GROUP BY k".formatted(value);
 
     assertRefusal(script, createFirstReleasePredecessor(script), expectedMessage);
@@ -435,6 +451,84 @@ final class ResumedStreamTest {
             + "SELECT k, v FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1",
         createFirstReleasePredecessor(script),
         "is new");
+  }
+
+  @Test
+  void verifiesAllBufferedRowsAfterResetUnderEarlierRelease() throws Exception {
+    String resetting = "SET 'stream.watermark.reset-to' = '1970-01-01 00:00:00';" + DAILY;
+    Predecessor stopped = createPredecessor(resetting, false);
+    StreamCheckpoint.Builder checkpoint =
+        stopped.checkpoint().toBuilder().setEffectiveWatermarkMicros(100);
+    checkpoint.getExecutionBuilder().setJobId(stopped.job().getJobId());
+    StreamCheckpoint resumed =
+        resumeJob(DAILY, new Predecessor(stopped.job(), stopped.plan(), checkpoint.build(), false))
+            .checkpoint();
+
+    assertThat(getUnverifiedMicros(DAILY, checkpoint.build())).isEqualTo(100);
+    assertThat(getUnverifiedMicros(resetting, checkpoint.build())).isEqualTo(Long.MAX_VALUE);
+    assertThat(getUnverifiedMicros(DAILY, resumed)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private long getUnverifiedMicros(String script, StreamCheckpoint checkpoint) {
+    return StoredStreams.upgradeCheckpoint(
+            Submission.getDefaultInstance(),
+            planScript(script),
+            checkpoint,
+            Instant.ofEpochSecond(1))
+        .getOperatorsList()
+        .getLast()
+        .getTimes()
+        .getUnverifiedWatermarkMicros();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, false, true", "-1, true, false", "0, false, false", "1, false, false"})
+  void successorKeepsKernelsOfFirstReleaseUnlessSecondHasRunIt(
+      int sqlVersion, boolean hasRecordLimit, boolean expectsFirstRelease) {
+    JobPlan plan = planScript(TABLES + "SELECT k, SUM(YEAR(t)) FROM events GROUP BY k");
+    Submission submission =
+        Submission.newBuilder().setScriptDigest(1).setSqlVersion(sqlVersion).build();
+    StreamCheckpoint.Builder stored = StreamCheckpoint.newBuilder();
+    StreamCheckpoint checkpoint =
+        StoredStreams.upgradeCheckpoint(
+            submission,
+            plan,
+            (hasRecordLimit ? stored.setRecordLimit(1) : stored).build(),
+            Instant.EPOCH);
+    StreamPlan deployed =
+        StoredStreams.createDeployedPlan(
+            new StreamJobDefinition("job", plan, "", checkpoint, 0, false));
+
+    assertThat(deployed.toString().contains("sql_version: -1")).isEqualTo(expectsFirstRelease);
+  }
+
+  @Test
+  void eachScanOfRetainedTableGetsSplitsForItsOwnFilter() throws Exception {
+    for (String zone : List.of("a", "b", "c")) {
+      Files.writeString(
+          Files.createDirectories(directory.resolve("zones/zone=" + zone)).resolve("rows"),
+          "{\"k\":1}");
+    }
+    String script =
+        "CREATE TABLE zones (k INT, zone VARCHAR) PARTITIONED BY (zone) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'zones');"
+            + TABLES.replace("tables' = 'rates'", "tables' = 'zones'")
+            + """
+   SELECT 1, SUM(n) FROM (SELECT k, COUNT(*) AS n FROM events JOIN zones USING (k) WHERE zone = '%s' GROUP BY k)
+   JOIN zones USING (k) WHERE zone = 'a'""";
+
+    Predecessor predecessor = createPredecessor(script.formatted("b"), false);
+
+    assertThat(resumeJob(script.formatted("b"), predecessor).plan())
+        .isEqualTo(predecessor.plan().orElseThrow().getStream());
+    assertRefusal(script.formatted("c"), predecessor, "other columns or filters");
+    assertThat(
+            resumeJob(
+                    "SET 'stream.resume.reload-tables' = 'unchanged';" + script.formatted("c"),
+                    predecessor)
+                .plan()
+                .toString())
+        .contains("zone=a", "zone=c")
+        .doesNotContain("zone=b");
   }
 
   @Test

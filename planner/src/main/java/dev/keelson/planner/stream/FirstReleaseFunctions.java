@@ -1,5 +1,6 @@
 package dev.keelson.planner.stream;
 
+import dev.keelson.execution.expression.function.FirstReleaseKernels;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
@@ -9,9 +10,11 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -24,12 +27,28 @@ public final class FirstReleaseFunctions {
   private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?i)(?<!Y)YY(?!Y)");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:[a-z]+:]");
 
-  private FirstReleaseFunctions() {}
+  private final UnaryOperator<Expression> callRewriter;
+
+  private FirstReleaseFunctions(UnaryOperator<Expression> callRewriter) {
+    this.callRewriter = callRewriter;
+  }
 
   /**
    * {@code plan} may come from any release. Calls whose results have not changed stay as they are.
    */
   public static StreamPlan rewritePlan(StreamPlan plan) {
+    return new FirstReleaseFunctions(FirstReleaseFunctions::rewriteCall).rewriteStages(plan);
+  }
+
+  /**
+   * Makes {@code plan} use the {@link FirstReleaseKernels}. The result is never stored, so those
+   * calls do not prevent an edit of the script.
+   */
+  public static StreamPlan selectKernels(StreamPlan plan) {
+    return new FirstReleaseFunctions(FirstReleaseFunctions::selectKernel).rewriteStages(plan);
+  }
+
+  private StreamPlan rewriteStages(StreamPlan plan) {
     StreamPlan.Builder result = plan.toBuilder();
     result
         .getStagesBuilderList()
@@ -37,15 +56,13 @@ public final class FirstReleaseFunctions {
     return result.build();
   }
 
-  private static Fragment rewriteFragment(Fragment fragment) {
+  private Fragment rewriteFragment(Fragment fragment) {
     Fragment.Builder result = fragment.toBuilder();
     for (PlanNode.Builder node : result.getNodesBuilderList()) {
       if (node.hasProject()) {
         rewriteProjection(node.getProjectBuilder());
       } else if (node.hasExpand()) {
-        node.getExpandBuilder()
-            .getProjectionsBuilderList()
-            .forEach(FirstReleaseFunctions::rewriteProjection);
+        node.getExpandBuilder().getProjectionsBuilderList().forEach(this::rewriteProjection);
       } else if (node.getJoin().hasResidualCondition()) {
         node.getJoinBuilder()
             .setResidualCondition(rewriteExpression(node.getJoin().getResidualCondition()));
@@ -58,7 +75,7 @@ public final class FirstReleaseFunctions {
     return result.build();
   }
 
-  private static void rewriteProjection(ProjectNode.Builder project) {
+  private void rewriteProjection(ProjectNode.Builder project) {
     if (project.hasCondition()) {
       project.setCondition(rewriteExpression(project.getCondition()));
     }
@@ -67,15 +84,23 @@ public final class FirstReleaseFunctions {
     }
   }
 
-  private static Expression rewriteExpression(Expression expression) {
+  private Expression rewriteExpression(Expression expression) {
     if (!expression.hasCall()) {
       return expression;
     }
-    Expression call =
-        Expressions.mapArguments(expression, FirstReleaseFunctions::rewriteExpression);
-    if (!call.getCall().getClassName().isEmpty()) {
-      return call;
-    }
+    Expression call = Expressions.mapArguments(expression, this::rewriteExpression);
+    return call.getCall().getClassName().isEmpty() ? callRewriter.apply(call) : call;
+  }
+
+  private static Expression selectKernel(Expression call) {
+    return FirstReleaseKernels.hasKernel(BuiltInScalar.getFunction(call.getCall()))
+        ? call.toBuilder()
+            .setCall(call.getCall().toBuilder().setSqlVersion(SqlVersions.FIRST_RELEASE))
+            .build()
+        : call;
+  }
+
+  private static Expression rewriteCall(Expression call) {
     // A plan name without a version suffix is the function's first definition.
     String name = call.getCall().getFunctionName().replaceFirst("_v[2-9]$", "");
     List<Expression> arguments = new ArrayList<>(Expressions.getArguments(call));
@@ -90,8 +115,9 @@ public final class FirstReleaseFunctions {
       arguments
           .subList(0, 3)
           .replaceAll(value -> Expressions.createCast(value, Expressions.DOUBLE));
-    } else if (name.matches("regexp.*|rlike") && mayHaveToken(arguments, POSIX_CLASS)) {
-      // With an escaped colon, a class such as [:digit:] is again the set of its characters.
+    } else if (name.matches("regexp.*|rlike|similar to") && mayHaveToken(arguments, POSIX_CLASS)) {
+      // With an escaped or doubled colon, a class such as [:digit:] is again the set of its
+      // characters.
       arguments.set(
           1,
           Expressions.createCall(
@@ -99,7 +125,7 @@ public final class FirstReleaseFunctions {
               Expressions.VARCHAR,
               arguments.get(1),
               Expressions.createString("[:"),
-              Expressions.createString("[\\:")));
+              Expressions.createString(name.equals("similar to") ? "[::" : "[\\:")));
     }
     return call.toBuilder()
         .setCall(

@@ -62,6 +62,38 @@ final class FinalRowRepairTest {
     assertThat(emitRows(writeCheckpoint(false), StreamSettings.newBuilder())).containsExactly(2L);
   }
 
+  @Test
+  void discardsEmittedRowBeyondResetWatermark() {
+    StreamCheckpoint.Builder checkpoint = writeCheckpoint(true).setEffectiveWatermarkMicros(0);
+    checkpoint
+        .getOperatorsBuilder(0)
+        .getTimesBuilder()
+        .setUnverifiedWatermarkMicros(Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> emitRows(checkpoint, StreamSettings.newBuilder()))
+        .hasMessageContaining("stream.resume.last-final-time");
+    assertThat(emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(1)))
+        .containsExactly(2L);
+  }
+
+  /**
+   * An expected failure. A full merge leaves a run like the older one, in which the emitted time 1
+   * is a valid entry.
+   */
+  @Test
+  void knownIssueRepeatsRowThatFullMergeKeptAfterReset() {
+    StreamCheckpoint.Builder checkpoint = writeCheckpoint(true);
+    checkpoint
+        .getOperatorsBuilder(0)
+        .removeFiles(1)
+        .getTimesBuilder()
+        .setUnverifiedWatermarkMicros(Long.MAX_VALUE);
+
+    assertThat(emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(1)))
+        .as("known issue stream-1; remove it from README.md if time 1 is absent")
+        .containsExactlyInAnyOrder(1L, 2L);
+  }
+
   /** The older run has the times 1 and 2. The newer one deletes 1 and adds 3. */
   private StreamCheckpoint.Builder writeCheckpoint(boolean dropsTombstones) {
     StreamCheckpoint.Builder checkpoint = StreamCheckpoint.newBuilder();
