@@ -8,4 +8,7 @@
 
 **Fix.** `S3ResponseVerifier` retries a 400 or 404 response without a complete error document.
 
-**Test.** `S3ServerFaultsTest.retriesIncompleteNotFoundResponse`.
+The same assignment by name followed if another job created the Delta table between submission and commit. The plan now marks such a sink,
+and its first commit fails with `SINK_CONFLICT` unless the columns have the same order.
+
+**Test.** `S3ServerFaultsTest.retriesIncompleteNotFoundResponse` and `DeltaSinkPlanningTest.refusesPositionalInsertIntoTableCreatedWithOtherColumnOrder`.

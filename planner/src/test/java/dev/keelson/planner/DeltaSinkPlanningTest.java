@@ -225,6 +225,18 @@ class DeltaSinkPlanningTest {
   }
 
   @Test
+  void refusesPositionalInsertIntoTableCreatedWithOtherColumnOrder() {
+    String prefix = "CREATE TABLE u WITH ('connector' = 'delta', 'path' = 'u'); INSERT INTO u ";
+    List<List<Object>> rows = List.of(List.of("x", "y"));
+    SinkDefinition first = planSink(prefix + "SELECT 'x' AS a, 'y' AS b");
+    SinkDefinition reordered = planSink(prefix + "SELECT 'x' AS b, 'y' AS a");
+    SinkDefinition named = planSink(prefix + "(b, a) VALUES ('x', 'y')");
+    List.of(first, first, named).forEach(sink -> commitRows(sink, rows));
+
+    assertThatThrownBy(() -> commitRows(reordered, rows)).hasMessageContaining("[a, b]");
+  }
+
+  @Test
   void writesColumnsInLetterCaseOfTable() {
     SinkDefinition sink =
         planSink(

@@ -58,7 +58,8 @@ public final class DeltaConnector implements Connector {
             new ColumnConstraints(table.toBuilder().clearNotNullColumns().build()),
             options.retention,
             sink.getReadSet(),
-            options.skipsLostFiles));
+            options.skipsLostFiles,
+            sink.getHasQueryColumnNames()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

@@ -117,6 +117,10 @@ class TextVariantsTest {
     assertThat(readText("1.csv", "id;weight, kg\n1;2\n", List.of(), HEADER)).isEqualTo("[[1, 2]]");
     assertThat(readText("1.csv", "sep=;\nid;depot\n1;HH\n", List.of(), HEADER))
         .isEqualTo("[[1, HH]]");
+    for (String hint : List.of("'sep=;'", "sep=;;")) {
+      assertThat(readText("1.csv", hint + "\nid;depot\n1;HH\n", List.of(), HEADER))
+          .isEqualTo("[[1, HH]]");
+    }
     assertThat(readText("1.csv", "id,a|b|c\n1,x\n", List.of(), HEADER)).isEqualTo("[[1, x]]");
     assertRefusal("csv.field-delimiter", "1.csv", "id;weight, kg\n1;2,5\n", List.of(), HEADER);
   }

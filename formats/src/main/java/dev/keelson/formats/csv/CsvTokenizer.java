@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +26,10 @@ import java.util.stream.IntStream;
  */
 final class CsvTokenizer {
   private static final int INCOMPLETE = -1;
-  private static final String DELIMITER_HINT = "sep=";
+
+  /** An exporter may quote the line, or pad it with empty fields. */
+  private static final Pattern DELIMITER_HINT =
+      Pattern.compile("(?i)([\"']?)sep=(\\p{ASCII})\\1\\2*");
 
   private final CsvDialect dialect;
   private final TextInput input;
@@ -111,11 +116,9 @@ final class CsvTokenizer {
   /** Returns the delimiter that the record names, if it is a line such as Excel's {@code sep=;}. */
   OptionalInt findDelimiterHint() {
     int length = fieldStarts[fieldCount] - 1 - fieldStarts[0];
-    return length == DELIMITER_HINT.length() + 1
-            && new String(input.getBuffer(), fieldStarts[0], length - 1, UTF_8)
-                .equalsIgnoreCase(DELIMITER_HINT)
-        ? OptionalInt.of(input.getBuffer()[fieldStarts[0] + length - 1])
-        : OptionalInt.empty();
+    Matcher hint =
+        DELIMITER_HINT.matcher(new String(input.getBuffer(), fieldStarts[0], length, UTF_8));
+    return hint.matches() ? OptionalInt.of(hint.group(2).charAt(0)) : OptionalInt.empty();
   }
 
   /** Returns whether the record has several fields, all of them empty. */

@@ -84,6 +84,10 @@ final class JobOutputs {
     SinkDefinition declaration =
         SinkDefinition.newBuilder()
             .setMode(mode)
+            .setHasQueryColumnNames(
+                table.getColumnsCount() == 0
+                    && columnNames.isEmpty()
+                    && (mode == Mode.APPEND || mode == Mode.OVERWRITE))
             .addAllOmittedColumns(
                 mode == Mode.APPEND ? listOmittedColumns(table, allNames, columnNames) : List.of())
             .setTable(

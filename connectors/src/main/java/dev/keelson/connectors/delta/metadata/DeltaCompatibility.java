@@ -10,6 +10,7 @@ import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -133,6 +134,21 @@ public final class DeltaCompatibility {
             type.precision(),
             type.scale(),
             renameFields(type.fields(), stored.type().fields())));
+  }
+
+  /**
+   * Throws unless matching the columns of {@code layout} by name equals matching them by position.
+   */
+  public static void checkColumnOrder(DeltaSnapshot snapshot, TableLayout layout) {
+    List<String> tableNames =
+        Lists.transform(DeltaSchema.decodeColumns(snapshot.getSchema()), Field::name);
+    List<String> names = Lists.transform(layout.columns(), Field::name);
+    if (Collections.indexOfSubList(tableNames, names) != 0) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "Delta table %s was created after the job's submission with the columns %s, but the job's query has %s; submit the job again"
+              .formatted(snapshot.getTableUri(), tableNames, names));
+    }
   }
 
   public static boolean hasSameLayout(DeltaSnapshot snapshot, TableLayout layout) {

@@ -26,7 +26,8 @@ public record DeltaTarget(
     ColumnConstraints lengths,
     DeltaRetention retention,
     ReadSet readSet,
-    boolean skipsLostFiles) {
+    boolean skipsLostFiles,
+    boolean hasQueryColumnNames) {
 
   private static final String REWRITE_PIN_SUFFIX = "#rewrite";
 

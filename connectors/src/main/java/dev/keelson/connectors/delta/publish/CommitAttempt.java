@@ -236,6 +236,9 @@ final class CommitAttempt implements AutoCloseable {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT, tableName + " has delta.appendOnly set and refuses " + mode);
     }
+    if (target.hasQueryColumnNames() && commit.sequenceNumber() <= 1 && !definesSchema()) {
+      DeltaCompatibility.checkColumnOrder(snapshot, target.layout());
+    }
     FencingChecks.checkStreamOwner(
         commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);
   }

@@ -53,6 +53,7 @@ class LateFileCleanerTest {
             new ColumnConstraints(table),
             DeltaRetention.parseOptions(options),
             ReadSet.getDefaultInstance(),
+            false,
             false);
     SinkCommit lastCommit = stageCommit(target, 2, "e2-x1-t0");
     SinkCommit nextCommit = stageCommit(target, 3, "e2-x1-t1");
