@@ -17,6 +17,7 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Fragment;
@@ -497,7 +498,8 @@ final class ResumedStreamTest {
             Instant.EPOCH);
     StreamPlan deployed =
         StoredStreams.createDeployedPlan(
-            new StreamJobDefinition("job", plan, "", checkpoint, 0, false));
+            new StreamJobDefinition(
+                "job", plan, "", checkpoint, 0, false, StreamFailures.getDefaultInstance()));
 
     assertThat(deployed.toString().contains("sql_version: -1")).isEqualTo(expectsFirstRelease);
   }
