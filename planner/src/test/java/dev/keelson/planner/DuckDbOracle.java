@@ -23,10 +23,14 @@ final class DuckDbOracle implements AutoCloseable {
   private static final int FILES_PER_TABLE = 3;
   private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
-  /**
-   * Applies only if a value is floating-point, as DuckDB's quotients and averages of decimals are.
-   */
-  private static final double TOLERANCE = 1e-6;
+  /** DuckDB adds floating-point numbers in an arbitrary order, and divides decimals as doubles. */
+  private static final double RELATIVE_TOLERANCE = 1e-12;
+
+  /** Covers the cancellation in DuckDB's sums whose exact value is near zero. */
+  private static final double ABSOLUTE_TOLERANCE = 1e-12;
+
+  /** No DECIMAL with fewer fractional digits is a rounded average or quotient. */
+  private static final int MIN_ROUNDED_SCALE = 6;
 
   private final Connection connection;
   private final Path directory;
@@ -144,14 +148,26 @@ final class DuckDbOracle implements AutoCloseable {
       return leftNumber.compareTo(rightNumber);
     }
     if (left instanceof Number leftNumber && right instanceof Number rightNumber) {
-      double difference = leftNumber.doubleValue() - rightNumber.doubleValue();
-      double tolerance = Math.max(TOLERANCE, Math.abs(leftNumber.doubleValue()) * 1e-13);
-      return Math.abs(difference) <= tolerance ? 0 : (int) Math.signum(difference);
+      return left instanceof BigDecimal
+          ? compareWithDouble(leftNumber, rightNumber.doubleValue())
+          : -compareWithDouble(rightNumber, leftNumber.doubleValue());
     }
     if (left instanceof Number || right instanceof Number) {
       return left instanceof Number ? -1 : 1;
     }
     return left.toString().compareTo(right.toString());
+  }
+
+  private static int compareWithDouble(Number number, double other) {
+    double tolerance = Math.max(ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE * Math.abs(other));
+    if (number instanceof BigDecimal decimal) {
+      if (decimal.scale() <= 0) {
+        return decimal.compareTo(new BigDecimal(other));
+      }
+      tolerance += decimal.scale() >= MIN_ROUNDED_SCALE ? decimal.ulp().doubleValue() / 2 : 0;
+    }
+    double difference = number.doubleValue() - other;
+    return Math.abs(difference) <= tolerance ? 0 : (int) Math.signum(difference);
   }
 
   @Override

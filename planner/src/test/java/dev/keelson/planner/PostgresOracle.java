@@ -30,11 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class PostgresOracle implements AutoCloseable {
   private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
-  /** The engines choose different scales for a DECIMAL quotient. */
-  private static final Pattern QUOTIENT = Pattern.compile("/|AVG\\(");
+  private static final int MIN_QUOTIENT_SCALE = 16;
+  private static final int MIN_AVERAGE_SCALE = 6;
+  private static final int MIN_POSTGRES_QUOTIENT_PRECISION = 16;
 
-  private static final int MIN_QUOTIENT_SCALE = 6;
-  private static final double FLOAT_RELATIVE_TOLERANCE = 1e-12;
+  /** The engines use different libraries for transcendental functions. */
+  private static final int MAX_ULP_COUNT = 2;
 
   enum Verdict {
     SAME_ROWS,
@@ -99,7 +100,11 @@ final class PostgresOracle implements AutoCloseable {
 
   /** Row order counts only if {@code query} ends with ORDER BY. */
   Comparison compareQuery(String query) {
-    Outcome actual = runOnKeelson(query);
+    return compareOutcome(runOnKeelson(query), query);
+  }
+
+  /** Compares {@code actual} with the outcome of {@code query} on PostgreSQL. */
+  Comparison compareOutcome(Outcome actual, String query) {
     Outcome expected = runOnPostgres(query);
     return new Comparison(query, findVerdict(query, actual, expected), actual, expected);
   }
@@ -118,8 +123,11 @@ final class PostgresOracle implements AutoCloseable {
           ? Verdict.ONLY_POSTGRES_FAILS
           : Verdict.ONLY_POSTGRES_REFUSES;
     }
-    boolean hasQuotient = QUOTIENT.matcher(query).find();
-    Comparator<Object> order = (left, right) -> compareValues(left, right, hasQuotient);
+    int minRoundedScale =
+        query.contains("AVG(")
+            ? MIN_AVERAGE_SCALE
+            : query.contains("/") ? MIN_QUOTIENT_SCALE : Integer.MAX_VALUE;
+    Comparator<Object> order = (left, right) -> compareValues(left, right, minRoundedScale);
     List<List<Object>> actualRows = new ArrayList<>(actual.rows());
     List<List<Object>> expectedRows = new ArrayList<>(expected.rows());
     if (!OUTERMOST_ORDER_BY.matcher(query).find()) {
@@ -214,13 +222,13 @@ final class PostgresOracle implements AutoCloseable {
   }
 
   private static int compareValues(
-      @Nullable Object left, @Nullable Object right, boolean hasQuotient) {
+      @Nullable Object left, @Nullable Object right, int minRoundedScale) {
     if (left == null || right == null) {
       return Boolean.compare(left == null, right == null);
     }
     if (left instanceof List<?> leftList && right instanceof List<?> rightList) {
       for (int index = 0; index < Math.min(leftList.size(), rightList.size()); index++) {
-        int order = compareValues(leftList.get(index), rightList.get(index), hasQuotient);
+        int order = compareValues(leftList.get(index), rightList.get(index), minRoundedScale);
         if (order != 0) {
           return order;
         }
@@ -228,7 +236,7 @@ final class PostgresOracle implements AutoCloseable {
       return leftList.size() - rightList.size();
     }
     return left instanceof Number leftNumber && right instanceof Number rightNumber
-        ? compareNumbers(leftNumber, rightNumber, hasQuotient)
+        ? compareNumbers(leftNumber, rightNumber, minRoundedScale)
         : formatValue(left).compareTo(formatValue(right));
   }
 
@@ -239,25 +247,35 @@ final class PostgresOracle implements AutoCloseable {
             : value);
   }
 
-  private static int compareNumbers(Number left, Number right, boolean hasQuotient) {
-    if (left instanceof Float || right instanceof Float) {
+  /**
+   * Compares Keelson's number with PostgreSQL's. A DECIMAL may be rounded only if it has at least
+   * {@code minRoundedScale} fractional digits.
+   */
+  private static int compareNumbers(Number actual, Number expected, int minRoundedScale) {
+    if (expected instanceof Float) {
       // Adding zero turns -0.0 into 0.0.
-      return Float.compare(left.floatValue() + 0f, right.floatValue() + 0f);
+      return Float.compare(actual.floatValue() + 0f, expected.floatValue() + 0f);
     }
-    if (left instanceof Double || right instanceof Double) {
-      double difference = Math.abs(left.doubleValue() - right.doubleValue());
-      return difference < FLOAT_RELATIVE_TOLERANCE * Math.abs(left.doubleValue())
+    if (actual instanceof Double || actual instanceof Float || expected instanceof Double) {
+      double difference = Math.abs(actual.doubleValue() - expected.doubleValue());
+      return actual instanceof Double
+              && Double.isFinite(difference)
+              && difference <= MAX_ULP_COUNT * Math.ulp(expected.doubleValue())
           ? 0
-          : Double.compare(left.doubleValue() + 0d, right.doubleValue() + 0d);
+          : Double.compare(actual.doubleValue() + 0d, expected.doubleValue() + 0d);
     }
-    BigDecimal leftDecimal = new BigDecimal(left.toString());
-    BigDecimal rightDecimal = new BigDecimal(right.toString());
-    int scale = Math.min(leftDecimal.scale(), rightDecimal.scale());
-    return hasQuotient && Math.max(leftDecimal.scale(), rightDecimal.scale()) >= MIN_QUOTIENT_SCALE
-        ? leftDecimal
-            .setScale(scale, RoundingMode.HALF_UP)
-            .compareTo(rightDecimal.setScale(scale, RoundingMode.HALF_UP))
-        : leftDecimal.compareTo(rightDecimal);
+    BigDecimal actualDecimal = new BigDecimal(actual.toString());
+    BigDecimal expectedDecimal = new BigDecimal(expected.toString());
+    if (actualDecimal.scale() < minRoundedScale) {
+      return actualDecimal.compareTo(expectedDecimal);
+    }
+    int scale =
+        expectedDecimal.precision() >= MIN_POSTGRES_QUOTIENT_PRECISION
+            ? Math.min(actualDecimal.scale(), expectedDecimal.scale())
+            : actualDecimal.scale();
+    return actualDecimal
+        .setScale(scale, RoundingMode.HALF_UP)
+        .compareTo(expectedDecimal.setScale(scale, RoundingMode.HALF_UP));
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,11 +32,15 @@ import picocli.CommandLine.Option;
     description =
         "Times queries on the TPC-H or TPC-DS tables on a running cluster, DuckDB and Spark alternately, and compares their rows.")
 public final class QueryBenchmark implements Callable<Integer> {
-  /** DuckDB averages and divides decimals as doubles; the others round them to six digits. */
+  /**
+   * DuckDB averages and divides decimals as doubles; the others round them to six or more digits.
+   */
   private static final double ABSOLUTE_TOLERANCE = 1e-6;
 
   /** DuckDB and Spark add doubles in an arbitrary order. */
   private static final double RELATIVE_TOLERANCE = 1e-11;
+
+  private static final Pattern INTEGER = Pattern.compile("-?\\d+");
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -180,22 +185,29 @@ public final class QueryBenchmark implements Callable<Integer> {
     output.println();
   }
 
+  /** Compares integers and text exactly, and other numbers within the tolerances. */
+  static boolean isSameValue(String value, String peerValue) {
+    Double number = Doubles.tryParse(value);
+    Double peerNumber = Doubles.tryParse(peerValue);
+    if (number == null
+        || peerNumber == null
+        || !Double.isFinite(number)
+        || (INTEGER.matcher(value).matches() && INTEGER.matcher(peerValue).matches())) {
+      return value.equals(peerValue);
+    }
+    return Math.abs(number - peerNumber)
+        <= Math.max(ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE * Math.abs(number));
+  }
+
   private void requireSameValues(
       BenchmarkQuery query, QueryEngine peer, List<String> values, List<String> peerValues) {
-    // TPC-DS multiplies rounded quotients by 100.
-    double absoluteTolerance = tpcdsJar == null ? ABSOLUTE_TOLERANCE : 100 * ABSOLUTE_TOLERANCE;
     if (values.size() != peerValues.size()) {
       throw new IllegalStateException(
           "Query %s gives %d values; %s gives %d"
               .formatted(query.name(), values.size(), peer.getName(), peerValues.size()));
     }
     for (int index = 0; index < values.size(); index++) {
-      Double number = Doubles.tryParse(values.get(index));
-      Double peerNumber = Doubles.tryParse(peerValues.get(index));
-      if ((number == null || peerNumber == null)
-          ? !values.get(index).equals(peerValues.get(index))
-          : Math.abs(number - peerNumber)
-              > Math.max(absoluteTolerance, RELATIVE_TOLERANCE * Math.abs(number))) {
+      if (!isSameValue(values.get(index), peerValues.get(index))) {
         throw new IllegalStateException(
             "Value %d of query %s is %s; %s gives %s"
                 .formatted(
