@@ -5,8 +5,10 @@
   `WHERE n > 0`.
 - **Cause:** A correlated subquery was computed for the parameters of all outer rows.
 - **Fix:** If a subquery can fail, its domain has only the rows that pass the enclosing CASE, AND, OR and COALESCE operands,
-  and the filters that are later pushed to the outer rows. An uncorrelated subquery is still computed once in any case. A
-  subquery in the condition of an outer join is guarded only by operands that read its own input and have no
-  subquery. `system-tests/known-issues` shows both remaining cases. A stream job of an earlier release
+  and the filters that are later pushed to the outer rows. In a batch job, the fallible operators of a guarded uncorrelated
+  subquery get no rows unless an outer row passes the guard, and an outer join with a fallible subquery becomes an inner join and anti joins.
+  Cost: the outer rows of such a query have a second consumer. A stream job of an earlier release
   keeps the earlier behavior through its SQL version (`InitialSqlVersionTest`).
+- **Remaining:** An uncorrelated subquery outside a conditional operand runs even without outer rows. The same guard would store the outer
+  table of every `day = (SELECT MAX(CAST(...)))`, and disable its runtime filter. Stream jobs lack both batch rewrites, which would add state.
 - **Test:** `QueryStructureTest`.

@@ -48,3 +48,9 @@ SELECT c.id, r.id FROM customers c SEMI JOIN orders o ON o.customer_id = c.id AN
 SELECT c.id, r.name FROM regions r RIGHT JOIN customers c ON r.id = c.region_id AND c.id NOT IN (SELECT id * 2 FROM orders)
 -- DuckDB:
 SELECT c.id, r.name FROM regions r RIGHT JOIN customers c ON r.id = c.region_id AND (c.id % 2 = 1 OR c.id = 0);
+SELECT id, CASE WHEN id < 0 THEN (SELECT SUM(10 / quantity) FROM orders) WHEN id % 7 = 3 THEN (SELECT SUM(100 / (quantity + 2)) FROM orders) END FROM customers WHERE id > 2
+-- DuckDB:
+SELECT id, CASE WHEN id % 7 = 3 THEN (SELECT SUM(100 / (quantity + 2)) FROM orders) END FROM customers WHERE id > 2;
+SELECT c.name, r.name FROM customers c FULL JOIN regions r ON r.id = c.region_id AND r.name <> 'north' AND r.id < (SELECT MAX(id) / c.region_id FROM regions)
+-- DuckDB:
+SELECT c.name, r.name FROM customers c FULL JOIN regions r ON r.id = c.region_id AND r.name <> 'north' AND r.id < 7 / c.region_id;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares precedence, name resolution, joins, subqueries, grouping and windows with PostgreSQL.
@@ -73,14 +74,16 @@ class QueryStructureTest {
   }
 
   /** A comparison of each row that has a NULL with all other rows has 10 billion pairs here. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"", "id / 1000000, id / 2000000, "})
   @Timeout(120)
-  void joinsRowsWithNullsOnTheirOtherFields() {
+  void joinsRowsWithNullsOnTheirOtherFields(String equalFields) {
     String script =
         """
  CREATE TABLE r WITH ('connector' = 'range', 'end' = '100000');
  CREATE VIEW v AS SELECT id, IF(id % 2 = 0, NULL, id) AS odd FROM r;
- SELECT COUNT(*) FROM v WHERE (id, odd) NOT IN (SELECT id + 99990, odd FROM v)""";
+ SELECT COUNT(*) FROM v WHERE ($id, odd) NOT IN (SELECT $id + 99990, odd FROM v)"""
+            .replace("$", equalFields);
 
     assertThat(LocalJobRunner.runScript(script, directory).getRows())
         .containsExactly(List.of(99_995L));

@@ -27,12 +27,18 @@ final class FrameAggregate implements WindowFunction {
   /** Balances the cost of a lane's first frame against that of a step. */
   private static final int FRAMES_PER_LANE = 64;
 
+  private static final int MAX_READS_PER_ROW = 64;
+
   private final FrameArguments arguments;
   private final FrameLocator frames;
   private final SortedRows rows;
   private final List<DataType> types;
   private final OperatorContext context;
-  private final @Nullable MovingAggregate movingAggregate;
+  private @Nullable MovingAggregate movingAggregate;
+
+  /** The frame rows to read before the next request for the memory of a {@link RankedAggregate}. */
+  private long remainingReadCount;
+
   private @Nullable SegmentTree tree;
 
   // The last frame of the previous chunk, which in a large partition is often the next one too.
@@ -51,16 +57,20 @@ final class FrameAggregate implements WindowFunction {
     this.rows = rows;
     this.types = types;
     this.context = context;
-    this.movingAggregate = createMovingAggregate();
+    this.movingAggregate = createMovingAggregate(false);
+    this.remainingReadCount = (long) MAX_READS_PER_ROW * rows.getRowCount();
   }
 
-  private @Nullable MovingAggregate createMovingAggregate() {
+  private @Nullable MovingAggregate createMovingAggregate(boolean mayExceedShare) {
     if (frames.hasExclusion() || frames.isWholePartition()) {
       return null;
     }
-    return GrowingUserAggregate.isSupported(arguments.getCall(), frames)
-        ? new GrowingUserAggregate(arguments, rows, context)
-        : RankedAggregate.tryCreate(arguments, rows, types, context).orElse(null);
+    if (GrowingUserAggregate.isSupported(arguments.getCall(), frames)) {
+      return new GrowingUserAggregate(arguments, rows, context);
+    }
+    return RankedAggregate.isSupported(arguments.getCall())
+        ? RankedAggregate.tryCreate(arguments, rows, types, context, mayExceedShare).orElse(null)
+        : null;
   }
 
   @Override
@@ -88,7 +98,23 @@ final class FrameAggregate implements WindowFunction {
     return results.gather(groupIndexes, 0, rowCount);
   }
 
+  /**
+   * Long frames justify memory beyond the task's share, because reading them takes quadratic time.
+   */
+  private void countReads(Frames groups) {
+    for (int index = 0; index < groups.starts().length; index++) {
+      remainingReadCount -= Math.max(0, groups.ends()[index] - groups.starts()[index]);
+    }
+    if (remainingReadCount < 0) {
+      remainingReadCount = (long) MAX_READS_PER_ROW * rows.getRowCount();
+      movingAggregate = createMovingAggregate(true);
+    }
+  }
+
   private Column aggregateDistinctFrames(Frames groups) {
+    if (movingAggregate == null && !AggregateFunctions.isDecomposable(arguments.getCall())) {
+      countReads(groups);
+    }
     if (movingAggregate != null) {
       return movingAggregate.aggregateFrames(groups);
     }

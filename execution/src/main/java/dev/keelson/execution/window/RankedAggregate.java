@@ -3,6 +3,8 @@ package dev.keelson.execution.window;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
@@ -12,6 +14,7 @@ import dev.keelson.execution.aggregation.RetractableAccumulator;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.spi.function.BuiltInAggregate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,18 +47,27 @@ final class RankedAggregate implements MovingAggregate {
   private final MemoryReservation reservation;
   private final RankCounts counts;
   private final ResultFunction function;
+  private final SortedRows rows;
+
+  /**
+   * If the values are not in memory, the row that entered the frame last for each rank. Otherwise
+   * empty.
+   */
+  private final int[] lastRowsByRank;
 
   // The counts cover the rows [start, end).
   private int start;
   private int end;
 
   private RankedAggregate(
-      FrameArguments arguments, ValueRanks ranks, MemoryReservation reservation) {
+      FrameArguments arguments, SortedRows rows, ValueRanks ranks, MemoryReservation reservation) {
+    this.rows = rows;
     this.arguments = arguments;
     this.ranks = ranks;
     this.reservation = reservation;
     AggregateCall call = arguments.getCall();
-    int rankCount = ranks.getValues().getRowCount();
+    int rankCount = ranks.getRankCount();
+    lastRowsByRank = new int[ranks.hasValues() ? 0 : rankCount];
     if (call.getIsDistinct()) {
       counts = new RankCounts(rankCount, RankCounts.Summary.NONE);
       function = new DistinctFunction(call);
@@ -73,21 +85,45 @@ final class RankedAggregate implements MovingAggregate {
     }
   }
 
-  /** Returns nothing for another function, or if the ranks do not fit in memory. */
+  /**
+   * Returns nothing if the ranks do not fit in memory.
+   *
+   * @param mayExceedShare whether the ranks may take memory beyond the task's share
+   */
   static Optional<MovingAggregate> tryCreate(
-      FrameArguments arguments, SortedRows rows, List<DataType> types, OperatorContext context) {
-    if (!isSupported(arguments.getCall())) {
+      FrameArguments arguments,
+      SortedRows rows,
+      List<DataType> types,
+      OperatorContext context,
+      boolean mayExceedShare) {
+    MemoryReservation reservation = context.createReservation("Window value ranks");
+    long byteCount = (long) ValueRanks.BYTES_PER_ROW * rows.getRowCount();
+    if (!reservation.tryResize(byteCount)
+        && !(mayExceedShare && tryExceedShare(reservation, byteCount))) {
+      reservation.close();
       return Optional.empty();
     }
-    MemoryReservation reservation = context.createReservation("Window value ranks");
-    Optional<ValueRanks> ranks = ValueRanks.rankRows(arguments, rows, types, reservation, context);
-    if (ranks.isEmpty()) {
-      reservation.close();
-    }
-    return ranks.map(found -> new RankedAggregate(arguments, found, reservation));
+    return Optional.of(
+        new RankedAggregate(
+            arguments,
+            rows,
+            ValueRanks.rankRows(arguments, rows, types, reservation, context),
+            reservation));
   }
 
-  private static boolean isSupported(AggregateCall call) {
+  private static boolean tryExceedShare(MemoryReservation reservation, long byteCount) {
+    try {
+      reservation.resize(byteCount);
+      return true;
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  static boolean isSupported(AggregateCall call) {
     BuiltInAggregate function = BuiltInAggregate.getFunction(call);
     return call.getIsDistinct()
         ? Accumulators.isRetractable(call)
@@ -115,7 +151,13 @@ final class RankedAggregate implements MovingAggregate {
   private void countRows(int firstRow, int endRow, int change) {
     for (int row = firstRow; row < endRow; row++) {
       int rank = ranks.getRank(row);
-      if (rank != ValueRanks.IGNORED && counts.changeCount(rank, change) == Math.max(0, change)) {
+      if (rank == ValueRanks.IGNORED) {
+        continue;
+      }
+      if (change > 0 && !ranks.hasValues()) {
+        lastRowsByRank[rank] = row;
+      }
+      if (counts.changeCount(rank, change) == Math.max(0, change)) {
         function.changeDistinctRank(rank, change > 0);
       }
     }
@@ -125,22 +167,44 @@ final class RankedAggregate implements MovingAggregate {
     if (counts.getSize() == 0) {
       results.appendNull();
     } else {
-      results.appendRow(ranks.getValues().getColumn(0), rank);
+      results.appendRow(readArgument(0, rank), 0);
     }
   }
 
+  /** Returns an argument of {@code rank}, which is in the frame, as a column of one row. */
+  private Column readArgument(int argumentIndex, int rank) {
+    return ranks.hasValues()
+        ? ranks.getValues().getColumn(argumentIndex).slice(rank, 1)
+        : gatherArguments(new int[] {rank}, 1).getColumn(argumentIndex);
+  }
+
+  private RowBatch gatherArguments(int[] selectedRanks, int count) {
+    return ranks.hasValues()
+        ? ranks.getValues().gather(selectedRanks, 0, count)
+        : rows.gatherRows(
+            Arrays.copyOf(
+                arguments.getColumnIndexes(), arguments.getCall().getArgumentColumnsCount()),
+            Arrays.stream(selectedRanks, 0, count).map(rank -> lastRowsByRank[rank]).toArray(),
+            count);
+  }
+
   private void appendPercentile(Percentile percentile, ColumnBuilder results) {
-    RowBatch values = ranks.getValues();
-    // The fraction is a constant.
-    if (counts.getSize() == 0 || values.getColumn(0).isNull(0)) {
+    if (counts.getSize() == 0) {
       results.appendNull();
       return;
     }
-    Column sortedValues = values.getColumn(values.getColumnCount() - 1);
+    RowBatch values =
+        ranks.hasValues() ? ranks.getValues() : gatherArguments(new int[] {counts.findRank(0)}, 1);
+    // The fraction is a constant.
+    if (values.getColumn(0).isNull(0)) {
+      results.appendNull();
+      return;
+    }
+
     percentile.appendResult(
         percentile.readFraction(values, 0),
         counts.getSize(),
-        index -> sortedValues.slice(counts.findRank((int) index), 1),
+        index -> readArgument(values.getColumnCount() - 1, counts.findRank((int) index)),
         results);
   }
 
@@ -167,9 +231,9 @@ final class RankedAggregate implements MovingAggregate {
 
     private RangeBatcher createBatcher(BiConsumer<int[], RowBatch> consumer) {
       return new RangeBatcher(
-          RowBatch.TARGET_ROW_COUNT,
+          rows.getChunkRowCount(),
           (groupIndexes, rankIndexes, count) ->
-              consumer.accept(groupIndexes, ranks.getValues().gather(rankIndexes, 0, count)));
+              consumer.accept(groupIndexes, gatherArguments(rankIndexes, count)));
     }
 
     @Override

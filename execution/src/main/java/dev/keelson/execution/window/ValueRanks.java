@@ -18,7 +18,6 @@ import dev.keelson.protocol.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +28,18 @@ final class ValueRanks {
   /** The rank of a row that the call's filter rejects, or whose last argument is NULL. */
   static final int IGNORED = -1;
 
-  /** The row's rank, and the arrays of a {@link RankCounts}. */
-  private static final int BYTES_PER_ROW = 4 * Integer.BYTES;
+  /** The row's rank, the arrays of a {@link RankCounts}, and a row index per rank. */
+  static final int BYTES_PER_ROW = 5 * Integer.BYTES;
 
   private final AggregateCall call;
   private final SortOrder order;
   private final MemoryReservation reservation;
   private final int[] rowRanks;
-  private final RowBatchBuilder builder;
+  private RowBatchBuilder builder;
   private RowBatch values = new RowBatch(0);
   private @Nullable RowBatch previousRows;
-  private boolean exceedsMemory;
+  private int rankCount;
+  private boolean hasValues = true;
 
   private ValueRanks(
       AggregateCall call, List<DataType> types, int rowCount, MemoryReservation reservation) {
@@ -55,16 +55,17 @@ final class ValueRanks {
     Arrays.fill(rowRanks, IGNORED);
   }
 
-  /** Returns nothing if {@code reservation} cannot grow to the size of the result. */
-  static Optional<ValueRanks> rankRows(
+  /**
+   * Ranks all rows. {@code reservation} has {@link #BYTES_PER_ROW} for each, and grows for the
+   * distinct values if it can.
+   */
+  static ValueRanks rankRows(
       FrameArguments arguments,
       SortedRows rows,
       List<DataType> inputTypes,
       MemoryReservation reservation,
       OperatorContext context) {
-    if (!reservation.tryResize((long) BYTES_PER_ROW * rows.getRowCount())) {
-      return Optional.empty();
-    }
+
     List<DataType> types =
         new ArrayList<>(ColumnIndexes.selectTypes(inputTypes, arguments.getColumnIndexes()));
     types.add(DataType.BIGINT);
@@ -86,14 +87,14 @@ final class ValueRanks {
     }
     ranks.values = ranks.builder.build();
     ranks.previousRows = null;
-    return ranks.exceedsMemory ? Optional.empty() : Optional.of(ranks);
+    return ranks;
   }
 
   /** Receives the call's columns, then the row index. */
   private void addSortedRows(RowBatch batch) {
     int[] includedRows = GroupTable.createSequence(0, batch.getRowCount());
     int count = 0;
-    for (int row = 0; row < includedRows.length && !exceedsMemory; row++) {
+    for (int row = 0; row < includedRows.length; row++) {
       includedRows[count] = row;
       count += isIgnored(batch, row) ? 0 : 1;
     }
@@ -107,15 +108,23 @@ final class ValueRanks {
       if (previous == null
           || order.compareRows(previous, (row > 0 ? row : previous.getRowCount()) - 1, rows, row)
               != 0) {
-        builder.appendRow(rows, row);
+        rankCount++;
+        if (hasValues) {
+          builder.appendRow(rows, row);
+        }
       }
-      rowRanks[(int) rowIndexes.getLong(row)] = builder.getRowCount() - 1;
+      rowRanks[(int) rowIndexes.getLong(row)] = rankCount - 1;
     }
     previousRows = rows;
     long valueBytes = builder.getRetainedBytes();
-    exceedsMemory =
-        valueBytes > GroupTable.MAX_RETAINED_BYTES
-            || !reservation.tryResize((long) BYTES_PER_ROW * rowRanks.length + 2 * valueBytes);
+    long rankBytes = (long) BYTES_PER_ROW * rowRanks.length;
+    if (hasValues
+        && (valueBytes > GroupTable.MAX_RETAINED_BYTES
+            || !reservation.tryResize(rankBytes + 2 * valueBytes))) {
+      hasValues = false;
+      builder = RowBatchBuilder.forTypes(List.of(), 0);
+      reservation.resize(rankBytes);
+    }
   }
 
   private boolean isIgnored(RowBatch batch, int row) {
@@ -128,7 +137,16 @@ final class ValueRanks {
     return rowRanks[rowIndex];
   }
 
-  /** Returns the arguments, one row per rank. */
+  int getRankCount() {
+    return rankCount;
+  }
+
+  /** Returns whether the distinct values fit in memory. */
+  boolean hasValues() {
+    return hasValues;
+  }
+
+  /** Returns the arguments, one row per rank, if {@link #hasValues}. */
   RowBatch getValues() {
     return values;
   }

@@ -56,13 +56,13 @@ record Domain(LogicalNode node) {
         readers.add(part);
       }
     }
-    return readers.stream()
-        .map(LogicalNode::getOperator)
-        .anyMatch(
-            operator ->
-                Predicates.needsGuard(operator.getJoin().getResidualCondition())
-                    || Nodes.listExpressions(operator.getProject()).stream()
-                        .anyMatch(Predicates::needsGuard));
+    return readers.stream().anyMatch(Domain::needsGuard);
+  }
+
+  static boolean needsGuard(LogicalNode node) {
+    PlanNode operator = node.getOperator();
+    return Predicates.needsGuard(operator.getJoin().getResidualCondition())
+        || Nodes.listExpressions(operator.getProject()).stream().anyMatch(Predicates::needsGuard);
   }
 
   /**

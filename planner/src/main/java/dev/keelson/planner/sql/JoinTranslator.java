@@ -60,8 +60,20 @@ final class JoinTranslator {
   LogicalNode translateJoin() {
     Map<RexNode, Expression> leftValues = new LinkedHashMap<>();
     Map<RexNode, Expression> rightValues = new LinkedHashMap<>();
+    LogicalNode leftInput = left.getNode();
+    LogicalNode rightInput = right.getNode();
     if (type != JoinNode.Type.INNER) {
       computeSubqueries(leftValues, rightValues);
+    }
+    // Only an inner join evaluates a subquery after the operands that read the other input.
+    boolean startsWithInnerJoin =
+        type == JoinNode.Type.INNER
+            || ((left.hasPartialSubquery() || right.hasPartialSubquery())
+                && !translator.isStream()
+                && RexNodes.isDeterministic(join.condition()));
+    if (startsWithInnerJoin) {
+      left.setNode(leftInput);
+      right.setNode(rightInput);
     }
     List<Expression> fields = Nodes.concatenate(leftFields, shiftAll(rightFields));
     List<Expression> rightDomainColumns = shiftAll(right.getDomainColumns());
@@ -71,9 +83,15 @@ final class JoinTranslator {
     LogicalNode innerJoin =
         Joins.createJoin(JoinNode.Type.INNER, left.getNode(), right.getNode(), conjuncts);
     RowScope scope = new RowScope(translator, innerJoin, fields, left.getDomainColumns());
-    if (type == JoinNode.Type.INNER) {
+    if (startsWithInnerJoin) {
       translator.applyConjuncts(scope, RexNodes.splitConjuncts(join.condition()));
-      return scope.projectRow(fields);
+      List<LogicalNode> parts = new ArrayList<>(List.of(scope.projectRow(fields)));
+      for (int inputIndex = 0; inputIndex < 2; inputIndex++) {
+        if (Joins.emitsUnmatchedRows(type, inputIndex)) {
+          parts.add(selectUnmatchedRows(inputIndex, scope.getNode()));
+        }
+      }
+      return Nodes.createUnion(parts);
     }
 
     leftValues.forEach(scope::putComputedValue);
@@ -89,6 +107,35 @@ final class JoinTranslator {
               : column);
     }
     return Joins.createJoin(type, left.getNode(), right.getNode(), conjuncts).addProject(outputs);
+  }
+
+  /** Returns the output rows for the rows of one input that are in none of {@code pairs}. */
+  private LogicalNode selectUnmatchedRows(int inputIndex, LogicalNode pairs) {
+    RowScope input = inputIndex == 0 ? left : right;
+
+    List<Expression> nulls =
+        Expressions.getTypes(inputIndex == 0 ? rightFields : leftFields).stream()
+            .map(Expressions::createNull)
+            .toList();
+    List<Expression> fields =
+        inputIndex == 0
+            ? Nodes.concatenate(leftFields, nulls)
+            : Nodes.concatenate(nulls, rightFields);
+    // Rows that are equal in the fields of the condition have the same matches.
+    List<Expression> keys = new ArrayList<>(input.getDomainColumns());
+    RexNodes.findFields(List.of(join.condition())).stream()
+        .map(fields::get)
+        .filter(Expression::hasColumnIndex)
+        .forEach(keys::add);
+    LogicalNode matches = pairs.addProject(inputIndex == 0 ? keys : shiftAll(keys));
+    List<Expression> columns = Joins.listInputColumns(input.getNode(), matches);
+    return Joins.createJoin(
+            JoinNode.Type.ANTI,
+            input.getNode(),
+            matches,
+            Joins.createNullSafeEqualities(
+                keys, columns.subList(columns.size() - keys.size(), columns.size())))
+        .addProject(Nodes.concatenate(fields, input.getDomainColumns()));
   }
 
   /** An outer join needs its whole condition at once, so each subquery is computed on an input. */

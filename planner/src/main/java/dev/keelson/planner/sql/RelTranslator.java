@@ -1,5 +1,7 @@
 package dev.keelson.planner.sql;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -75,6 +77,15 @@ final class RelTranslator {
     if (namedNodes.add(node)) {
       node.setName(name).getInputs().forEach(input -> nameNodes(input, name));
     }
+  }
+
+  /** Returns the nodes of {@code query} that belong to no table, view or item of WITH. */
+  List<LogicalNode> listOwnNodes(LogicalNode query) {
+    Traverser<LogicalNode> inputs =
+        Traverser.forGraph(node -> namedNodes.contains(node) ? List.of() : node.getInputs());
+    return Streams.stream(inputs.breadthFirst(query))
+        .filter(node -> !namedNodes.contains(node))
+        .toList();
   }
 
   int getSqlVersion() {

@@ -26,6 +26,7 @@ final class RowScope implements RexTranslator.Scope {
   private final List<Expression> domainColumns;
   private final Map<RexNode, Expression> computedValues = new HashMap<>();
   private LogicalNode node;
+  private boolean hasPartialSubquery;
 
   /** Creates the scope of a node whose columns are its fields, then those of {@code domain}. */
   RowScope(RelTranslator translator, LogicalNode node, Domain domain) {
@@ -50,6 +51,11 @@ final class RowScope implements RexTranslator.Scope {
   /** Replaces the node by one whose columns start with the current node's. */
   void setNode(LogicalNode node) {
     this.node = node;
+  }
+
+  /** Returns whether a translated subquery can fail for a row that does not need its value. */
+  boolean hasPartialSubquery() {
+    return hasPartialSubquery;
   }
 
   int getSqlVersion() {
@@ -106,6 +112,7 @@ final class RowScope implements RexTranslator.Scope {
     if (operation instanceof Operation.Subquery && !computedValues.containsKey(reference)) {
       SubqueryTranslator subqueries = new SubqueryTranslator(translator, this, guard.toCondition());
       Expression value = subqueries.translateValue((RexCall) reference);
+      hasPartialSubquery |= subqueries.isPartial();
       if (subqueries.hasAppliedGuard()) {
         return value;
       }

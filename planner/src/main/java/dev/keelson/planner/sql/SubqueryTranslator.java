@@ -27,16 +27,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 
 /** Turns the subqueries of one operator into joins with its input row. See {@link Domain}. */
 final class SubqueryTranslator {
-  /** Each such field triples the number of joins; see {@link #joinPossiblyEqualRows}. */
-  private static final int MAX_SEPARATE_FIELD_COUNT = 2;
-
   /**
    * A subquery's rows for all outer rows.
    *
@@ -84,7 +80,7 @@ final class SubqueryTranslator {
   /** A condition that cannot fail, and holds in each row that needs the subquery's value. */
   private final Expression guard;
 
-  private boolean hasAppliedGuard;
+  private boolean isPartial;
 
   SubqueryTranslator(RelTranslator translator, RowScope scope) {
     this(translator, scope, Expressions.TRUE);
@@ -103,11 +99,16 @@ final class SubqueryTranslator {
 
   /** Returns whether the translated value is valid only in the rows that pass the guard. */
   boolean hasAppliedGuard() {
-    return hasAppliedGuard;
+    return isPartial && !guard.equals(Expressions.TRUE);
+  }
+
+  /** Returns whether the translated value can fail for an outer row that does not need it. */
+  boolean isPartial() {
+    return isPartial;
   }
 
   private List<Expression> applyGuard(List<Expression> values) {
-    hasAppliedGuard |= !guard.equals(Expressions.TRUE);
+    isPartial = true;
     return values.stream().map(value -> Expressions.maskValue(value, guard)).toList();
   }
 
@@ -370,12 +371,7 @@ final class SubqueryTranslator {
             innerColumns.subList(operands.size(), innerColumns.size()));
     LogicalNode pairs =
         kind == SqlKind.EQUALS && areScalar(operands) && !translator.isStream()
-            ? Nodes.createUnion(
-                joinPossiblyEqualRows(
-                    outerRows,
-                    Nodes.createDistinct(subquery.node()),
-                    Nodes.listRange(0, operands.size()),
-                    domainEqualities))
+            ? NullableRowJoin.joinRows(outerRows, subquery.node(), operands.size())
             : Joins.createJoin(JoinNode.Type.INNER, outerRows, subquery.node(), domainEqualities);
     Expression comparison =
         Comparisons.compareFields(
@@ -400,55 +396,6 @@ final class SubqueryTranslator {
         results.getLast(),
         Expressions.createNull(BOOLEAN),
         Expressions.FALSE);
-  }
-
-  /**
-   * Returns, at least once, each pair of rows whose {@code fields} are equal or include a NULL. A
-   * right field may be NULL instead of its value if the left one is NULL.
-   *
-   * <p>Each of the first fields has three cases: both values are equal, the left is NULL, or the
-   * right is NULL. Each combination of cases is a hash join. A row with a NULL in the remaining
-   * fields is compared with all rows that match on the first ones.
-   */
-  private static List<LogicalNode> joinPossiblyEqualRows(
-      LogicalNode left, LogicalNode right, List<Integer> fields, List<Expression> conjuncts) {
-    if (fields.isEmpty()) {
-      return List.of(Joins.createJoin(JoinNode.Type.INNER, left, right, conjuncts));
-    }
-    int count = fields.getFirst() < MAX_SEPARATE_FIELD_COUNT ? 1 : fields.size();
-    List<Integer> compared = fields.subList(0, count);
-    List<Integer> remaining = fields.subList(count, fields.size());
-    List<Expression> columns = Joins.listInputColumns(left, right);
-    List<Expression> equalities =
-        createEqualities(
-            compared.stream().map(columns::get).toList(),
-            compared.stream().map(field -> columns.get(left.getColumnCount() + field)).toList());
-    return Stream.of(
-            joinPossiblyEqualRows(left, right, remaining, Nodes.concatenate(conjuncts, equalities)),
-            joinPossiblyEqualRows(
-                selectRowsWithNull(left, compared),
-                count == 1 ? clearField(right, fields.getFirst()) : right,
-                remaining,
-                conjuncts),
-            joinPossiblyEqualRows(left, selectRowsWithNull(right, compared), remaining, conjuncts))
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  /** Returns the distinct rows of {@code node} with NULL in {@code field}. */
-  private static LogicalNode clearField(LogicalNode node, int field) {
-    List<Expression> columns = node.getColumns();
-    columns.set(field, Expressions.createNull(columns.get(field).getType()));
-    return Nodes.createDistinct(node.addProject(columns));
-  }
-
-  private static LogicalNode selectRowsWithNull(LogicalNode node, List<Integer> fields) {
-    return node.addFilter(
-        List.of(
-            Expressions.combineDisjuncts(
-                fields.stream()
-                    .map(field -> createCall(BuiltInScalar.IS_NULL, BOOLEAN, node.getColumn(field)))
-                    .toList())));
   }
 
   private static AggregateCall countRows() {
@@ -481,12 +428,38 @@ final class SubqueryTranslator {
             ? Domain.createEmpty()
             : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
     LogicalNode rows = translator.translateRelation(relation, domain);
+    if (usesGuards()
+        && domain.isEmpty()
+        && !guard.equals(Expressions.TRUE)
+        && !translator.isStream()) {
+      skipIfUnneeded(rows);
+    }
     if (!usesGuards() || domain.isEmpty() || !domain.canCauseFailure(rows)) {
       return new Subquery(rows, outerValues);
     }
     domain.restrictValues(
         scope.getNode().addProject(Expressions.splitConjuncts(guard), outerValues));
     return new Subquery(rows, applyGuard(outerValues));
+  }
+
+  /**
+   * Empties the inputs of the nodes of the uncorrelated {@code subquery} that can fail, unless an
+   * outer row passes the guard.
+   */
+  private void skipIfUnneeded(LogicalNode subquery) {
+    List<Expression> marker = List.of(Expressions.TRUE);
+    Domain demand = new Domain(Nodes.createDistinct(scope.getNode().addProject(marker)));
+    demand.restrictValues(scope.getNode().addProject(Expressions.splitConjuncts(guard), marker));
+    for (LogicalNode node : translator.listOwnNodes(subquery)) {
+      if (Domain.needsGuard(node)) {
+        isPartial = true;
+        for (int index = 0; index < node.getInputs().size(); index++) {
+          node.setInput(
+              index,
+              Joins.createJoin(JoinNode.Type.SEMI, node.getInput(index), demand.node(), List.of()));
+        }
+      }
+    }
   }
 
   /** Returns the results of {@code calls}, which may be NULL if the subquery has no rows. */
