@@ -370,6 +370,16 @@ class TextVariantsTest {
   }
 
   @Test
+  void asksWhichLineOfGroupedInferredHeaderHasNames() {
+    String text = "Details,,,Values\nid,depot,note,amount\n1,HH,late,5\n";
+    assertRefusal("csv.skip-lines", "1.csv", text, List.of(), HEADER);
+    assertThat(readText("1.csv", text, List.of(), "csv.header", "true", "csv.skip-lines", "0"))
+        .startsWith("[[id,");
+    assertThat(readText("1.csv", ",depot\n0,HH\n1,B\n", List.of(), HEADER))
+        .isEqualTo("[[0, HH], [1, B]]");
+  }
+
+  @Test
   void prefersByteOrderMarkToDeclaredEncoding() {
     assertThat(readText("1.csv", "\uFEFFKöln\n", List.of(DEPOT), "encoding", "windows-1252"))
         .isEqualTo("[[Köln]]");

@@ -94,6 +94,7 @@ public final class CsvFormat implements FileFormat {
           "Most names in the header of CSV file %s are empty; set 'csv.skip-lines' if it is a title, or declare the columns"
               .formatted(file.uri()));
     }
+    preambles.rejectGroupLabels(file, preamble);
     List<Integer> paddingIndexes = preambles.listPaddingFields(file, preamble);
     return IntStream.range(0, names.size())
         .filter(index -> !paddingIndexes.contains(index))

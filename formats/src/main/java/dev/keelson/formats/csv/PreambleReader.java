@@ -155,14 +155,7 @@ record PreambleReader(
         if (countMatches(records.get(index)) == countMatches(names)
             && TitleHeuristics.mayBeTitle(
                 names, records, index, name -> countMatches(List.of(name)) > 0)) {
-          throw files.addLocation(
-              file,
-              0,
-              TextValues.createRecordError(
-                  "both %s and the later record %s may be the header; set 'csv.skip-lines' to the number of lines before the header, which may be 0"
-                      .formatted(
-                          Excerpts.getExcerpt(names.toString()),
-                          Excerpts.getExcerpt(records.get(index).toString()))));
+          throw createHeaderAmbiguityError(file, names, records.get(index));
         }
       }
     }
@@ -183,6 +176,32 @@ record PreambleReader(
                         .allMatch(texts -> index >= texts.size() || texts.get(index).isEmpty()))
         .boxed()
         .toList();
+  }
+
+  /**
+   * Throws if an inferred header with empty names may only label groups of the next record's names.
+   */
+  void rejectGroupLabels(ObjectMetadata file, CsvPreamble preamble) {
+    List<String> names = preamble.fieldNames();
+    if (isHeaderLineDeclared || !names.contains("")) {
+      return;
+    }
+    List<List<String>> records = readNextRecords(file, preamble);
+    if (TitleHeuristics.mayLabelGroups(names, records)) {
+      throw createHeaderAmbiguityError(file, names, records.getFirst());
+    }
+  }
+
+  private KeelsonException createHeaderAmbiguityError(
+      ObjectMetadata file, List<String> names, List<String> laterNames) {
+    return files.addLocation(
+        file,
+        0,
+        TextValues.createRecordError(
+            "both %s and the later record %s may be the header; set 'csv.skip-lines' to the number of lines before the header, which may be 0"
+                .formatted(
+                    Excerpts.getExcerpt(names.toString()),
+                    Excerpts.getExcerpt(laterNames.toString()))));
   }
 
   private Optional<CsvPreamble> findHeader(ObjectMetadata file, CsvDialect candidate) {

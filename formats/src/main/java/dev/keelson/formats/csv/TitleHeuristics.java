@@ -64,6 +64,17 @@ final class TitleHeuristics {
             && rows.stream().anyMatch(row -> countValues(row) > countValues(names)));
   }
 
+  /**
+   * Returns whether the first of {@code records} names more fields than {@code names}, above
+   * numbers.
+   */
+  static boolean mayLabelGroups(List<String> names, List<List<String>> records) {
+    return records.size() > 1
+        && countValues(records.getFirst()) > countValues(names)
+        && !hasNumber(records.getFirst())
+        && hasNumber(records.get(1));
+  }
+
   private static boolean hasNumber(List<String> texts) {
     return texts.stream().anyMatch(NUMBER_OR_DATE.asMatchPredicate());
   }
