@@ -14,3 +14,10 @@ sink. Only `job resolve` ends the job then. The first commit after an outage tak
 
 **Test.** `PartialCommitTest.streamDoesNotEndWhileAWriteIsInDoubt` and `runningAttemptIsWithdrawnBeforeTheStreamEnds`;
 `SinkContract.sendsNoCommitThatItsTrackerHasNotAllowed`.
+
+**After `job resolve`.** The sweep now fences the job's tables as soon as they are reachable, for about an hour
+(`SinkCommitter.abortPendingWrites`). That ends a transaction that is still running, and rejects a delayed write. It cannot undo a
+write that the sink has accepted before, such as a local `COMMIT` that waits for its standby, and a Delta table without a first
+version has nothing to fence. Only waiting excludes those cases, which is what the operator has declined. Tests:
+`PartialCommitTest.sweepAbortsTheWritesOfAnAbandonedCommit` and
+`PostgresCommitTest.abortEndsTheTransactionOfAResolvedJobButCreatesNoMarkerTable`.

@@ -8,8 +8,9 @@ records.
 **Cause.** Only a stream's marker was repaired, not records, batch markers or the fencing token.
 
 **Fix.** Every hanging part is aborted, and the records decide what is sent again, whatever the marker says; see [the skipped commit
-marker](services-1-kafka-commit-marker-skipped.md). If Kafka has replaced the producer id meanwhile, only a client with a cluster permission
-can abort the transaction. The job then waits for the operator's abort, which is now safe. That case is not tested.
+marker](services-1-kafka-commit-marker-skipped.md). The storage also has the last producer id. If Kafka has replaced it,
+`ReplacedProducer` aborts its transaction as `kafka-transactions.sh` does. Kafka allows that only with a cluster permission, so a
+client without it waits for the operator's abort and names the producer id. That refusal is not tested.
 
 **Test.** `KafkaCommitFaultTest.resendsOnlyThePartitionThatGotNoCommitMarker`, the two `KafkaTest.repairsHangingMarker` tests, and
-`writesIntentBeforeMarker` for commit 8245f5ce.
+`writesIntentBeforeMarker` for commit 8245f5ce; `abortsATransactionWhoseProducerIdTheCoordinatorHasForgotten`.

@@ -7,7 +7,7 @@
 **Cause.** The producer hashed keys by the current partition count.
 
 **Fix.** The count at the first write of a key is stored, and used from then on. Failing the job instead would be a dead end, because Kafka
-cannot remove partitions. Added partitions get no keys. The count is in the cluster's storage, so two clusters that first write the topic at
-different sizes still disagree.
+cannot remove partitions. Added partitions get no keys. The count is also an offset of a consumer group, from which a cluster with
+other storage takes it. If that has expired, `KeyPartitionCount` chooses the highest count that explains the first keys of each partition.
 
-**Test.** `KafkaCommitFaultTest.keepsKeysInTheirPartitionsWhenTopicGrows`.
+**Test.** `KafkaCommitFaultTest.keepsKeysInTheirPartitionsWhenTopicGrows` and `otherClusterKeepsKeysInTheirPartitionsWhenTopicGrows`.

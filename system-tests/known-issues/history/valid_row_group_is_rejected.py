@@ -1,6 +1,6 @@
 """services-20: two rows that violate a deferrable constraint make a stream job reject three valid rows that rotate their values.
 
-The control run has one invalid row.
+The constraint is on an expression, so its error identifies no row. The control run has one invalid row.
 """
 
 from cluster_support import Cluster, EventDirectory, PostgresServer, run_scenario, wait_until
@@ -9,7 +9,7 @@ from cluster_support import Cluster, EventDirectory, PostgresServer, run_scenari
 def check_behavior(environment, is_control):
     cluster, postgres, events = Cluster(environment), PostgresServer(environment), EventDirectory(environment)
     cluster.wait_for_nodes()
-    postgres.run_sql("""CREATE TABLE ranking (id bigint PRIMARY KEY, depot bigint UNIQUE DEFERRABLE);
+    postgres.run_sql("""CREATE TABLE ranking (id bigint PRIMARY KEY, depot bigint, EXCLUDE (abs(depot) WITH =) DEFERRABLE);
         INSERT INTO ranking SELECT id, id FROM generate_series(1, 6) id""")
     depots_by_id = {1: 3, 2: 6, 3: 5, 4: 4 if is_control else 6, 5: 1, 7: 7}
     events.write_events(*({"id": row_id, "depot": depot} for row_id, depot in depots_by_id.items()))

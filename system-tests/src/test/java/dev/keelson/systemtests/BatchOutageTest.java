@@ -6,6 +6,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.systemtests.harness.KafkaBillingEndpoints;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -112,6 +114,33 @@ class BatchOutageTest extends ServiceClusterFixture {
     assertOutputsHoldInputOnce(jobId);
   }
 
+  /** A row's first insertion is the verification, and its second one the publication. */
+  @Test
+  void commitOutlastsAnOutageOfItsFirstTable() throws Exception {
+    String jobId;
+    try (Connection connection = postgres.openConnection()) {
+      SqlSession session = new SqlSession(connection);
+      session.execute(
+          """
+          SELECT pg_advisory_lock(1); CREATE TABLE %1$s (id BIGINT); CREATE SEQUENCE insertions;
+          CREATE FUNCTION block() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
+            IF nextval('insertions') > 1 THEN PERFORM pg_advisory_xact_lock_shared(1); END IF; RETURN NEW; END $$;
+          CREATE TRIGGER block BEFORE INSERT ON %1$s FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION block()
+          """
+              .formatted(name));
+      jobId = submitJob();
+      while (session.execute("SELECT FROM pg_locks WHERE objid = 1 AND NOT granted").isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(client.getJob(jobId).state()).isEqualTo(JobState.COMMITTING);
+      stopService(Service.POSTGRES);
+    }
+
+    restartServiceAfterOutage(Service.POSTGRES, jobId);
+
+    assertOutputsHoldInputOnce(jobId);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"kafka_output", "postgres_output"})
   void readerWaitsForACommitThatHasChangedAnotherTable(String table) throws Exception {
@@ -161,7 +190,7 @@ class BatchOutageTest extends ServiceClusterFixture {
     kafka.createTopic(name, 2);
     try (Connection connection = postgres.openConnection();
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE TABLE %s (id BIGINT)".formatted(name));
+      statement.execute("CREATE TABLE IF NOT EXISTS %s (id BIGINT)".formatted(name));
     }
     return client.submitJob(
         SubmitJobRequest.forScript(

@@ -5,13 +5,14 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.kafka.metadata.HiddenCommits;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.Split;
-import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
 
   KafkaBoundedSource(
       KafkaTable table,
-      TablePins pins,
+      ConnectorContext context,
       List<Field> columns,
       OffsetSelector start,
       OffsetSelector end,
@@ -45,11 +46,16 @@ final class KafkaBoundedSource implements TableSource.Bounded {
     this.ranges =
         Suppliers.memoize(
             () -> {
-              pins.pinTable(table.readCanonicalIdentity());
-              return divideOffsets(
-                  table.readLayout().topicId(),
-                  start.resolveOffsets(table),
-                  end.resolveOffsets(table));
+              context.pins().pinTable(table.readCanonicalIdentity());
+              Uuid topicId = table.readLayout().topicId();
+              Map<TopicPartition, Long> startOffsets = start.resolveOffsets(table);
+              Map<TopicPartition, Long> endOffsets = end.resolveOffsets(table);
+              if (endsAtLatestOffset) {
+                endOffsets =
+                    HiddenCommits.locateFile(context, table.getTopic(), topicId)
+                        .extendOffsets(table, endOffsets);
+              }
+              return divideOffsets(topicId, startOffsets, endOffsets);
             });
   }
 

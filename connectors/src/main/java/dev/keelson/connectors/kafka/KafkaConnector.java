@@ -14,7 +14,6 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
-import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
@@ -37,7 +36,7 @@ public final class KafkaConnector implements Connector {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);
     context.pins().pinTable(topic.toString());
-    return parseSource(topic, TableColumns.getDeclaredColumns(table), options, context.pins());
+    return parseSource(topic, TableColumns.getDeclaredColumns(table), options, context);
   }
 
   @Override
@@ -52,7 +51,7 @@ public final class KafkaConnector implements Connector {
     KafkaTable topic = new KafkaTable(options);
     List<Field> columns = TableColumns.getDeclaredColumns(table);
     // One definition may serve as a source and as a sink, so the scan options are valid here too.
-    parseSource(topic, columns, options, context.pins());
+    parseSource(topic, columns, options, context);
     if (sink.getMode() == SinkDefinition.Mode.REPLACE
         || sink.getMode() == SinkDefinition.Mode.OVERWRITE) {
       throw new KeelsonException(
@@ -70,7 +69,7 @@ public final class KafkaConnector implements Connector {
   }
 
   private static TableSource parseSource(
-      KafkaTable table, List<Field> columns, TableOptions options, TablePins pins) {
+      KafkaTable table, List<Field> columns, TableOptions options, ConnectorContext context) {
     options.getChoice("format", "json");
     options.getChoice("value.format", "json");
     var _ = options.findLong(LAST_APPLIED_COMMIT);
@@ -106,6 +105,6 @@ public final class KafkaConnector implements Connector {
     return boundedMode.equals("unbounded")
         ? new KafkaStreamSource(table, columns, start, discoveryInterval, dataLossPolicy)
         : new KafkaBoundedSource(
-            table, pins, columns, start, end, boundedMode.equals("latest-offset"));
+            table, context, columns, start, end, boundedMode.equals("latest-offset"));
   }
 }

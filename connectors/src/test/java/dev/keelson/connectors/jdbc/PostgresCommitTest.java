@@ -761,6 +761,53 @@ class PostgresCommitTest {
     assertThat(execute("SELECT id FROM target")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 200})
+  void rejectsNoRowOfARotationBesideSeveralDeferredViolations(int rowCount) throws SQLException {
+    execute(
+        "CREATE TABLE names (name text PRIMARY KEY); INSERT INTO names SELECT generate_series(-4, 200);"
+            + "CREATE TABLE target (id bigint PRIMARY KEY, name text UNIQUE DEFERRABLE REFERENCES names DEFERRABLE); INSERT INTO target SELECT CAST(name AS int), name FROM names");
+    List<List<Object>> changes = new ArrayList<>();
+    for (long id = 0; id < rowCount; id++) {
+      changes.add(createRow(id, Long.toString((id + 1) % rowCount), false));
+    }
+    changes.addAll(
+        1,
+        List.of(
+            createRow(-1L, "-4", false),
+            createRow(-2L, "-4", false),
+            createRow(-3L, "absent", false)));
+
+    assertThat(publishAcceptedRows("id", changes)).hasSize(3);
+    assertThat(execute("SELECT id FROM target WHERE id <> CAST(name AS int)")).hasSize(rowCount);
+  }
+
+  @Test
+  void abortEndsTheTransactionOfAResolvedJobButCreatesNoMarkerTable() throws Exception {
+    execute(CREATE_TARGET);
+    GroupMember member = stageBatch("target", Mode.APPEND, 1);
+    try (SinkCommitter successor =
+        createSink("target")
+            .createCommitter(new FencingToken(TOKEN.clusterId(), TOKEN.epoch(), 1))) {
+      successor.abortPendingWrites(true);
+      assertThat(
+              execute("SELECT relname FROM pg_class WHERE oid = to_regclass('keelson_commits_v1')"))
+          .isEmpty();
+
+      CompletableFuture<Void> publication =
+          runWhileBlocked(
+              "LOCK target IN SHARE MODE",
+              () -> publish(member),
+              _ -> {
+                successor.abortPendingWrites(true);
+                return true;
+              });
+
+      assertThatThrownBy(publication::join).hasMessageContaining("terminating connection");
+    }
+    assertFailure(ErrorCode.STALE_EPOCH, () -> publish(member), "attempt 1");
+  }
+
   private List<RejectedRow> publishAcceptedRows(String keyName, List<List<Object>> changes) {
     GroupMember member =
         stageRows(

@@ -9,12 +9,16 @@ import com.google.common.base.CharMatcher;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Split;
+import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
@@ -22,26 +26,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +89,7 @@ class KafkaCommitFaultTest {
         """
         controller.quorum.voters=1@127.0.0.1:%d
         broker.heartbeat.interval.ms=200
+        log.cleaner.backoff.ms=100
         """
             .formatted(controllerPort);
     proxy = new RequestProxy();
@@ -142,8 +155,12 @@ class KafkaCommitFaultTest {
     assertThat(ids.stream().sorted().toList()).isEqualTo(listIds(ROW_COUNT));
   }
 
-  @Test
-  void resendsThePartitionThatAnOperatorHasAborted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsThePartitionThatAnOperatorHasAborted(boolean isCompacted) throws Exception {
+    if (isCompacted) {
+      table = table.toBuilder().addPrimaryKey("id").build();
+    }
     SinkCommit commit = stageCommit(1, true, 0);
     leaveHangingCommit(commit);
     TopicPartition partition = new TopicPartition(topic, 1);
@@ -163,10 +180,119 @@ class KafkaCommitFaultTest {
                 producer.coordinatorEpoch().orElse(0)))
         .all()
         .get();
+    if (isCompacted) {
+      compactPartition(partition);
+    }
 
     publishCommit(commit);
 
     assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void abortsATransactionWhoseProducerIdTheCoordinatorHasForgotten() {
+    SinkCommit commit = stageCommit(1, true, 0);
+    injectBeforeCommit(
+        () -> {
+          first.kill();
+          first.truncateLog("__transaction_state", 0);
+          first.restart();
+          return false;
+        });
+    assertAttemptFails(commit);
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  @Test
+  void abortsTheOpenTransactionOfAnEndedJob() throws Exception {
+    WriteTracker withdrawnTracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {}
+
+          @Override
+          public void beginWrite() {
+            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, topic);
+          }
+        };
+    assertAttemptFails(
+        new SinkCommit(
+            "job", 1, true, stageCommit(1, true, 0).pendingWrites(), 1, withdrawnTracker));
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 0, "key", "-1")).get();
+    }
+    assertThat(readIds()).isEmpty();
+
+    try (SinkCommitter committer = createCommitter()) {
+      committer.abortPendingWrites(false);
+    }
+
+    assertThat(readIds()).containsExactly(-1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherClusterKeepsKeysInTheirPartitionsWhenTopicGrows(boolean hasGroupExpired)
+      throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    publishCommit(stageCommit(1, false, 0));
+    List<ConsumerRecord<String, String>> records = readRecords();
+    if (hasGroupExpired) {
+      admin.deleteConsumerGroups(List.of("keelson-v1-" + topic + "-keys")).all().get();
+    } else {
+      deleteRecords(0, 1);
+    }
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    waitForLeaderCount(3);
+    tables = new TestTables(directory.resolve("other"));
+
+    publishCommit(stageCommit(1, true, 0));
+
+    records.addAll(readRecords());
+    assertThat(records.stream().map(record -> record.key() + record.partition()).distinct().count())
+        .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
+    TableDefinition boundedTable =
+        table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();
+    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(boundedTable);
+    List<Split> splits;
+    try (KafkaProducer<String, String> producer =
+        createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "key", "-1")).get();
+      assertThat(tables.readRows(boundedTable)).isEmpty();
+      publishCommit(stageCommit(1, false, 0));
+      splits = source.listSplits(new int[] {0}, List.of());
+      producer.abortTransaction();
+    }
+
+    AtomicInteger rowCount = new AtomicInteger();
+    splits.forEach(
+        split ->
+            source.readSplit(
+                split.descriptor(),
+                new int[] {0},
+                batch -> rowCount.addAndGet(batch.getRowCount())));
+    assertThat(rowCount).hasValue(ROW_COUNT);
+  }
+
+  @Test
+  void rejectsARecordThatExceedsTheProducerBufferBeforeTheDecision() {
+    table = table.toBuilder().putOptions("properties.buffer.memory", "64").build();
+
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(
+          ErrorCode.ROW_REJECTED,
+          () -> committer.verifyCommit(stageCommit(1, false, 0)),
+          "buffer.memory");
+    }
   }
 
   @Test
@@ -354,6 +480,58 @@ class KafkaCommitFaultTest {
     }
 
     assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
+  /** Rolls the segment with aborted records, until the cleaner has removed the first record. */
+  private void compactPartition(TopicPartition partition) throws Exception {
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "segment.ms",
+                        "1",
+                        "min.cleanable.dirty.ratio",
+                        "0")
+                    .entrySet()
+                    .stream()
+                    .map(
+                        entry ->
+                            new AlterConfigOp(
+                                new ConfigEntry(entry.getKey(), entry.getValue()),
+                                AlterConfigOp.OpType.SET))
+                    .toList()))
+        .all()
+        .get();
+    try (KafkaProducer<String, String> producer =
+            createProducer(Map.of("transactional.id", topic));
+        KafkaConsumer<String, String> consumer =
+            new KafkaConsumer<>(
+                Map.of("bootstrap.servers", first.getBootstrapServers()),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+      producer.initTransactions();
+      consumer.assign(List.of(partition));
+      boolean hasOriginalRecords = true;
+      while (hasOriginalRecords || consumer.position(partition) == 0) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, partition.partition(), "key", "-1")).get();
+        producer.abortTransaction();
+        Thread.sleep(100);
+        consumer.seekToBeginning(List.of(partition));
+        hasOriginalRecords =
+            consumer.poll(Duration.ofMillis(300)).records(partition).stream()
+                .anyMatch(record -> !record.key().equals("key"));
+      }
+    }
+  }
+
+  private static KafkaProducer<String, String> createProducer(Map<String, Object> properties) {
+    Map<String, Object> configuration = new HashMap<>(properties);
+    configuration.put("bootstrap.servers", first.getBootstrapServers());
+    return new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
   }
 
   private void leaveHangingCommit(SinkCommit commit) throws Exception {

@@ -228,7 +228,13 @@ public final class CommitCoordinator {
     response
         .getWarningsList()
         .forEach(warning -> appendRecord(DecisionLog.createWarning(jobId, warning)));
-    switch (queued.operation) {
+    switch (queued.describeAttempt()) {
+      case SinkOperation.Probe _ -> {
+        idlePublishersByJobId.put(jobId, publisher);
+        queued.scheduleRetry(nowMillis);
+        queued.stopProbing();
+        return;
+      }
       case Call call -> {
         if (call.request().getOperation() == PublishRequest.Operation.VERIFY
             && !call.submission().getIsStream()) {
@@ -285,18 +291,27 @@ public final class CommitCoordinator {
     }
     if (!queued.failures.recordFailure(queued.operation, response, nowMillis)
         && publication.map(PublicationState::canAbandon).orElse(true)) {
+      logProgress(queued);
       failOperation(queued, response);
       return;
     }
+    boolean hasTimedOut = queued.isSlow(nowMillis) && !queued.isCall();
     queued.scheduleRetry(nowMillis + queued.failures.getRetryDelayMillis());
     if (!queued.failures.isFirstFailure()) {
-      publication.ifPresent(known -> known.handleStall(queued.failures.getStallMillis(nowMillis)));
+      publication.ifPresent(
+          known ->
+              known.handleStall(
+                  queued.failures.getStallMillis(nowMillis),
+                  endRequestMillisByJobId.containsKey(queued.operation.jobId())));
     }
     logProgress(queued);
     if (!queued.isWrite()) {
       // The retry checks every table again. Holding them would let the outage of one sink block
       // other jobs' commits to the remaining ones.
       queued.releaseTables();
+      if (hasTimedOut) {
+        queued.startProbing(response.getSinkIndex());
+      }
       if (publication.isPresent() && !queued.operation.submission().getIsStream()) {
         commands.add(new CommitCommand.UnblockReads(queued.operation.jobId()));
       }

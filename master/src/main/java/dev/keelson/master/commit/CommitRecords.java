@@ -57,8 +57,18 @@ public final class CommitRecords {
                 .setFailure(failure.toBuilder().setMessage(message)));
   }
 
-  /** Returns the record with which an operator gives up the decided commit of a batch job. */
+  /** Returns the record with which an operator gives up a job's decided commits. */
   public static LogRecord.Builder createResolution(JobRecord job, List<String> waitCauses) {
+    if (job.getSubmission().getIsStream()) {
+      LogRecord.Builder record =
+          createStreamEnd(
+              job.getJobId(),
+              JobOutcome.CANCELLED,
+              FailureCodec.createFailure(
+                  ErrorCode.CANCELLED, "The operator has stopped the publication"));
+      record.getJobEndBuilder().setIsResolution(true);
+      return record;
+    }
     List<String> otherTables = new ArrayList<>(job.getSubmission().getTableIdentitiesList());
     List<String> changedTables =
         job.getPublicationProgress().getPublishedSinkIndexesList().stream()

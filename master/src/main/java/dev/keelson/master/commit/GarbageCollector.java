@@ -284,10 +284,7 @@ public final class GarbageCollector {
     }
   }
 
-  /**
-   * A resolved job's publication has an unknown outcome and may still refer to the staged files.
-   */
   private static boolean hasStagedData(JobRecord job) {
-    return !job.getIsResolved() && job.getSubmission().getSinksCount() > 0;
+    return job.getSubmission().getSinksCount() > 0;
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.protocol.log.PublicationProgress;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -85,13 +86,23 @@ final class PublicationState {
   }
 
   /** Chooses how to continue once attempts have failed repeatedly, for {@code stallMillis}. */
-  void handleStall(long stallMillis) {
+  void handleStall(long stallMillis, boolean isEndRequested) {
     if (canAbandon()) {
       isSuspended = true;
       skipsFailedSinks = !publishedIndexes.isEmpty();
-    } else if (stallMillis >= FIRST_TABLE_TIMEOUT_MILLIS) {
+    } else if (stallMillis >= FIRST_TABLE_TIMEOUT_MILLIS && !mustAwaitFirstTable(isEndRequested)) {
       skipsFailedSinks = true;
     }
+  }
+
+  /**
+   * No repair makes a table that the job has read accept the commit after an outside change. Such a
+   * table comes first.
+   */
+  private boolean mustAwaitFirstTable(boolean isEndRequested) {
+    return !submission.getIsStream()
+        && (isEndRequested
+            || submission.getSinksList().stream().anyMatch(SinkDefinition::hasReadSet));
   }
 
   void resumeWrites() {

@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
@@ -25,6 +26,16 @@ public final class PublishRequests {
   public static PublishRequest createRequest(LeaderContext context, SinkOperation operation) {
     return switch (operation) {
       case SinkOperation.Call call -> call.request();
+      case SinkOperation.Probe probe -> {
+        PublishRequest request = createRequest(context, probe.operation());
+        yield request.toBuilder()
+            .clearWrites()
+            .addAllWrites(
+                Iterables.filter(
+                    request.getWritesList(),
+                    writes -> probe.sinkIndexes().contains(writes.getSinkIndex())))
+            .build();
+      }
       case SinkOperation.Verification verification ->
           createCommitRequest(
                   context,
@@ -94,7 +105,16 @@ public final class PublishRequests {
     PublishRequest.Builder request =
         createBuilder(context, job.getSubmission())
             .setOperation(PublishRequest.Operation.DELETE_STAGED_DATA)
-            .setJobId(job.getJobId());
+            .setJobId(job.getJobId())
+            .setAbortsPendingWrites(
+                job.getIsResolved()
+                    || job.getIsPublicationResolved()
+                    || (job.getHasAbandonedPublication() && job.getSuccessorJobId().isEmpty()))
+            .setIsCommitInDoubt(job.getIsResolved() || job.getIsPublicationResolved());
+    if (job.getIsResolved()) {
+      // The publication has an unknown outcome, so a table may refer to the staged files.
+      return request.setOperation(PublishRequest.Operation.ABORT).build();
+    }
     for (Commit commit : JobRecords.listRetainedCommits(job)) {
       // The manifests of a published commit are garbage, and its table refers to its files.
       boolean isPublished = isPublished(context.state(), job, commit.getCheckpointId());
@@ -116,7 +136,7 @@ public final class PublishRequests {
   /**
    * Returns whether {@code job} or one of the jobs that resumed it has published the checkpoint.
    */
-  private static boolean isPublished(ReplicatedState state, JobRecord job, long checkpointId) {
+  static boolean isPublished(ReplicatedState state, JobRecord job, long checkpointId) {
     return Stream.concat(
                 job.getPendingCommitsList().stream(), job.getUnpublishedCommitsList().stream())
             .noneMatch(commit -> commit.getCheckpointId() == checkpointId)
@@ -144,6 +164,7 @@ public final class PublishRequests {
     return createBuilder(context, operation.submission())
         .setOperation(kind)
         .setJobId(content.stagingJobId())
+        .setIsResumedCommit(!content.stagingJobId().equals(operation.jobId()))
         .setOwnerId(content.ownerId())
         .setCheckpointId(commit.getCheckpointId())
         .addAllWrites(moveLargeWritesToStorage(context, operation.jobId(), sinks));

@@ -43,6 +43,8 @@ final class QueuedOperation {
   private final Optional<PublicationState> publication;
   private final List<Set<String>> identitiesBySinkIndex;
   private boolean holdsTables;
+  // Until these sinks have answered, attempts access and reserve no others.
+  private List<Integer> probedSinkIndexes = List.of();
   private boolean isJobStopped;
   private long disconnectionMillis;
 
@@ -73,9 +75,31 @@ final class QueuedOperation {
 
   /** Returns the operation with the progress that its next attempt starts from. */
   SinkOperation describeAttempt() {
-    return operation instanceof SinkOperation.Publication decided
-        ? decided.withProgress(publication.orElseThrow().getProgress())
-        : operation;
+    SinkOperation attempt =
+        operation instanceof SinkOperation.Publication decided
+            ? decided.withProgress(publication.orElseThrow().getProgress())
+            : operation;
+    return isProbing() ? new SinkOperation.Probe(attempt, probedSinkIndexes) : attempt;
+  }
+
+  boolean isProbing() {
+    return !probedSinkIndexes.isEmpty()
+        && publication.map(PublicationState::isProgressLogged).orElse(true);
+  }
+
+  void startProbing(int sinkIndex) {
+    probedSinkIndexes = SinkProfiles.listGroupIndexes(operation.submission(), sinkIndex);
+  }
+
+  /** The next attempt needs all tables again, so it waits for the operations that use them. */
+  void stopProbing() {
+    probedSinkIndexes = List.of();
+    releaseTables();
+  }
+
+  boolean isSlow(long nowMillis) {
+    return state instanceof Running running
+        && nowMillis - running.startMillis() >= SLOW_OPERATION_MILLIS;
   }
 
   /** Returns whether an attempt of this operation can change a table. */
@@ -93,6 +117,7 @@ final class QueuedOperation {
   List<String> listIdentities() {
     return IntStream.range(0, identitiesBySinkIndex.size())
         .filter(index -> publication.filter(known -> known.isPublished(index)).isEmpty())
+        .filter(index -> !isProbing() || probedSinkIndexes.contains(index))
         .mapToObj(identitiesBySinkIndex::get)
         .flatMap(Set::stream)
         .toList();
@@ -179,6 +204,13 @@ final class QueuedOperation {
     String cause =
         "%s failed and is being retried: %s"
             .formatted(describeStep(response), response.getFailure().getMessage());
+    if (!operation.submission().getIsStream()
+        && publication
+            .filter(known -> known.getProgress().getPublishedSinkIndexesCount() > 0)
+            .isPresent()) {
+      cause +=
+          ". Other tables already hold the commit, so a new run of the whole script would write them twice";
+    }
     failureCause = Optional.of(cause);
     return cause;
   }
@@ -200,9 +232,7 @@ final class QueuedOperation {
               "The commit is suspended for %d s, because %d workers have exited while publishing it; see their logs"
                   .formatted(failures.getCrashDelayMillis() / 1000, failures.countCrashes()));
       case Waiting waiting -> waiting.blockCause().or(() -> failureCause);
-      case Running running
-          when failureCause.isEmpty()
-              && nowMillis - running.startMillis() >= SLOW_OPERATION_MILLIS ->
+      case Running running when failureCause.isEmpty() && isSlow(nowMillis) ->
           Optional.of(
               "%s the tables is slow: worker %s has not finished"
                   .formatted(getVerb(), running.publisher().workerId()));

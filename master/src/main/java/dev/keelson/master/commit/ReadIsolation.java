@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.spi.TableIdentities;
@@ -22,6 +23,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Lets a job that is pinning its inputs see all of another job's tables change, or none.
@@ -43,6 +46,7 @@ public final class ReadIsolation {
 
   private final Duration readTimeout;
   private final LongSupplier nanoClock;
+  private final Supplier<List<JobRecord>> partlyPublishedJobs;
   private final Map<String, SinkNames> publicationsByJobId = new HashMap<>();
   private final Map<String, Long> deferralStartNanosByJobId = new HashMap<>();
   private final Set<ReadSession> sessions = new HashSet<>();
@@ -80,7 +84,18 @@ public final class ReadIsolation {
     this(readTimeout, System::nanoTime);
   }
 
+  /** Also isolates the tables of the finished jobs in {@code state}. */
+  public ReadIsolation(Duration readTimeout, ReplicatedState state) {
+    this(readTimeout, System::nanoTime, () -> PartialCheckpoints.listJobs(state));
+  }
+
   ReadIsolation(Duration readTimeout, LongSupplier nanoClock) {
+    this(readTimeout, nanoClock, List::of);
+  }
+
+  private ReadIsolation(
+      Duration readTimeout, LongSupplier nanoClock, Supplier<List<JobRecord>> partlyPublishedJobs) {
+    this.partlyPublishedJobs = partlyPublishedJobs;
     this.readTimeout = readTimeout;
     this.nanoClock = nanoClock;
   }
@@ -158,8 +173,10 @@ public final class ReadIsolation {
      * returns the priority with which to repeat it.
      */
     public Optional<Priority> validateReads() {
+      List<JobRecord> finishedJobs = partlyPublishedJobs.get();
       synchronized (ReadIsolation.this) {
         close();
+        finishedJobs.forEach(this::checkFinishedJob);
         // One table changes in one step, so the reader of only one of a job's tables is unaffected.
         Set<String> jobIds =
             new TreeSet<>(
@@ -173,6 +190,23 @@ public final class ReadIsolation {
         return Optional.of(
             new Priority(
                 jobIds, Duration.ofNanos(Math.min(deferralNanos, MAX_DEFERRAL.toNanos()))));
+      }
+    }
+
+    /** Throws if the session reads one table with the job's last checkpoint and one without. */
+    private void checkFinishedJob(JobRecord job) {
+      List<List<String>> names = SinkNames.ofSubmission(job.getSubmission()).namesBySink();
+      long stateCount =
+          IntStream.range(0, names.size())
+              .filter(index -> TableIdentities.haveOverlap(names.get(index), readUris))
+              .mapToObj(job.getPublicationProgress().getPublishedSinkIndexesList()::contains)
+              .distinct()
+              .count();
+      if (stateCount > 1) {
+        throw new KeelsonException(
+            ErrorCode.SERVICE_UNAVAILABLE,
+            "Cannot read several tables of job %s together: it has ended with checkpoint %d in only some of them. Resume the job, read one table at a time, or accept the difference with `job resolve`"
+                .formatted(job.getJobId(), job.getPublicationProgress().getCheckpointId()));
       }
     }
 

@@ -5,6 +5,7 @@ import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.PublicationProgress;
 import dev.keelson.protocol.log.Submission;
+import java.util.List;
 
 /** Work on a job's sinks that a publisher does for the leader. */
 public sealed interface SinkOperation {
@@ -34,6 +35,22 @@ public sealed interface SinkOperation {
       implements SinkOperation {
     Publication withProgress(PublicationProgress newProgress) {
       return new Publication(jobId, submission, commit, isInherited, lastSentCommit, newProgress);
+    }
+  }
+
+  /**
+   * Repeats a verification, or the check of a suspended commit, only for the sinks that have timed
+   * out.
+   */
+  record Probe(SinkOperation operation, List<Integer> sinkIndexes) implements SinkOperation {
+    @Override
+    public String jobId() {
+      return operation.jobId();
+    }
+
+    @Override
+    public Submission submission() {
+      return operation.submission();
     }
   }
 

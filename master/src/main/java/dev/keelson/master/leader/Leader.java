@@ -78,7 +78,7 @@ public final class Leader {
                     state, statistics, shape, PlanningSupervisor.Requester.LEADER),
             new ExitProbe(transport)::probeWorker);
 
-    ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT);
+    ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT, context.state());
     core = new LeaderCore(context, settings, environment, readIsolation, this::requestSweeps);
     jobs = core.getJobs();
     garbageCollector =

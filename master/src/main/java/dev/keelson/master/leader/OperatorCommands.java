@@ -2,21 +2,18 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.commit.CommitRecords;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.membership.Member;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.state.JobRecords;
-import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.WorkerDrain;
-import dev.keelson.protocol.plan.Failure;
 import java.time.Duration;
 
 /**
@@ -82,15 +79,6 @@ public final class OperatorCommands {
         && job.getUnpublishedCommitsCount() == 0) {
       throw new RequestRefusedException(
           Reason.INVALID_STATE, "Job %s is %s; expected COMMITTING".formatted(jobId, state));
-    }
-    if (JobRecords.isStream(job)) {
-      Failure failure =
-          FailureCodec.createFailure(
-              ErrorCode.CANCELLED, "The operator has stopped the publication");
-      context
-          .log()
-          .appendRecord(CommitRecords.createStreamEnd(jobId, JobOutcome.CANCELLED, failure));
-      return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
     }
     context
         .log()

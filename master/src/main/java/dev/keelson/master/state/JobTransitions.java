@@ -145,6 +145,7 @@ final class JobTransitions {
       case JOB_END ->
           record.getJobEnd().getAbandonsPublication()
               ? !JobRecords.isFinished(job)
+                  || (record.getJobEnd().getIsResolution() && job.getUnpublishedCommitsCount() > 0)
               : JobRecords.isLive(job);
       case RESOLUTION -> !JobRecords.isLive(job) && !JobRecords.isFinished(job);
       default -> JobRecords.isLive(job);
@@ -167,6 +168,12 @@ final class JobTransitions {
 
   private static void endJob(JobRecord.Builder job, LogRecord record) {
     JobEnd end = record.getJobEnd();
+    if (end.getIsResolution()) {
+      job.setIsPublicationResolved(true);
+      if (JobRecords.isFinished(job.build())) {
+        return;
+      }
+    }
     if (job.getOutcome() == JobOutcome.UNDECIDED) {
       setOutcome(job, end.getOutcome(), end.getSummaryJson());
     }
@@ -206,7 +213,7 @@ final class JobTransitions {
     } else {
       job.setOutcome(batchOutcome).clearLastCommit();
     }
-    job.clearPendingCommits();
+    job.clearPendingCommits().setHasAbandonedPublication(true);
   }
 
   private static void setOutcome(

@@ -136,7 +136,7 @@ final class CommitFixture {
             new PinnedTables(state, InstantSource.system()),
             new WaitCauses(),
             new JobIds("cluster"));
-    readIsolation = new ReadIsolation(Duration.ofMillis(50));
+    readIsolation = new ReadIsolation(Duration.ofMillis(50), state);
     coordinator = new CommitCoordinator(state.listUnfinishedJobs(), nowMillis);
     List.of("worker-1", "worker-2")
         .forEach(workerId -> coordinator.handleRegistration(workerId, 0));

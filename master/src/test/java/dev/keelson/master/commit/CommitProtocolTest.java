@@ -171,7 +171,8 @@ class CommitProtocolTest {
 
     fixture.commitBatchJob("first");
     assertThat(getWaitCause("first"))
-        .isEqualTo("Publishing to table b failed and is being retried: refused");
+        .isEqualTo(
+            "Publishing to table b failed and is being retried: refused. Other tables already hold the commit, so a new run of the whole script would write them twice");
     fixture.commitBatchJob("second");
     assertThat(getWaitCause("second"))
         .isEqualTo("Job first has an earlier commit to the same table");

@@ -14,16 +14,22 @@ import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.ReadSet;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -187,6 +193,139 @@ class PartialCommitTest {
 
     assertState("job", expectedState);
     assertThat(fixture.getTable("a").writes).hasSize(expectedState == JobState.SUCCEEDED ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitWaitsForAFirstTableInDoubtIfTheJobHasReadItOrIsCancelled(boolean isCancelled) {
+    Submission.Builder submission = CommitFixture.createSubmission("job", false, "a", "b");
+    if (!isCancelled) {
+      submission.getSinksBuilder(0).setReadSet(ReadSet.getDefaultInstance());
+    }
+    appendRecord(LogRecord.newBuilder().setSubmission(submission));
+    fixture.stepHook = _ -> fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
+    fixture.commitBatchJob("job");
+    fixture.pausedWorkerIds.clear();
+    fixture.failOver();
+    if (isCancelled) {
+      requestCancellation();
+    }
+
+    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.advanceTime(2 * PublicationState.FIRST_TABLE_TIMEOUT_MILLIS);
+    failSteps("before publish a", ErrorCode.SINK_CONFLICT);
+    fixture.advanceTime(2000);
+
+    assertThat(fixture.getTable("b").writes).isEmpty();
+    assertState("job", JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void sweepAbortsTheWritesOfAnAbandonedCommit(boolean isStream, boolean isResolved) {
+    fixture.submitJob("job", isStream, "a");
+    failSteps("before fence a", ErrorCode.SERVICE_UNAVAILABLE);
+    if (isStream) {
+      decideCheckpoint();
+      fixture.endJob("job", JobOutcome.CANCELLED);
+    } else {
+      fixture.commitBatchJob("job");
+      requestCancellation();
+    }
+    if (isResolved) {
+      appendRecord(CommitRecords.createResolution(fixture.getJob("job"), List.of()));
+    }
+    fixture.advanceTime(END_TIMEOUT_MILLIS);
+    List<PublishRequest> requests = new ArrayList<>();
+
+    new GarbageCollector(
+            fixture.context,
+            Runnable::run,
+            Runnable::run,
+            job -> requests.add(PublishRequests.createDeletionRequest(fixture.context, job)),
+            _ -> true,
+            10,
+            0)
+        .collectGarbage(0);
+
+    assertThat(requests).hasSize(1);
+    assertThat(requests.getFirst().getAbortsPendingWrites()).isTrue();
+    assertThat(requests.getFirst().getIsCommitInDoubt()).isEqualTo(isResolved);
+    assertThat(requests.getFirst().getOperation() == PublishRequest.Operation.ABORT)
+        .isEqualTo(isResolved && !isStream);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"resume", "resolve", "replace"})
+  void readOfBothTablesIsRefusedWhileAnEndedJobHasPublishedOnlyOne(String repair) {
+    fixture.submitJob("job", true, "a", "b");
+    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    decideCheckpoint();
+    fixture.advanceTime(100);
+    assertState("job", JobState.FAILED);
+
+    assertThat(validateReads("a")).isEmpty();
+    assertThatThrownBy(() -> validateReads("a", "b")).hasMessageContaining("job resolve");
+
+    fixture.stepHook = _ -> {};
+    JobRecord job = fixture.getJob("job");
+    switch (repair) {
+      case "resolve" -> appendRecord(CommitRecords.createResolution(job, List.of()));
+      case "replace" -> fixture.submitJob("new", true, "a", "b");
+      default ->
+          fixture
+              .context
+              .log()
+              .appendRecord(
+                  LogRecord.newBuilder()
+                      .setJobId("resumed")
+                      .setSubmission(
+                          CommitFixture.createSubmission("resumed", true, "a", "b")
+                              .setResumedJobId("job")
+                              .setResumedCommit(job.getLastCommit())
+                              .addAllUnpublishedCommits(job.getUnpublishedCommitsList())));
+    }
+    fixture.runCoordinator();
+    assertThat(validateReads("a", "b")).isEmpty();
+  }
+
+  private Optional<ReadIsolation.Priority> validateReads(String... tableNames) {
+    try (ReadIsolation.ReadSession session =
+        fixture.readIsolation.openSession(ReadIsolation.Priority.NONE)) {
+      List.of(tableNames).forEach(session::beginRead);
+      return session.validateReads();
+    }
+  }
+
+  @Test
+  void retryOfAHangingVerificationDoesNotHoldTheOtherTables() {
+    fixture.submitJob("batch", false, "a", "b");
+    fixture.submitJob("job", true, "a");
+    fixture.stepHook =
+        step -> {
+          if (step.equals("verify b")) {
+            fixture.nowMillis += 60_000;
+            // The retry runs on the other worker, and hangs there.
+            fixture.pausedWorkerIds.add("worker-2");
+            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "timeout");
+          }
+        };
+    fixture.commitBatchJob("batch");
+    long retryPublisherId = fixture.publishers.getLast().publisherId();
+    fixture.pausedWorkerIds.clear();
+    List<String> steps = new ArrayList<>();
+    fixture.stepHook = steps::add;
+
+    decideCheckpoint();
+    fixture.runCoordinator();
+    assertThat(fixture.getTable("a").writes).containsExactly("1");
+
+    fixture.coordinator.handleResponse(
+        PublishResponse.newBuilder().setPublisherId(retryPublisherId).build(), fixture.nowMillis);
+    fixture.runCoordinator();
+    assertThat(steps)
+        .containsSubsequence("after publish a", "verify a", "verify b", "after publish a");
+    assertState("batch", JobState.SUCCEEDED);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Batch jobs and a stream commit to one table while leaders and publishers fail. */
@@ -101,6 +102,27 @@ class CommitSimulationTest {
     cluster.advanceTime(5_000);
 
     assertThat(stream.computeLagMillis()).isLessThan(MAX_LAG_MILLIS);
+  }
+
+  /** The request is withdrawn after 30 s. The commit is sent after half of {@code writeMillis}. */
+  @ParameterizedTest
+  @CsvSource({"100000, STOPPED", "50000, COMMITTING"})
+  void stopEndsAHangingWriteOnlyIfItsCommitIsNotSent(long writeMillis, JobState expectedState) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 1, 3, 2);
+    SimulatedStream stream = new SimulatedStream(cluster, 2);
+    cluster.advanceTime(5_000);
+    cluster.tableWriteMillis = writeMillis;
+    cluster.advanceTime(2_000);
+
+    cluster.leader.stopJob(stream.getJobId());
+    cluster.advanceTime(35_000);
+    assertThat(JobRecords.getState(stream.getJob())).isEqualTo(expectedState);
+
+    cluster.tableWriteMillis = 1;
+    cluster.waitUntil(() -> JobRecords.isFinished(stream.getJob()));
+    List<String> finalWrites = List.copyOf(getSharedTable(cluster).getWrites("stream-0"));
+    cluster.advanceTime(2 * writeMillis);
+    assertThat(getSharedTable(cluster).getWrites("stream-0")).isEqualTo(finalWrites);
   }
 
   private static SimulatedTable getSharedTable(SimulatedCluster cluster) {

@@ -2,6 +2,7 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishCommand;
@@ -11,13 +12,14 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WorkerMessage;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.publish.FencingToken;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /** The publishers of one worker process, which follow publish.proto. */
 final class SimulatedPublishers {
   private final SimulatedWorker worker;
-  private final Set<PublisherKey> busyPublishers = new HashSet<>();
+  private final Map<PublisherKey, PublishResponse.Builder> responsesByPublisher = new HashMap<>();
 
   private record PublisherKey(FencingToken token, long publisherId) {}
 
@@ -26,68 +28,135 @@ final class SimulatedPublishers {
   }
 
   boolean isBusy() {
-    return !busyPublishers.isEmpty();
+    return !responsesByPublisher.isEmpty();
   }
 
   void closePublishers() {
-    busyPublishers.clear();
+    responsesByPublisher.clear();
   }
 
   void handleCommand(long epoch, PublishCommand command) {
     PublisherKey publisher =
         new PublisherKey(
             new FencingToken("", epoch, command.getAttempt()), command.getPublisherId());
+
     if (command.hasRequest()) {
-      assertThat(busyPublishers.add(publisher)).as("%s was idle", publisher).isTrue();
-      startWrite(
-          publisher,
-          command.getRequest(),
-          PublishResponse.newBuilder().setPublisherId(publisher.publisherId()));
+      PublishResponse.Builder response =
+          PublishResponse.newBuilder().setPublisherId(publisher.publisherId());
+      assertThat(responsesByPublisher.put(publisher, response))
+          .as("%s was idle", publisher)
+          .isNull();
+      startWrite(publisher, command.getRequest(), response);
     } else if (command.getIsClosed()) {
-      busyPublishers.remove(publisher);
+      responsesByPublisher.remove(publisher);
+    } else if (command.getIsWithdrawn()) {
+      Optional.ofNullable(responsesByPublisher.get(publisher))
+          .ifPresent(
+              response ->
+                  sendResponse(
+                      publisher,
+                      response
+                          .clone()
+                          .setFailure(
+                              FailureCodec.createFailure(
+                                  ErrorCode.SERVICE_UNAVAILABLE, "withdrawn"))));
     }
   }
 
-  /** A write that has started reaches its table, even if the publisher is closed meanwhile. */
+  private void sendResponse(PublisherKey publisher, PublishResponse.Builder response) {
+    responsesByPublisher.remove(publisher);
+    worker.sendMessage(WorkerMessage.newBuilder().setPublishResponse(response));
+  }
+
+  /**
+   * Fences the next table after half of the write time, and changes it after the other half. A step
+   * that has started reaches its table, even if the publisher is closed or withdrawn meanwhile.
+   */
   private void startWrite(
       PublisherKey publisher, PublishRequest request, PublishResponse.Builder response) {
+    SinkWrites writes = request.getWrites(response.getOutcomesCount());
+    int sinkIndex = writes.getSinkIndex();
+    long fenceMillis = worker.cluster.tableWriteMillis / 2;
+    long commitMillis = worker.cluster.tableWriteMillis - fenceMillis;
+    response.putOutcomes(sinkIndex, WriteOutcome.WRITE_NOT_SENT);
     worker.postAction(
-        worker.cluster.tableWriteMillis,
+        fenceMillis,
         () -> {
-          writeTable(publisher.token(), request, response);
-          if (!busyPublishers.contains(publisher)) {
+          runStep(
+              response, sinkIndex, () -> fenceTable(publisher.token(), request, writes, response));
+          if (!responsesByPublisher.containsKey(publisher)) {
             return;
           }
-          if (response.hasFailure() || response.getOutcomesCount() == request.getWritesCount()) {
-            busyPublishers.remove(publisher);
-            worker.sendMessage(WorkerMessage.newBuilder().setPublishResponse(response));
-          } else {
-            startWrite(publisher, request, response);
+          boolean isSent = response.getOutcomesOrThrow(sinkIndex) == WriteOutcome.WRITE_ABSENT;
+          if (isSent) {
+            response.putOutcomes(sinkIndex, WriteOutcome.WRITE_UNKNOWN);
           }
+          worker.postAction(
+              commitMillis,
+              () -> {
+                if (isSent) {
+                  runStep(
+                      response,
+                      sinkIndex,
+                      () -> applyCommit(publisher.token(), request, writes, response));
+                }
+                if (!responsesByPublisher.containsKey(publisher)) {
+                  return;
+                }
+                if (response.hasFailure()
+                    || response.getOutcomesCount() == request.getWritesCount()) {
+                  sendResponse(publisher, response);
+                } else {
+                  startWrite(publisher, request, response);
+                }
+              });
         });
   }
 
-  private void writeTable(
-      FencingToken token, PublishRequest request, PublishResponse.Builder response) {
-    SinkWrites writes = request.getWrites(response.getOutcomesCount());
-    response.putOutcomes(writes.getSinkIndex(), WriteOutcome.WRITE_NOT_SENT);
-    if (request.getPublishedSinkIndexesList().contains(writes.getSinkIndex())) {
+  private void fenceTable(
+      FencingToken token,
+      PublishRequest request,
+      SinkWrites writes,
+      PublishResponse.Builder response) {
+    boolean isPublication = request.getOperation() == PublishRequest.Operation.PUBLISH;
+    if (request.getPublishedSinkIndexesList().contains(writes.getSinkIndex())
+        || (!isPublication && request.getOperation() != PublishRequest.Operation.FENCE)) {
       return;
     }
-    SimulatedTable table =
-        worker.cluster.getTable(request.getSinks(writes.getSinkIndex()).getTable().getName());
+    SimulatedTable table = getTable(request, writes);
+    table.fenceTable(token, worker.cluster.events.getNowMillis());
+    if (isPublication) {
+      response.putOutcomes(
+          writes.getSinkIndex(),
+          table.lacksCommit(request.getOwnerId(), writes)
+              ? WriteOutcome.WRITE_ABSENT
+              : WriteOutcome.WRITE_PUBLISHED);
+    }
+  }
+
+  /** An outage that has begun since the commit was sent loses only its confirmation. */
+  private void applyCommit(
+      FencingToken token,
+      PublishRequest request,
+      SinkWrites writes,
+      PublishResponse.Builder response) {
+    SimulatedTable table = getTable(request, writes);
+    table.advanceToken(token);
+    table.applyCommit(request.getOwnerId(), writes);
+    table.fenceTable(token, worker.cluster.events.getNowMillis());
+    response.putOutcomes(writes.getSinkIndex(), WriteOutcome.WRITE_PUBLISHED);
+  }
+
+  private SimulatedTable getTable(PublishRequest request, SinkWrites writes) {
+    return worker.cluster.getTable(request.getSinks(writes.getSinkIndex()).getTable().getName());
+  }
+
+  private static void runStep(PublishResponse.Builder response, int sinkIndex, Runnable step) {
     try {
-      if (request.getOperation() == PublishRequest.Operation.PUBLISH
-          || request.getOperation() == PublishRequest.Operation.FENCE) {
-        table.fenceTable(token, worker.cluster.events.getNowMillis());
-      }
-      if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
-        table.applyCommit(request.getOwnerId(), writes);
-        response.putOutcomes(writes.getSinkIndex(), WriteOutcome.WRITE_PUBLISHED);
-      }
+      step.run();
     } catch (KeelsonException e) {
       response
-          .setSinkIndex(writes.getSinkIndex())
+          .setSinkIndex(sinkIndex)
           .setFailure(FailureCodec.createFailure(e.getErrorCode(), e.getMessage()));
     }
   }

@@ -27,11 +27,19 @@ final class SimulatedTable {
     if (nowMillis < unavailableUntilMillis) {
       throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The table is unavailable");
     }
+    advanceToken(token);
+  }
+
+  void advanceToken(FencingToken token) {
     if (token.isBefore(highestToken.epoch(), highestToken.attempt())) {
       staleWriteCount++;
       throw new KeelsonException(ErrorCode.STALE_EPOCH, "The table has seen " + highestToken);
     }
     highestToken = token;
+  }
+
+  boolean lacksCommit(String ownerId, SinkWrites writes) {
+    return markersByOwnerId.getOrDefault(ownerId, 0L) < writes.getSequenceNumber();
   }
 
   void applyCommit(String ownerId, SinkWrites writes) {

@@ -73,6 +73,18 @@ public interface SinkCommitter extends AutoCloseable {
   default void renewMarker(SinkCommit lastCommit) {}
 
   /**
+   * Ends the writes of a job that has finished without its decided commit. It is repeated until the
+   * table is reachable, which may be in the middle of its restore.
+   *
+   * @param isCommitInDoubt whether a write that has been sent may still apply the commit
+   */
+  default void abortPendingWrites(boolean isCommitInDoubt) {
+    if (isCommitInDoubt) {
+      fenceTable();
+    }
+  }
+
+  /**
    * Deletes what the writers of an ended job staged, except what has been or is to be published.
    *
    * @param decidedWrites read from storage like {@link SinkCommit#pendingWrites}

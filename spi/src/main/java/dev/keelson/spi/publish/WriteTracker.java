@@ -28,4 +28,7 @@ public interface WriteTracker {
    * this throws, the leader has withdrawn the request, and the committer must not send the write.
    */
   void beginWrite();
+
+  /** Reports that the last write that has begun has failed, and can no longer apply the commit. */
+  default void reportFailedWrite() {}
 }

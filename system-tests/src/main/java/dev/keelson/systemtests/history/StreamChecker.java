@@ -8,10 +8,12 @@ import dev.keelson.systemtests.history.Event.Submission;
 import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -149,8 +151,8 @@ final class StreamChecker {
   }
 
   /**
-   * From the end of a job until the next submission, all sinks show its last checkpoint, unless its
-   * error says that it could not publish that checkpoint.
+   * From the end of a job until the next submission, no sink changes. They also agree, unless its
+   * error says that it could not publish its last checkpoint.
    */
   private void checkIntervalsWithoutJob() {
     List<Submission> submissions =
@@ -158,11 +160,12 @@ final class StreamChecker {
             .filter(submission -> submission.batchNumber() == job.getBatchNumber())
             .toList();
     for (String jobId : submissions.stream().map(Submission::detail).distinct().toList()) {
-      long endMicros =
-          jobs.findFirstTerminalRead(jobId)
-              .filter(read -> !read.error().contains("keeps its unpublished checkpoints"))
-              .map(StatusRead::endMicros)
-              .orElse(Long.MAX_VALUE);
+      Optional<StatusRead> terminalRead = jobs.findFirstTerminalRead(jobId);
+      boolean mayDiffer =
+          terminalRead
+              .filter(read -> read.error().contains("keeps its unpublished checkpoints"))
+              .isPresent();
+      long endMicros = terminalRead.map(StatusRead::endMicros).orElse(Long.MAX_VALUE);
       long nextMicros =
           submissions.stream()
               .mapToLong(Submission::startMicros)
@@ -173,8 +176,13 @@ final class StreamChecker {
           totalReads.stream()
               .filter(read -> read.startMicros() > endMicros && read.endMicros() < nextMicros)
               .toList();
+      Map<String, TableRead> firstReadsByTable = new HashMap<>();
       for (TableRead read : reads) {
-        if (!read.rows().equals(reads.getFirst().rows())) {
+        TableRead expected =
+            mayDiffer
+                ? firstReadsByTable.computeIfAbsent(read.table(), _ -> read)
+                : reads.getFirst();
+        if (!read.rows().equals(expected.rows())) {
           violations.addViolation(
               Promise.ATOMIC_OUTPUT, read, "differs from another read after the end of its job");
         }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Adds one anomaly at a time to a valid history. */
@@ -88,6 +89,22 @@ final class HistoryCheckerTest {
             findViolations(
                 List.of(new TableRead(31, 39, "left", Content.BATCH_RESULTS, "", List.of()))))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other_totals, 0", "totals, 1"})
+  void unpublishedCheckpointsLetSinksDifferButNotChange(String table, int expectedViolationCount) {
+    assertThat(
+            findViolations(
+                List.of(
+                    new StatusRead(
+                        28,
+                        29,
+                        "job-3",
+                        JobState.STOPPED,
+                        "The job keeps its unpublished checkpoints"),
+                    readRows(40, table, Content.STREAM_TOTALS, computeTotals(20, 20, 20, 20)))))
+        .hasSize(expectedViolationCount);
   }
 
   static Stream<Arguments> listAnomalies() {

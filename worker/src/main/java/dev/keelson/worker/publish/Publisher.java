@@ -14,6 +14,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRow;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.storage.ObjectStore;
@@ -59,7 +60,11 @@ final class Publisher implements AutoCloseable {
             case VERIFY -> verifyCommits(request, progress);
             case PUBLISH -> publishCommits(request, progress);
             case FENCE -> fenceTables(request, progress);
-            case DELETE_STAGED_DATA -> deleteStagedData(request, progress);
+            case ABORT -> abortPendingWrites(request, progress);
+            case DELETE_STAGED_DATA -> {
+              abortPendingWrites(request, progress);
+              deleteStagedData(request, progress);
+            }
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException(
                     "The operation %d is unknown".formatted(request.getOperationValue()));
@@ -232,12 +237,28 @@ final class Publisher implements AutoCloseable {
           new GroupMember(
               committers.getFencedCommitter(request, writes.getSinkIndex()),
               createCommit(request, writes, progress, tracker),
-              omitsRejectedRows(request, writes)
-                  ? Optional.of(rejectedRowStore.createHandler(request, writes.getSinkIndex()))
-                  : Optional.empty()));
+              createRejectedRowHandler(request, writes)));
     }
     progress.trackPublication(
         sinkIndexes, () -> members.getFirst().committer().publishGroup(members));
+  }
+
+  private Optional<RejectedRowHandler> createRejectedRowHandler(
+      PublishRequest request, SinkWrites writes) {
+    boolean omitsRows = omitsRejectedRows(request, writes);
+    if (!omitsRows && !request.getIsResumedCommit()) {
+      return Optional.empty();
+    }
+    // The resumed job may have left a list of rejected rows, which an attempt without any
+    // supersedes.
+    RejectedRowHandler handler = rejectedRowStore.createHandler(request, writes.getSinkIndex());
+    return Optional.of(
+        rows -> {
+          if (!omitsRows && !rows.isEmpty()) {
+            throw new KeelsonException(ErrorCode.ROW_REJECTED, rows.getFirst().reason());
+          }
+          handler.recordRejectedRows(rows);
+        });
   }
 
   /** Stores the rows that the sinks have rejected, in this attempt or an earlier one. */
@@ -247,7 +268,8 @@ final class Publisher implements AutoCloseable {
       int sinkIndex = writes.getSinkIndex();
       progress.setCurrentSink(sinkIndex);
       List<RejectedRow> rows =
-          writes.getHasCommit() && omitsRejectedRows(request, writes)
+          writes.getHasCommit()
+                  && (omitsRejectedRows(request, writes) || request.getIsResumedCommit())
               ? rejectedRowStore.readRejectedRows(request, sinkIndex)
               : List.of();
       if (rows.isEmpty()) {
@@ -288,6 +310,28 @@ final class Publisher implements AutoCloseable {
 
   private static boolean usesDeadLetterTable(PublishRequest request, SinkWrites writes) {
     return request.getHasDeadLetterSink() && writes.getSinkIndex() < request.getSinksCount() - 1;
+  }
+
+  /** An outage fails the request, which the leader repeats. A table that is gone needs no abort. */
+  private void abortPendingWrites(PublishRequest request, RequestProgress progress) {
+    if (!request.getAbortsPendingWrites()) {
+      return;
+    }
+    for (int sinkIndex = 0; sinkIndex < request.getSinksCount(); sinkIndex++) {
+      progress.setCurrentSink(sinkIndex);
+      try {
+        committers
+            .getCommitter(request, sinkIndex)
+            .abortPendingWrites(request.getIsCommitInDoubt());
+      } catch (KeelsonException e) {
+        if (e.getErrorCode().getCategory() == ErrorCode.Category.EXTERNAL) {
+          progress.recordFailure(e);
+        } else {
+          logger.warn(
+              "Cannot abort the pending writes of job {}: {}", request.getJobId(), e.getMessage());
+        }
+      }
+    }
   }
 
   private void deleteStagedData(PublishRequest request, RequestProgress progress) {

@@ -45,6 +45,8 @@ final class RequestProgress {
   /** Returns the tracker of sinks that one atomic write changes. */
   WriteTracker createTracker(List<Integer> sinkIndexes) {
     return new WriteTracker() {
+      private WriteOutcome outcomeBeforeWrite = WriteOutcome.WRITE_UNKNOWN;
+
       @Override
       public void reportAbsent() {
         setOutcomes(sinkIndexes, WriteOutcome.WRITE_ABSENT);
@@ -52,7 +54,14 @@ final class RequestProgress {
 
       @Override
       public void beginWrite() {
+        outcomeBeforeWrite =
+            getResponse().getOutcomesOrDefault(sinkIndexes.getFirst(), WriteOutcome.WRITE_NOT_SENT);
         setOutcomes(sinkIndexes, WriteOutcome.WRITE_UNKNOWN);
+      }
+
+      @Override
+      public void reportFailedWrite() {
+        setOutcomes(sinkIndexes, outcomeBeforeWrite);
       }
     };
   }

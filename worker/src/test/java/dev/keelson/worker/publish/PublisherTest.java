@@ -10,6 +10,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
+import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
@@ -73,6 +74,36 @@ class PublisherTest {
   }
 
   @Test
+  void failedWriteDoesNotSettleAnEarlierOne() {
+    WriteTracker tracker = progress.createTracker(List.of(0));
+
+    tracker.beginWrite();
+    tracker.reportFailedWrite();
+    assertThat(progress.getResponse().getOutcomesMap())
+        .containsEntry(0, WriteOutcome.WRITE_NOT_SENT);
+
+    tracker.beginWrite();
+    tracker.beginWrite();
+    tracker.reportFailedWrite();
+    assertThat(progress.getResponse().getOutcomesMap())
+        .containsEntry(0, WriteOutcome.WRITE_UNKNOWN);
+  }
+
+  @Test
+  void storesTheRowsThatAResumedJobHasSkipped() {
+    new RejectedRowStore(createContext(), new FencingToken("cluster", 1))
+        .createHandler(PublishRequest.newBuilder().setJobId("job").build(), 0)
+        .recordRejectedRows(List.of(new RejectedRow("{}", "too long")));
+
+    executeRequest(PublishRequest.newBuilder().setIsResumedCommit(true));
+
+    assertThat(progress.getResponse().getRejectedRowCount()).isEqualTo(1);
+    assertThat(directory.resolve("storage/skipped-rows/job/checkpoint-0-sink-0.json"))
+        .content()
+        .contains("too long");
+  }
+
+  @Test
   void withdrawnRequestBeginsNoWrite() {
     WriteTracker tracker = progress.createTracker(List.of(0));
 
@@ -99,12 +130,15 @@ class PublisherTest {
               Map.of(
                   "connector", "filesystem", "format", "csv", "path", directory + "/" + sinkIndex));
     }
-    ConnectorContext context =
-        new ConnectorContext(
-            new ObjectStores(Map.of()), ObjectUris.toUri(directory.resolve("storage")), Map.of());
-    try (Publisher publisher = new Publisher(context, new FencingToken("cluster", 1))) {
+
+    try (Publisher publisher = new Publisher(createContext(), new FencingToken("cluster", 1))) {
       publisher.executeRequest(request.build(), progress);
     }
     return progress.getResponse().getOutcomesMap();
+  }
+
+  private ConnectorContext createContext() {
+    return new ConnectorContext(
+        new ObjectStores(Map.of()), ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
 }

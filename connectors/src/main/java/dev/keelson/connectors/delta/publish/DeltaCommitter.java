@@ -18,11 +18,13 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.WriteFailures;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -176,6 +178,8 @@ public final class DeltaCommitter implements SinkCommitter {
   private boolean tryPublish(SinkCommit commit, Optional<RejectedRowHandler> handler) {
     rollbacks.checkPredecessors(commit);
     boolean isCommitted = false;
+    AtomicBoolean hasBegunWrite = new AtomicBoolean();
+    String commitUri = log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1);
     try (CommitAttempt attempt =
         new CommitAttempt(target, log, fileVerifier, commit, handler.isPresent())) {
       isCommitted =
@@ -187,7 +191,15 @@ public final class DeltaCommitter implements SinkCommitter {
                 handler.ifPresent(
                     rejections -> rejections.recordRejectedRows(attempt.getRejectedRows()));
                 commit.writeTracker().beginWrite();
+                hasBegunWrite.set(true);
               });
+    } catch (KeelsonException e) {
+      if (hasBegunWrite.get()
+          && WriteFailures.isFinal(commitUri, e)
+          && target.context().objectStore().getMetadata(commitUri).isEmpty()) {
+        commit.writeTracker().reportFailedWrite();
+      }
+      throw e;
     } finally {
       if (!isCommitted) {
         maintenance.reportFailedCommit();

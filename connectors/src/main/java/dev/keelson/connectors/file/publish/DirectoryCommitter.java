@@ -128,7 +128,14 @@ public final class DirectoryCommitter implements SinkCommitter {
               fence.getOwnDirectory().resolve("link-" + UUID.randomUUID()), commitDirectory);
       fence.checkToken();
       commit.writeTracker().beginWrite();
-      Files.move(link.resolve(OUTPUT_NAME), output, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.move(link.resolve(OUTPUT_NAME), output, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        if (Files.exists(commitDirectory.resolve(OUTPUT_NAME))) {
+          commit.writeTracker().reportFailedWrite();
+        }
+        throw e;
+      }
       LocalFiles.syncDirectory(requireNonNull(output.getParent()));
       LocalFiles.syncDirectory(commitDirectory);
       Files.deleteIfExists(link);
@@ -151,6 +158,14 @@ public final class DirectoryCommitter implements SinkCommitter {
     }
     if (!decidedWrites.iterator().hasNext() || isPublished) {
       store.deleteDirectory(target.getStagingUri(jobId), Set.of());
+    }
+  }
+
+  /** A publisher creates the fence before it sends its rename. */
+  @Override
+  public void abortPendingWrites(boolean isCommitInDoubt) {
+    if (isCommitInDoubt && Files.exists(ObjectUris.toPath(target.getEpochsUri()))) {
+      fenceTable();
     }
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import java.io.ByteArrayInputStream;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -58,6 +59,10 @@ final class CommitRows {
   /** Returns nothing if no row has been applied. */
   Optional<RowBatch> findSampleRows() {
     return sampleRows;
+  }
+
+  List<TargetColumn> listWrittenColumns() {
+    return statements.listWrittenColumns();
   }
 
   void readBatches(BatchAction action) throws SQLException {

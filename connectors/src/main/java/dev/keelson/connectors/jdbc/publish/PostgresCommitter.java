@@ -160,15 +160,7 @@ public final class PostgresCommitter implements SinkCommitter {
   @Override
   public void deleteStagedData(String jobId, Iterable<ByteString> decidedWrites) {
     try {
-      // A table or a row that a sweep creates would make a running restore skip all markers.
-      if (!sink.database()
-          .runQuery(
-              "read the commit markers of " + sink.getTableIdentity(),
-              session ->
-                  new CommitTable(
-                          new TargetTable(
-                              session, TableName.resolveName(session, sink.tableName())))
-                      .hasPrimaryKey())) {
+      if (!hasCompleteMarkerTable()) {
         return;
       }
       runTransaction(
@@ -183,6 +175,24 @@ public final class PostgresCommitter implements SinkCommitter {
       // The database may be gone for good, and the leader sweeps a job several times.
       LOGGER.warn("Cannot delete expired commit markers after job {}: {}", jobId, e.getMessage());
     }
+  }
+
+  @Override
+  public void abortPendingWrites(boolean isCommitInDoubt) {
+    if (isCommitInDoubt && hasCompleteMarkerTable()) {
+      fenceTable();
+    }
+  }
+
+  /** A table or a row that a sweep creates would make a running restore skip all markers. */
+  private boolean hasCompleteMarkerTable() {
+    return sink.database()
+        .runQuery(
+            "read the commit markers of " + sink.getTableIdentity(),
+            session ->
+                new CommitTable(
+                        new TargetTable(session, TableName.resolveName(session, sink.tableName())))
+                    .hasPrimaryKey());
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.keelson.connectors.jdbc.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.RejectedRows;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +32,11 @@ final class TransactionRows {
   /** Bounds the search for rows that satisfy a deferred constraint only together. */
   private static final int MAX_CANDIDATE_COUNT = 64;
 
+  /** Bound the rows that {@link #applyDeferredRows} applies once per violation. */
+  private static final int MAX_DEFERRED_ROW_COUNT = 1024;
+
+  private static final long MAX_DEFERRED_BYTES = 4 << 20;
+
   private final SqlSession session;
   private final List<CommitRows> tables;
   // Accounts for the memory of the rows in the map.
@@ -36,6 +44,8 @@ final class TransactionRows {
   private final Map<CommitRows, TreeMap<Long, RejectedRow>> rejectedRowsByTable = new HashMap<>();
   private long rejectionCount;
   private final List<Rejection> candidates = new ArrayList<>();
+  private final List<Rejection> deferredRows = new ArrayList<>();
+  private long deferredBytes;
 
   /** {@code index} increases in the order of the commit's rows. */
   private record Rejection(long index, CommitRows table, RowBatch row, KeelsonException error) {}
@@ -75,7 +85,8 @@ final class TransactionRows {
         && tryInSavepoint(this::applyIndividuallyValidRows).isPresent()) {
       rejectedRowsByTable.clear();
       checkDeferredConstraints();
-      bisectTables(this::addCandidate);
+      bisectTables(this::deferRow);
+      applyDeferredRows();
       resolveCandidates();
     }
     for (CommitRows table : tables) {
@@ -121,8 +132,8 @@ final class TransactionRows {
     }
   }
 
-  /** Keeps a row that only a deferrable constraint rejects for {@link #resolveCandidates}. */
-  private void addCandidate(Rejection rejection) throws SQLException {
+  /** Keeps a row that only a deferrable constraint rejects for {@link #applyDeferredRows}. */
+  private void deferRow(Rejection rejection) throws SQLException {
     Savepoint savepoint = session.connection().setSavepoint();
     session.execute("SET CONSTRAINTS ALL DEFERRED");
     boolean isValid = tryInSavepoint(() -> rejection.table.applyBatch(rejection.row)).isEmpty();
@@ -132,6 +143,63 @@ final class TransactionRows {
       rejectRow(rejection);
       return;
     }
+    deferredRows.add(rejection);
+    deferredBytes += rejection.row.getRetainedBytes();
+    if (deferredRows.size() == MAX_DEFERRED_ROW_COUNT || deferredBytes > MAX_DEFERRED_BYTES) {
+      applyDeferredRows();
+    }
+  }
+
+  /**
+   * Applies the deferred rows together, without those whose keys the errors name. The rest become
+   * candidates.
+   */
+  private void applyDeferredRows() throws SQLException {
+    List<Rejection> group = new ArrayList<>(deferredRows);
+    for (Optional<KeelsonException> error = tryApplyRows(group);
+        error.isPresent() && !group.isEmpty();
+        error = tryApplyRows(group)) {
+      findViolator(group, error.get()).ifPresentOrElse(group::remove, group::clear);
+    }
+    deferredRows.removeAll(group);
+    for (Rejection rejection : deferredRows) {
+      addCandidate(rejection);
+    }
+    deferredRows.clear();
+    deferredBytes = 0;
+  }
+
+  /** Returns the last of the {@code rejections} that has the key which {@code error} names. */
+  private Optional<Rejection> findViolator(List<Rejection> rejections, KeelsonException error)
+      throws SQLException {
+    Optional<ViolatedKey> key = ViolatedKey.parseMessage(error.getMessage());
+    if (key.isPresent()) {
+      for (List<Rejection> rows : groupByTable(rejections).reversed()) {
+        List<Integer> indexes =
+            key.get()
+                .findRowIndexes(
+                    session, rows.getFirst().table.listWrittenColumns(), concatenateRows(rows));
+        if (!indexes.isEmpty()) {
+          return Optional.of(rows.get(indexes.getLast()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<List<Rejection>> groupByTable(List<Rejection> rejections) {
+    return List.copyOf(
+        rejections.stream()
+            .collect(
+                Collectors.groupingBy(Rejection::table, LinkedHashMap::new, Collectors.toList()))
+            .values());
+  }
+
+  private static RowBatch concatenateRows(List<Rejection> rejections) {
+    return RowBatches.concatenate(Lists.transform(rejections, Rejection::row));
+  }
+
+  private void addCandidate(Rejection rejection) throws SQLException {
     // Two rows that exchange a unique value, or reference each other, are valid as a pair.
     for (int index = candidates.size() - 1; index >= 0; index--) {
       if (tryApplyTogether(List.of(candidates.get(index), rejection))) {
@@ -172,15 +240,23 @@ final class TransactionRows {
   }
 
   private boolean tryApplyTogether(List<Rejection> rejections) throws SQLException {
+    return tryApplyBatches(Lists.partition(rejections, 1)).isEmpty();
+  }
+
+  private Optional<KeelsonException> tryApplyRows(List<Rejection> rejections) throws SQLException {
+    return tryApplyBatches(groupByTable(rejections));
+  }
+
+  private Optional<KeelsonException> tryApplyBatches(List<List<Rejection>> batches)
+      throws SQLException {
     return tryInSavepoint(
-            () -> {
-              session.execute("SET CONSTRAINTS ALL DEFERRED");
-              for (Rejection rejection : rejections) {
-                rejection.table.applyBatch(rejection.row);
-              }
-              checkDeferredConstraints();
-            })
-        .isEmpty();
+        () -> {
+          session.execute("SET CONSTRAINTS ALL DEFERRED");
+          for (List<Rejection> rows : batches) {
+            rows.getFirst().table.applyBatch(concatenateRows(rows));
+          }
+          checkDeferredConstraints();
+        });
   }
 
   private void rejectRow(Rejection rejection) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.spi.TableOptions;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
@@ -43,6 +45,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
@@ -51,6 +54,7 @@ public final class KafkaTable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int DEFAULT_MAX_REQUEST_BYTES = 1 << 20;
+  private static final long DEFAULT_BUFFER_BYTES = 32 << 20;
   private static final String PROPERTY_PREFIX = "properties.";
 
   /** The guarantees depend on these, or they would let a table read the node's files. */
@@ -135,6 +139,20 @@ public final class KafkaTable {
         () -> new ConsumerConfig(addProperties(configuration, ConsumerConfig.configNames())));
   }
 
+  /** Creates a consumer without a group, which starts at the earliest offsets. */
+  public KafkaConsumer<byte[], byte[]> createConsumer(int maxPollRecordCount) {
+    Map<String, Object> configuration = createFetchConfiguration(REQUEST_TIMEOUT).originals();
+    configuration.keySet().removeIf(key -> key.startsWith("group."));
+    configuration.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    configuration.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    configuration.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, maxPollRecordCount);
+    configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
+    return runRequest(
+        () ->
+            new KafkaConsumer<>(
+                configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+  }
+
   public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
@@ -144,6 +162,13 @@ public final class KafkaTable {
     configuration.put(
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) Duration.ofMinutes(15).toMillis());
     addProperties(configuration, ProducerConfig.configNames());
+    // The producer fails every send if a batch exceeds its buffer.
+    findProperty(ProducerConfig.BATCH_SIZE_CONFIG)
+        .map(Ints::tryParse)
+        .ifPresent(
+            bytes ->
+                configuration.put(
+                    ProducerConfig.BATCH_SIZE_CONFIG, Math.min(bytes, getBufferBytes())));
     configuration.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     configuration.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
     return runRequest(
@@ -182,9 +207,18 @@ public final class KafkaTable {
 
   /** Returns the limit that the sink applies to a record, with its headers. */
   public int getMaxRequestBytes() {
-    return findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
-        .map(Ints::tryParse)
-        .orElse(DEFAULT_MAX_REQUEST_BYTES);
+    return Math.min(
+        getBufferBytes(),
+        findProperty(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
+            .map(Ints::tryParse)
+            .orElse(DEFAULT_MAX_REQUEST_BYTES));
+  }
+
+  private int getBufferBytes() {
+    return Ints.saturatedCast(
+        findProperty(ProducerConfig.BUFFER_MEMORY_CONFIG)
+            .map(Longs::tryParse)
+            .orElse(DEFAULT_BUFFER_BYTES));
   }
 
   /** Returns whether log compaction is enabled, or may be because the configuration is hidden. */

@@ -47,8 +47,7 @@ final class CommitEvidence {
 
   private void addAttempt(
       KafkaIntent records, List<KafkaHangingTransaction> hangingTransactions, RecordProbe probe) {
-    Map<Integer, RecordState> states =
-        new HashMap<>(probe.readStates(records.getFirstRecordsList()));
+    Map<Integer, RecordState> states = new HashMap<>(probe.readStates(records));
     Optional<RecordState> storedOutcome = Optional.empty();
     for (KafkaHangingTransaction transaction : hangingTransactions) {
       for (KafkaRecordIdentity record :

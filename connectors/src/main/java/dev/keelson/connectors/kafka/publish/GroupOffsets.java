@@ -28,6 +28,14 @@ record GroupOffsets(KafkaTable table, Admin admin) {
         Map.of(getPartition(), offset), new ConsumerGroupMetadata(group));
   }
 
+  /** Writes {@code offset} outside any transaction. */
+  void alterOffset(String group, OffsetAndMetadata offset) {
+    var _ =
+        table.runRequest(
+            () ->
+                admin.alterConsumerGroupOffsets(group, Map.of(getPartition(), offset)).all().get());
+  }
+
   /** Returns whether an open or hanging transaction has written an offset of {@code group}. */
   boolean isPending(String group) {
     return findOffset(group, true).isEmpty();

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ProducerState;
@@ -114,17 +115,8 @@ record HangingTransactions(
    */
   Optional<KafkaHangingTransaction> recordTransaction(Collection<String> groups) {
     TransactionDescription description = describeTransaction().orElse(null);
-    KafkaHangingTransaction.Builder transaction = KafkaHangingTransaction.newBuilder();
-    transaction.putAllFirstOffsets(
-        findOpenOffsets(
-            (_, producer) ->
-                description != null && producer.producerId() == description.producerId()));
-    GroupOffsets offsets = new GroupOffsets(table, admin);
-    for (String group : groups) {
-      if (offsets.isPending(group)) {
-        transaction.putGroupOffsets(group, offsets.readOffset(group, false).offset());
-      }
-    }
+    KafkaHangingTransaction.Builder transaction =
+        findOpenParts(id -> description != null && id == description.producerId(), groups);
     if (description == null
         || (transaction.getFirstOffsetsCount() == 0 && transaction.getGroupOffsetsCount() == 0)
         || !ENDED_STATES.contains(description.state())
@@ -143,6 +135,24 @@ record HangingTransactions(
     }
     files.addHangingTransaction(transaction.build());
     return Optional.of(transaction.build());
+  }
+
+  /**
+   * Returns the open records of the matching producer ids, and any pending offsets of {@code
+   * groups}.
+   */
+  KafkaHangingTransaction.Builder findOpenParts(
+      LongPredicate matchesProducerId, Collection<String> groups) {
+    KafkaHangingTransaction.Builder transaction = KafkaHangingTransaction.newBuilder();
+    transaction.putAllFirstOffsets(
+        findOpenOffsets((_, producer) -> matchesProducerId.test(producer.producerId())));
+    GroupOffsets offsets = new GroupOffsets(table, admin);
+    for (String group : groups) {
+      if (offsets.isPending(group)) {
+        transaction.putGroupOffsets(group, offsets.readOffset(group, false).offset());
+      }
+    }
+    return transaction;
   }
 
   private boolean isRecorded(Map<Integer, Long> firstOffsets) {

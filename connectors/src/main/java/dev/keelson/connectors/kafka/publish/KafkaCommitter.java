@@ -68,10 +68,11 @@ public final class KafkaCommitter implements SinkCommitter {
   /** Whether the topic's configuration has been verified in {@code session}. */
   private boolean isConfigurationVerified;
 
-  /** The result of {@link TopicFiles#pinKeyPartitionCount} in {@code session}, or 0. */
+  /** The result of {@link KeyPartitionCount#pinCount} in {@code session}, or 0. */
   private int keyPartitionCount;
 
   private long nextRenewalNanos = System.nanoTime();
+  private long nextSharingNanos = System.nanoTime();
 
   public KafkaCommitter(
       ConnectorContext context,
@@ -208,14 +209,15 @@ public final class KafkaCommitter implements SinkCommitter {
         current.startRecords(partitionCount, progress.committedPartitions());
     recordCopier.accept(
         new StagedRecords(context, table, partitionCount, marker.digest()), records);
-    KafkaIntent intent = records.flushRecords(table);
+    KafkaIntent intent = current.addProducer(records.flushRecords(table));
     if (!commit.isStream() && commit.sequenceNumber() > 1) {
       // The absence of the copy makes other sessions look for a hanging marker of this owner.
       current.getFiles().locateMarkerCopy(commit).deleteMarker();
     }
-    commit.writeTracker().beginWrite();
+    current.recordHiddenOffsets(intent);
     // The marker follows the intent, so that the records of every hanging marker can be found.
     intents.writeIntent(marker, intent);
+    commit.writeTracker().beginWrite();
     OffsetAndMetadata state = new OwnedMarker(marker, commit.ownerId()).encodeState();
     current.commitRecords(intent, getMarkerGroup(commit), state);
     if (commit.isStream()) {
@@ -231,9 +233,17 @@ public final class KafkaCommitter implements SinkCommitter {
     }
     if (keyPartitionCount == 0) {
       keyPartitionCount =
-          current.getFiles().pinKeyPartitionCount(current.checkTopic().partitions().size());
+          locateKeyPartitionCount(current).pinCount(current.checkTopic().partitions());
+    }
+    if (System.nanoTime() - nextSharingNanos >= 0) {
+      locateKeyPartitionCount(current).shareCount();
+      nextSharingNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
     }
     return keyPartitionCount;
+  }
+
+  private KeyPartitionCount locateKeyPartitionCount(TopicSession current) {
+    return new KeyPartitionCount(table, getAdmin(), current.getFiles(), getGroupName("keys"));
   }
 
   /**
@@ -257,6 +267,9 @@ public final class KafkaCommitter implements SinkCommitter {
   }
 
   private void rewriteMarker(TopicSession current, SinkCommit lastCommit) {
+    if (hasKeys) {
+      locateKeyPartitionCount(current).shareCount();
+    }
     OffsetAndMetadata state = readState(current, lastCommit);
     if (!state.metadata().isEmpty()) {
       if (OwnedMarker.decodeState(state).orElseThrow().ownerId().equals(lastCommit.ownerId())) {
@@ -294,6 +307,15 @@ public final class KafkaCommitter implements SinkCommitter {
       // The topic or its brokers may be gone for good, and the leader sweeps a job several times.
       LOGGER.warn("Cannot copy the commit marker of job {}: {}", jobId, e.getMessage());
     }
+  }
+
+  /**
+   * A transaction that is left open blocks {@code read_committed} consumers, even if it cannot
+   * commit.
+   */
+  @Override
+  public void abortPendingWrites(boolean isCommitInDoubt) {
+    fenceTable();
   }
 
   @Override

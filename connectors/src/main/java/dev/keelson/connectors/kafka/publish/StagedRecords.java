@@ -138,7 +138,7 @@ final class StagedRecords {
       } else {
         rejectionListener.accept(
             new String(value == null ? keys.getBytes(row) : value, UTF_8),
-            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' allows"
+            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' and 'properties.buffer.memory' allow"
                 .formatted(table, recordBytes, maxRecordBytes));
       }
     }

@@ -12,8 +12,10 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
@@ -67,16 +69,47 @@ record TopicFiles(ConnectorContext context, String topic, Uuid topicId) {
   }
 
   /**
-   * Returns the partition count that the topic had at the first write of a key. With a later count,
-   * a key's update or deletion would go to another partition than its earlier record.
+   * Returns the stored count, which is that of {@code initialCount} at the first write of a key.
    */
-  int pinKeyPartitionCount(int currentCount) {
-    ObjectStore store = context.objectStore();
-    String uri = getStateUri("key-partition-count");
-    if (store.getMetadata(uri).isEmpty()) {
-      store.putIfAbsent(uri, Integer.toString(currentCount).getBytes(UTF_8));
-    }
-    return Integer.parseInt(new String(store.readObject(uri).orElseThrow(), UTF_8).strip());
+  int pinKeyPartitionCount(IntSupplier initialCount) {
+    return findKeyPartitionCount()
+        .orElseGet(
+            () -> {
+              context
+                  .objectStore()
+                  .putIfAbsent(
+                      getStateUri("key-partition-count"),
+                      Integer.toString(initialCount.getAsInt()).getBytes(UTF_8));
+              return findKeyPartitionCount().orElseThrow();
+            });
+  }
+
+  Optional<Integer> findKeyPartitionCount() {
+    return readNumber("key-partition-count").map(Math::toIntExact);
+  }
+
+  /** Returns the last producer id that a session with {@code transactionalId} has used. */
+  Optional<Long> findProducerId(String transactionalId) {
+    return readNumber(getProducerFileName(transactionalId));
+  }
+
+  void writeProducerId(String transactionalId, long producerId) {
+    context
+        .objectStore()
+        .writeObject(
+            getStateUri(getProducerFileName(transactionalId)),
+            Long.toString(producerId).getBytes(UTF_8));
+  }
+
+  private static String getProducerFileName(String transactionalId) {
+    return "producer-" + UUID.nameUUIDFromBytes(transactionalId.getBytes(UTF_8));
+  }
+
+  private Optional<Long> readNumber(String name) {
+    return context
+        .objectStore()
+        .readObject(getStateUri(name))
+        .map(content -> Long.valueOf(new String(content, UTF_8).strip()));
   }
 
   /** These records are never deleted, because only a broker's failure during a commit adds one. */

@@ -2,7 +2,9 @@ package dev.keelson.connectors.kafka.publish;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.HiddenCommits;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.TopicLayout;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.protocol.connector.KafkaIntent;
@@ -10,10 +12,15 @@ import dev.keelson.spi.publish.FencingToken;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * The exclusive use of a topic by one publisher of a cluster. All of them have one transactional id
@@ -29,6 +36,7 @@ final class TopicSession implements AutoCloseable {
   private final KafkaProducer<byte[], byte[]> producer;
   private final Set<String> writtenGroups = new HashSet<>();
   private boolean hasSentRecords;
+  private long recordedProducerId = -1;
 
   private TopicSession(HangingTransactions transactions, FencingToken token) {
     this.transactions = transactions;
@@ -48,6 +56,9 @@ final class TopicSession implements AutoCloseable {
         session.checkToken(false);
         transactions.recordTransaction(groups);
         session.producer.initTransactions();
+        transactions
+            .describeTransaction()
+            .ifPresent(description -> session.recordProducerId(description.producerId(), groups));
         var hanging = transactions.recordTransaction(groups).orElse(null);
         // An offset that is still pending after the abort is in another cluster's transaction.
         if (hanging == null || (hasAborted && hanging.getFirstOffsetsCount() == 0)) {
@@ -65,6 +76,57 @@ final class TopicSession implements AutoCloseable {
             transactions.table() + ": a hanging transaction remains after its abort");
       }
       transactions.abortTransaction(groups);
+    }
+  }
+
+  /** Stores {@code producerId}, after aborting what the id that it replaces has left hanging. */
+  private void recordProducerId(long producerId, Collection<String> groups) {
+    if (producerId == recordedProducerId) {
+      return;
+    }
+    Optional<Long> storedId = getFiles().findProducerId(transactions.transactionalId());
+    if (!storedId.equals(Optional.of(producerId))) {
+      storedId.ifPresent(id -> new ReplacedProducer(transactions, id).abortTransaction(groups));
+      getFiles().writeProducerId(transactions.transactionalId(), producerId);
+    }
+    recordedProducerId = producerId;
+  }
+
+  /** Adds the open transaction's producer, whose id changes when its epoch overflows. */
+  KafkaIntent addProducer(KafkaIntent intent) {
+    TransactionDescription description = transactions.describeTransaction().orElse(null);
+    if (description == null) {
+      return intent;
+    }
+    recordProducerId(description.producerId(), List.of());
+    return intent.toBuilder()
+        .setProducerId(description.producerId())
+        .setProducerEpoch(description.producerEpoch())
+        .build();
+  }
+
+  /**
+   * A transaction that can hide the records of {@code intent} is open by the time that they are
+   * sent.
+   */
+  void recordHiddenOffsets(KafkaIntent intent) {
+    if (intent.getFirstRecordsCount() == 0) {
+      return;
+    }
+    Map<Integer, Long> openOffsets =
+        transactions
+            .findOpenParts(id -> id != intent.getProducerId(), List.of())
+            .getFirstOffsetsMap();
+    List<TopicPartition> partitions =
+        intent.getFirstRecordsList().stream()
+            .filter(record -> openOffsets.containsKey(record.getPartition()))
+            .map(record -> new TopicPartition(table.getTopic(), record.getPartition()))
+            .toList();
+    if (!partitions.isEmpty()) {
+      HiddenCommits.locateFile(getFiles().context(), table.getTopic(), getFiles().topicId())
+          .addEndOffsets(
+              OffsetSelector.selectHighWatermark()
+                  .resolveOffsets(table, transactions.admin(), partitions));
     }
   }
 

@@ -1,19 +1,23 @@
 package dev.keelson.connectors.kafka.read;
 
+import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.protocol.connector.KafkaRecordIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +45,10 @@ public record RecordProbe(KafkaTable table, Admin admin) {
   }
 
   /**
-   * Returns the states of {@code records}, which are in different partitions, by partition index.
-   * Throws {@code SERVICE_UNAVAILABLE} if an open transaction hides one of them.
+   * Returns the states of the first records of {@code intent}, by partition index. Throws {@code
+   * SERVICE_UNAVAILABLE} if an open transaction hides one of them.
    */
-  public Map<Integer, RecordState> readStates(List<KafkaRecordIdentity> records) {
+  public Map<Integer, RecordState> readStates(KafkaIntent intent) {
     List<TopicPartition> partitions = table.readLayout(admin).partitions();
     Map<TopicPartition, Long> startOffsets =
         OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
@@ -52,7 +56,7 @@ public record RecordProbe(KafkaTable table, Admin admin) {
         OffsetSelector.selectHighWatermark().resolveOffsets(table, admin, partitions);
     Map<Integer, RecordState> states = new HashMap<>();
     Map<Integer, KafkaRecordIdentity> unreadRecords = new TreeMap<>();
-    for (KafkaRecordIdentity record : records) {
+    for (KafkaRecordIdentity record : intent.getFirstRecordsList()) {
       TopicPartition partition = new TopicPartition(table.getTopic(), record.getPartition());
       if (record.getOffset() >= endOffsets.getOrDefault(partition, 0L)) {
         states.put(record.getPartition(), RecordState.LOST);
@@ -62,11 +66,14 @@ public record RecordProbe(KafkaTable table, Admin admin) {
         unreadRecords.put(record.getPartition(), record);
       }
     }
-    states.putAll(table.runRequest(() -> fetchStates(unreadRecords)));
+    states.putAll(table.runRequest(() -> fetchStates(intent, unreadRecords, endOffsets)));
     return states;
   }
 
-  private Map<Integer, RecordState> fetchStates(Map<Integer, KafkaRecordIdentity> unreadRecords) {
+  private Map<Integer, RecordState> fetchStates(
+      KafkaIntent intent,
+      Map<Integer, KafkaRecordIdentity> unreadRecords,
+      Map<TopicPartition, Long> endOffsets) {
     Map<Integer, RecordState> states = new HashMap<>();
     try (BatchDecompressor decompressor = new BatchDecompressor();
         PartitionFetcher fetcher =
@@ -92,21 +99,64 @@ public record RecordProbe(KafkaTable table, Admin admin) {
                   .formatted(table, record.getOffset(), record.getPartition()));
         }
         int index = batches.getPartition().partition();
-        KafkaRecordIdentity record = unreadRecords.remove(index);
-        if (record != null) {
+        KafkaRecordIdentity record = unreadRecords.get(index);
+        if (record == null) {
+          continue;
+        }
+        Optional<RecordState> state =
+            intent.hasProducerId() && isBatchRemoved(batches, record)
+                ? scanForAbortMarker(
+                    batches,
+                    decompressor,
+                    intent,
+                    endOffsets.getOrDefault(batches.getPartition(), 0L))
+                : Optional.of(classifyRecord(batches, decompressor, record));
+        if (state.isPresent()) {
+          unreadRecords.remove(index);
           fetcher.removePartition(index);
-          states.put(index, classifyRecord(batches, decompressor, record));
+          states.put(index, state.get());
         }
       }
     }
     return states;
   }
 
+  private static boolean isBatchRemoved(FetchedBatches batches, KafkaRecordIdentity record) {
+    RecordBatch batch = batches.getFirstUnreadBatch().orElseThrow();
+    return batch.baseOffset() > record.getOffset()
+        || Integer.valueOf(0).equals(batch.countOrNull());
+  }
+
+  /**
+   * Compaction removes aborted records at once, but keeps their marker for {@code
+   * delete.retention.ms}. An operator's abort has the epoch of the records. Returns nothing if a
+   * later fetch has to be scanned.
+   */
+  private static Optional<RecordState> scanForAbortMarker(
+      FetchedBatches batches, BatchDecompressor decompressor, KafkaIntent intent, long endOffset) {
+    while (batches.getFirstUnreadBatch().isPresent()) {
+      RecordBatch batch = batches.getFirstUnreadBatch().orElseThrow();
+      if (batch.isControlBatch() && batch.producerId() == intent.getProducerId()) {
+        boolean isAborted =
+            batch.producerEpoch() == intent.getProducerEpoch()
+                && Iterables.any(
+                    batch,
+                    marker -> ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT);
+        return Optional.of(isAborted ? RecordState.ABORTED : RecordState.DELETED);
+      }
+      if (batch.nextOffset() >= endOffset) {
+        return Optional.of(RecordState.DELETED);
+      }
+      batches.readBatch(decompressor, new ValueFinder(-1));
+    }
+    return Optional.empty();
+  }
+
   private static RecordState classifyRecord(
       FetchedBatches batches, BatchDecompressor decompressor, KafkaRecordIdentity record) {
     long offset = record.getOffset();
     RecordBatch batch = batches.getFirstUnreadBatch().orElseThrow();
-    if (batch.baseOffset() > offset || Integer.valueOf(0).equals(batch.countOrNull())) {
+    if (isBatchRemoved(batches, record)) {
       return RecordState.DELETED;
     }
     if (batch.isControlBatch() || !batch.isTransactional()) {
