@@ -1,6 +1,7 @@
 # overwrite-1: An overwrite kept an emptied partition behind an aggregate, UNNEST or a computed value
 
-- **Found by:** a model developer who read the fixes of tables-6, answers-4 and answers-13.
+- **Found by:** a model developer who read the fixes of tables-6, answers-4 and answers-13. An independent model tester of SQL answers then
+  reproduced it (queries-1), with refusals of skipped partitions (queries-11) and of copies to `LAST_DAY(day)` (queries-12).
 - **Symptom:** The job succeeded and the filtered rows stayed if a join selected the partitions and the path had an aggregate, grouping sets, an
   `UNNEST` or a literal value; if a function undid a shift; if the value came from another column; or if a `CASE` moved every row away.
 - **Cause:** Two analyses, one for the commit and one for the job, each skipped the paths that it took for the other's. A list of function names

@@ -134,6 +134,16 @@ class DeltaSinkPlanningTest {
   }
 
   @Test
+  void treatsShiftAsCopyAlthoughNullKeepsItsPartition() {
+    runAndCommit(TABLE + "INSERT INTO t VALUES (3, 'x', NULL)");
+    String script = TABLE + "INSERT OVERWRITE t SELECT id, email, region || '-copy' FROM t WHERE ";
+
+    assertThatThrownBy(() -> runAndCommit(script + "id < 3"))
+        .hasMessageContaining("partition region=NULL");
+    assertThatCode(() -> runAndCommit(script + "id > 1")).doesNotThrowAnyException();
+  }
+
+  @Test
   void checksPathsBeyondMaxPathCount() {
     String script =
         TABLE
@@ -169,6 +179,9 @@ class DeltaSinkPlanningTest {
         "SELECT id, email, REPLACE(region, 'b', 'c') FROM t WHERE email <> 'erased'",
         "SELECT id, email, CASE WHEN id = 2 THEN 'archive' ELSE region END FROM t",
         "SELECT * FROM t WHERE region LIKE '_' AND id = 1",
+        "SELECT id, email, r FROM t JOIN u ON r IS NOT DISTINCT FROM region WHERE id = 1",
+        "SELECT * FROM t WHERE id NOT IN (SELECT k FROM u)",
+        "SELECT * FROM t WHERE region NOT IN (SELECT r FROM u WHERE k = 9) AND id = 1",
         "SELECT DISTINCT id, email, r FROM u, t WHERE r = region AND email <> 'erased'",
         "SELECT * FROM t WHERE EXISTS (SELECT 1 FROM u WHERE r = region) AND id = 1 UNION ALL VALUES (3, 'new', 'c')"
       })
@@ -196,6 +209,10 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t WHERE (region = 'a' AND id > 0) OR (region = 'c' AND id > 5)",
         "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t WHERE id = 1 GROUP BY region) USING (region)",
         "SELECT k - 1, email, 'c' FROM u JOIN t ON k = id",
+        "SELECT id, email, CAST(1 / (id - 2) AS VARCHAR) FROM t WHERE id <> 2",
+        "SELECT id, email, e FROM t, UNNEST(ARRAY[region || '-copy']) x (e) WHERE id = 1",
+        "SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE r = region AND k = 2) AND id > 0",
+        "SELECT * FROM t WHERE region NOT IN (SELECT r FROM u WHERE k = 2) AND id > 0",
         "SELECT COUNT(*), 'new', r FROM u JOIN (SELECT DISTINCT region FROM t WHERE id = 1) ON r = region GROUP BY r",
         "SELECT MIN(id), MIN(email), MIN(region) FROM t WHERE id > 0",
         "SELECT * FROM t WHERE region IN (SELECT r FROM u) AND region NOT IN (SELECT r FROM u WHERE k = 2) AND id > 0",

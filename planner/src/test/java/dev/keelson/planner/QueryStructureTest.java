@@ -1,10 +1,12 @@
 package dev.keelson.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ValueText;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -62,6 +64,28 @@ class QueryStructureTest {
   void givesExpectedRows(String query, String expectedRows) {
     assertThat(ValueText.formatValue(LocalJobRunner.runScript(query, directory).getRows()))
         .isEqualTo(expectedRows);
+  }
+
+  @Test
+  void refusesViewThatReadsReplacedView() {
+    String script =
+        "CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT * FROM a; CREATE VIEW c AS SELECT * FROM b; CREATE OR REPLACE VIEW A AS SELECT 2 x; SELECT * FROM c";
+
+    assertThatThrownBy(() -> LocalJobRunner.runScript(script, directory))
+        .hasMessageContaining("The view c reads the earlier definition of A");
+  }
+
+  @Test
+  void derivesTimeBoundOfGuardedSubquery() throws IOException {
+    Files.createDirectories(directory.resolve("e"));
+    String script =
+        """
+        CREATE TABLE e (x BIGINT, t TIMESTAMP, WATERMARK FOR t AS t - INTERVAL '1' SECOND)
+        WITH ('connector' = 'filesystem', 'path' = 'e', 'format' = 'json', 'source.monitor-interval' = '1 s');
+        CREATE TABLE o (x BIGINT, t TIMESTAMP) WITH ('connector' = 'delta', 'path' = 'o');
+        INSERT INTO o SELECT CASE WHEN a.x > 0 THEN (SELECT MAX(a.x / b.x) FROM e b WHERE b.t = a.t) END, a.t FROM e a""";
+
+    assertThat(LocalJobRunner.planScript(script, Map.of(), directory).hasStream()).isTrue();
   }
 
   @Test

@@ -256,7 +256,7 @@ class ScriptPlannerTest {
           WITH v AS (SELECT id, COUNT(*) n FROM numbers GROUP BY id) SELECT * FROM v a, v b WHERE a.id = 1 AND b.id = 2 | PROJECT(#0) where=[or(
           SELECT * FROM (SELECT id, id + 1 y FROM numbers EXCEPT SELECT a.id, b.id FROM numbers a, numbers b) WHERE id = y | INNER on=[equal(
           SELECT id FROM numbers WHERE id > ALL (SELECT id - 1 FROM numbers) | calls=[min($0), max($0)
-          SELECT id FROM numbers WHERE (id, id + 1) NOT IN (SELECT id, id * 2 FROM numbers) | INNER on=[equal(
+          SELECT id FROM numbers WHERE (id, id + 1) NOT IN (SELECT id, id * 2 FROM numbers) | INNER on=[not(is_distinct_from($2, $6)), equal($4, $8), not(is_distinct_from($3, $7))
           """)
   void avoidsComputingRowsThatCannotMatch(String query, String expectedOperator) {
     var job = LocalJobRunner.runScript(NUMBERS + "EXPLAIN " + query, directory);

@@ -176,6 +176,7 @@ final class ExpressionBinder {
           position);
     }
     InstantFunctions.convertZoneOperand(bound, scope.context());
+    InstantFunctions.convertPeriods(bound, scope.context());
     return InstantFunctions.castIfInstant(bound, scope.context());
   }
 

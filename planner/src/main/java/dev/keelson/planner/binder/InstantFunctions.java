@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -56,6 +57,28 @@ final class InstantFunctions {
         && parser.operand(1) instanceof SqlCharStringLiteral pattern
         && DateTimeFormats.requiresZone(pattern.getValueAs(String.class))) {
       call.setOperand(index, createCast(parser, SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE));
+    }
+  }
+
+  /**
+   * Casts the instants in the periods of OVERLAPS to TIMESTAMP, because Calcite refuses a mixture.
+   */
+  static void convertPeriods(SqlCall call, QueryContext context) {
+    if (call.getKind() != SqlKind.OVERLAPS
+        || context.environment().getSqlVersion() == SqlVersions.INITIAL) {
+      return;
+    }
+    for (SqlNode operand : call.getOperandList()) {
+      if (operand instanceof SqlCall period && period.getKind() == SqlKind.ROW) {
+        for (int index = 0; index < period.operandCount(); index++) {
+          SqlNode bound = period.operand(index);
+          if (!SqlUtil.isNullLiteral(bound, false)
+              && context.converter().convertExpression(bound).getType().getSqlTypeName()
+                  == SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE) {
+            period.setOperand(index, createCast(bound, SqlTypeName.TIMESTAMP));
+          }
+        }
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.planner.binder;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
@@ -23,14 +25,20 @@ import org.apache.calcite.rex.RexNode;
 final class SharedOutputs {
   private SharedOutputs() {}
 
-  /** Computes the outputs that contain no window function. */
+  /** Computes the repeated outputs that contain no window function. */
   static BoundRelation computeScalarOutputs(BoundRelation input, List<RexNode> expressions) {
+    Multiset<RexNode> uses = HashMultiset.create();
+    for (RexNode expression : expressions) {
+      RexNodes.replaceNodes(
+          expression,
+          node ->
+              Optional.of(node).filter(SharedOutputs::isNondeterministicOutput).filter(uses::add));
+    }
+    // An output with one use stays above HAVING, which may remove the rows for which it fails.
     return projectNodes(
         input,
         expressions,
-        node ->
-            isNondeterministicOutput(node)
-                && !RexNodes.hasCall(node, Operation.WindowFunction.class));
+        node -> uses.count(node) > 1 && !RexNodes.hasCall(node, Operation.WindowFunction.class));
   }
 
   /** Computes the remaining outputs, and all window functions. */

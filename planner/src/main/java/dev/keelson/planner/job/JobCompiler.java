@@ -223,9 +223,15 @@ public final class JobCompiler {
   private void createView(Statement.CreateView statement) {
     Token name = statement.subject();
     if (acceptName(name, statement.conflictPolicy())) {
+      catalog.getViewDependencies().startView();
+      // A resumed job keeps the meaning that its script had.
+      boolean replacesView =
+          catalog.findRelation(name.value()).orElse(null) instanceof View
+              && !request.resumesUnchangedScript();
       View query = compileQuery(statement.query(), name.value());
       catalog.putRelation(
           name.value(), JobOutputs.nameColumns(name, statement.columnNames(), query));
+      catalog.getViewDependencies().finishView(name.value(), replacesView);
     }
   }
 

@@ -42,11 +42,7 @@ record PartitionRewrite(
   static Optional<PartitionRewrite> findRewrite(
       PartitionSelection selection, List<Integer> columns) {
     PartitionedScan scan = selection.scan();
-    boolean selectsByJoin =
-        selection.joins().stream().anyMatch(PartitionSelection.PartitionJoin::selectsMatches);
-    // An anti join alone is more likely to erase rows than to select partitions.
-    List<Expression> conditions =
-        new ArrayList<>((selectsByJoin ? selection : selection.removeJoins()).conditions());
+    List<Expression> conditions = new ArrayList<>(selection.conditions());
     List<Expression> identityConditions = new ArrayList<>();
     boolean removesRows = selection.isFiltered();
     for (int index = 0; index < columns.size(); index++) {
@@ -77,7 +73,7 @@ record PartitionRewrite(
     }
     conditions.removeIf(Expressions.TRUE::equals);
     boolean needsJoins =
-        selectsByJoin
+        selection.joins().stream().anyMatch(join -> join.type() != JoinNode.Type.LEFT)
             || Expressions.findColumns(Nodes.concatenate(conditions, identityConditions)).length()
                 > scan.getColumnCount();
     return removesRows
@@ -132,6 +128,14 @@ record PartitionRewrite(
     if (Expressions.isNull(value)) {
       return Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, column);
     }
+    if (!Predicates.isInfallible(value)) {
+      // A row for which the value fails cannot be written to any partition.
+      Expression isDistinct =
+          Expressions.createCall(
+              BuiltInScalar.IS_DISTINCT_FROM, Expressions.BOOLEAN, column, value);
+      return Expressions.createCall(
+          BuiltInScalar.NOT, Expressions.BOOLEAN, Predicates.tolerateFailure(isDistinct));
+    }
     return value.hasLiteral()
         ? Expressions.createCall(BuiltInScalar.EQUAL, Expressions.BOOLEAN, column, value)
         : Joins.createNullSafeEquality(column, value);
@@ -181,15 +185,24 @@ record PartitionRewrite(
   LogicalNode createPartitionNode(Consumer<LogicalNode> registerScan) {
     LogicalNode partitions =
         selectRows(List.of(), registerScan).selectColumns(scan.partitionColumns());
-    return identityConditions.isEmpty()
-        ? partitions
-        : Joins.createJoin(
-            JoinNode.Type.SEMI,
-            partitions,
-            Nodes.createDistinct(
-                selectRows(identityConditions, registerScan)
-                    .selectColumns(scan.partitionColumns())),
-            List.of());
+    if (identityConditions.isEmpty()) {
+      return partitions;
+    }
+    LogicalNode keptPartitions =
+        Nodes.createDistinct(
+            selectRows(identityConditions, registerScan).selectColumns(scan.partitionColumns()));
+    // Even a shift maps NULL to NULL, so such a partition implies nothing for the others.
+    List<Expression> nullTests =
+        keptPartitions.getColumns().stream()
+            .map(
+                column ->
+                    Expressions.createCall(BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, column))
+            .toList();
+    return Nodes.createUnion(
+        List.of(
+            keptPartitions,
+            Joins.createJoin(
+                JoinNode.Type.SEMI, partitions, keptPartitions.addFilter(nullTests), List.of())));
   }
 
   /** Returns the selected rows that satisfy {@code rowConditions}, with the selection's columns. */

@@ -46,13 +46,8 @@ record PartitionSelection(
   /** The size of a substituted expression can be exponential in the length of the path. */
   private static final int MAX_VALUE_BYTE_COUNT = 16_384;
 
-  /**
-   * A join of the partitions with the rows of {@code other}.
-   *
-   * @param selectsMatches whether the join keeps only the partitions that match {@code other}
-   */
-  record PartitionJoin(
-      JoinNode.Type type, LogicalNode other, Expression condition, boolean selectsMatches) {}
+  /** A join of the partitions with the rows of {@code other}. */
+  record PartitionJoin(JoinNode.Type type, LogicalNode other, Expression condition) {}
 
   static PartitionSelection selectAllPartitions(PartitionedScan scan) {
     return new PartitionSelection(scan, List.of(), List.of(), scan.listOutputs(), false, false);
@@ -89,7 +84,7 @@ record PartitionSelection(
   }
 
   /** Returns a selection that contains this one, and in which the joins are filters on rows. */
-  PartitionSelection removeJoins() {
+  private PartitionSelection removeJoins() {
     return new PartitionSelection(
         scan,
         conditions.stream()
@@ -118,8 +113,7 @@ record PartitionSelection(
           operator.getExpand().getProjectionsList().stream().map(this::followProject).toList();
       case UNNEST ->
           List.of(
-              replaceValues(
-                  node, values.subList(0, values.size() - 1), !operator.getUnnest().getIsOuter()));
+              replaceValues(node, listUnnestedValues(node), !operator.getUnnest().getIsOuter()));
       case WINDOW -> {
         List<Expression> outputs = new ArrayList<>(values);
         operator
@@ -138,13 +132,26 @@ record PartitionSelection(
   private PartitionSelection replaceValues(
       LogicalNode node, List<Expression> leadingValues, boolean filtersRows) {
     List<Expression> outputs = new ArrayList<>(leadingValues);
-    // The elements of a foreign or constant array do not depend on the scanned row.
-    boolean isForeign = node.getOperator().hasUnnest() && scan.isForeign(values.getLast());
+
     for (TypeDescriptor type : node.getTypes().subList(outputs.size(), node.getColumnCount())) {
-      outputs.add(isForeign ? scan.createForeignValue(type) : scan.createUnknownValue(type));
+      outputs.add(scan.createUnknownValue(type));
     }
     return new PartitionSelection(
         scan, conditions, joins, outputs, isFiltered || filtersRows, isSummary);
+  }
+
+  /** Returns the outputs of the UNNEST {@code node}, without trailing unknown ones. */
+  private List<Expression> listUnnestedValues(LogicalNode node) {
+    List<Expression> outputs = new ArrayList<>(values);
+    Expression array = outputs.removeLast();
+    if (scan.isForeign(array)) {
+      node.getTypes()
+          .subList(outputs.size(), node.getColumnCount())
+          .forEach(type -> outputs.add(scan.createForeignValue(type)));
+    } else if (Expressions.isCall(array, BuiltInScalar.ARRAY)) {
+      outputs.add(scan.createChoice(Expressions.getArguments(array)));
+    }
+    return outputs;
   }
 
   private PartitionSelection followProject(ProjectNode project) {
@@ -253,10 +260,7 @@ record PartitionSelection(
       JoinNode.Type pairingType = selectsMatches ? JoinNode.Type.INNER : JoinNode.Type.LEFT;
       newJoins.add(
           new PartitionJoin(
-              Joins.isFiltering(type) && readsPartition ? type : pairingType,
-              other,
-              condition,
-              selectsMatches));
+              Joins.isFiltering(type) && readsPartition ? type : pairingType, other, condition));
     } else {
       otherValues = other.getTypes().stream().map(scan::createForeignValue).toList();
     }

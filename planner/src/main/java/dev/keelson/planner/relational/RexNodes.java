@@ -21,6 +21,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSpecialOperator;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,13 @@ public final class RexNodes {
   public static RexNode combineTerms(SqlOperator operator, List<RexNode> terms) {
     List<RexNode> operands = RexUtil.flatten(terms, operator).stream().distinct().toList();
     return operands.size() == 1 ? operands.getFirst() : CALL_BUILDER.makeCall(operator, operands);
+  }
+
+  /** Returns {@code CASE WHEN condition THEN value END}. */
+  public static RexNode maskValue(RexNode value, RexNode condition) {
+    RexNode nullValue = CALL_BUILDER.makeNullLiteral(value.getType());
+    return CALL_BUILDER.makeCall(
+        value.getType(), SqlStdOperatorTable.CASE, List.of(condition, value, nullValue));
   }
 
   public static RexNode addTag(Operation.Tag tag, RexNode value) {

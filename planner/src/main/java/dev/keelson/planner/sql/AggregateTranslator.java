@@ -58,8 +58,15 @@ final class AggregateTranslator {
   private final List<Integer> keyColumns;
   private final List<AggregateCall> calls = new ArrayList<>();
 
-  AggregateTranslator(RelTranslator translator, Aggregate aggregate, Domain domain) {
-    this.aggregate = aggregate;
+  AggregateTranslator(RelTranslator translator, Aggregate source, Domain domain) {
+    this.aggregate =
+        translator.getSqlVersion() == SqlVersions.INITIAL
+            ? source
+            : new Aggregate(
+                source.input(),
+                source.keys(),
+                source.groupingSets(),
+                source.calls().stream().map(AggregateTranslator::guardSubqueries).toList());
     this.domain = domain;
     this.scope = translator.createScope(aggregate.input(), domain);
     this.operands = new IndexedList<>(aggregate.keys());
@@ -77,6 +84,24 @@ final class AggregateTranslator {
       }
     }
     this.input = scope.projectRow(fields);
+  }
+
+  /** Makes the FILTER of {@code call} the guard of the subqueries in its other operands. */
+  private static RexCall guardSubqueries(RexCall call) {
+    Operation.Aggregation aggregation = RexNodes.getOperation(call, Operation.Aggregation.class);
+    if (!aggregation.hasFilter()) {
+      return call;
+    }
+    List<RexNode> operands = new ArrayList<>(call.getOperands());
+    RexNode filter = operands.get(operands.size() - aggregation.orders().size() - 1);
+    operands.replaceAll(
+        operand ->
+            RelTranslator.hasSubquery(operand)
+                    && !operand.equals(filter)
+                    && RexNodes.isDeterministic(filter)
+                ? RexNodes.maskValue(operand, filter)
+                : operand);
+    return call.clone(call.getType(), operands);
   }
 
   /** An empty grouping set is a separate aggregation, because it has a row for empty input. */
@@ -150,6 +175,14 @@ final class AggregateTranslator {
           ErrorCode.INVALID_SQL,
           "In %s with DISTINCT, each ORDER BY expression must be an argument"
               .formatted(result.getFunctionName()));
+    }
+    if (sortsRows && aggregation.isDistinct()) {
+      // A random sort key with the text of an argument is that argument.
+      sortColumns.replaceAll(
+          column ->
+              Expressions.isDeterministic(fields.get(column))
+                  ? column
+                  : argumentColumns.get(values.indexOf(fields.get(column))));
     }
     if (sortsRows && scope.getSqlVersion() > SqlVersions.INITIAL) {
       // The operator breaks ties by the stored bytes of the arguments, which lack the order of

@@ -23,6 +23,7 @@ public final class Catalog implements Environment {
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final ViewDependencies viewDependencies = new ViewDependencies();
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
   private final boolean usesFirstReleaseLayout;
@@ -47,6 +48,11 @@ public final class Catalog implements Environment {
 
   public void putRelation(String name, Relation relation) {
     relations.put(name, relation);
+    viewDependencies.removeView(name);
+  }
+
+  public ViewDependencies getViewDependencies() {
+    return viewDependencies;
   }
 
   public ClassLoader getUserClassLoader() {
@@ -80,6 +86,7 @@ public final class Catalog implements Environment {
 
   @Override
   public Optional<List<Field>> findColumns(String name) {
+    viewDependencies.recordRead(name);
     return findRelation(name).map(Relation::getColumns);
   }
 

@@ -1,11 +1,14 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.FunctionProperty;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,19 +53,47 @@ record Domain(LogicalNode node) {
    * guard.
    */
   boolean canCauseFailure(LogicalNode subquery) {
+    return findReaders(subquery).stream().anyMatch(Domain::needsGuard);
+  }
+
+  /** Returns whether {@code subquery} computes a random value for rows of this domain. */
+  boolean hasRandomReader(LogicalNode subquery) {
+    return findReaders(subquery).stream()
+        .flatMap(reader -> listExpressions(reader).stream())
+        .anyMatch(Domain::isRandom);
+  }
+
+  /**
+   * A Java function with arguments does not count, because it would make an ordinary subquery
+   * quadratic.
+   */
+  private static boolean isRandom(Expression expression) {
+    List<Expression> arguments = Expressions.getArguments(expression);
+    return BuiltInScalar.getFunction(expression.getCall())
+            .hasProperty(FunctionProperty.NONDETERMINISTIC)
+        || (arguments.isEmpty() && !Expressions.isDeterministic(expression))
+        || arguments.stream().anyMatch(Domain::isRandom);
+  }
+
+  private Set<LogicalNode> findReaders(LogicalNode subquery) {
     Set<LogicalNode> readers = new HashSet<>(Set.of(node));
     for (LogicalNode part : new LogicalPlan(List.of(subquery)).listNodes()) {
       if (part.getInputs().stream().anyMatch(readers::contains)) {
         readers.add(part);
       }
     }
-    return readers.stream().anyMatch(Domain::needsGuard);
+    return readers;
   }
 
   static boolean needsGuard(LogicalNode node) {
+    return listExpressions(node).stream().anyMatch(Predicates::needsGuard);
+  }
+
+  private static List<Expression> listExpressions(LogicalNode node) {
     PlanNode operator = node.getOperator();
-    return Predicates.needsGuard(operator.getJoin().getResidualCondition())
-        || Nodes.listExpressions(operator.getProject()).stream().anyMatch(Predicates::needsGuard);
+    return Nodes.concatenate(
+        Nodes.listExpressions(operator.getProject()),
+        List.of(operator.getJoin().getResidualCondition()));
   }
 
   /**

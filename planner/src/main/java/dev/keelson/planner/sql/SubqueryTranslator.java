@@ -107,9 +107,21 @@ final class SubqueryTranslator {
     return isPartial;
   }
 
+  /**
+   * Masks the values that can fail. They become columns, because the guards of later subqueries
+   * repeat them.
+   */
   private List<Expression> applyGuard(List<Expression> values) {
     isPartial = true;
-    return values.stream().map(value -> Expressions.maskValue(value, guard)).toList();
+    return guard.equals(Expressions.TRUE)
+        ? values
+        : values.stream()
+            .map(
+                value ->
+                    Predicates.needsGuard(value)
+                        ? scope.addColumn(Expressions.maskValue(value, guard))
+                        : value)
+            .toList();
   }
 
   /** Keeps the rows that satisfy {@code conjunct}, with a semi or anti join where possible. */
@@ -423,11 +435,25 @@ final class SubqueryTranslator {
   private Subquery planSubquery(BoundRelation relation, List<RexNode> arguments) {
     List<Expression> outerValues =
         relation.isCorrelated() ? scope.translateExpressions(arguments) : List.of();
+    return planSubquery(relation, outerValues, false);
+  }
+
+  /** With {@code hasRowId}, the last of {@code outerValues} is unique per outer row. */
+  private Subquery planSubquery(
+      BoundRelation relation, List<Expression> outerValues, boolean hasRowId) {
     Domain domain =
         outerValues.isEmpty()
             ? Domain.createEmpty()
             : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
     LogicalNode rows = translator.translateRelation(relation, domain);
+    if (usesGuards()
+        && !hasRowId
+        && !domain.isEmpty()
+        && !translator.isStream()
+        && domain.hasRandomReader(rows)) {
+      Expression rowId = scope.addColumn(createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
+      return planSubquery(relation, Nodes.concatenate(outerValues, List.of(rowId)), true);
+    }
     if (usesGuards()
         && domain.isEmpty()
         && !guard.equals(Expressions.TRUE)
