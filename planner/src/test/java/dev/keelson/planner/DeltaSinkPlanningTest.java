@@ -229,6 +229,18 @@ class DeltaSinkPlanningTest {
   }
 
   @Test
+  void recordsColumnsThatAllOrSomeInsertsOmit() {
+    SinkDefinition sink =
+        planSink(
+            "CREATE TABLE t (id BIGINT, email VARCHAR, region VARCHAR)"
+                + OPTIONS
+                + "INSERT INTO t (id) VALUES (1); INSERT INTO t (id, region) VALUES (2, 'a')");
+
+    assertThat(sink.getDefaultedColumnsList()).containsExactly(1);
+    assertThat(sink.getPartlyOmittedColumnsList()).containsExactly(2);
+  }
+
+  @Test
   void recordsColumnsThatUpsertOmits() {
     String script =
         "CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, email VARCHAR, region VARCHAR)"

@@ -63,7 +63,8 @@ public final class JdbcConnector implements Connector {
             hasNullableKey,
             sink.getMode(),
             sink.getReadSet(),
-            sink.getOmittedColumnsList(),
+            keyIndexes.isEmpty() ? sink.getDefaultedColumnsList() : sink.getOmittedColumnsList(),
+            sink.getPartlyOmittedColumnsList(),
             options.lastAppliedCommit));
   }
 

@@ -680,6 +680,27 @@ class PostgresCommitTest {
   }
 
   @Test
+  void omittedColumnGetsItsDefault() throws SQLException {
+    execute("CREATE TABLE target (id bigint, name text DEFAULT 'open')");
+    SinkDefinition.Builder sink = SinkDefinition.newBuilder().setTable(defineTable("target"));
+    SinkCommit commit =
+        stageRows(sink.getTable(), Mode.APPEND, 1, List.of(createRow(1L, null))).commit();
+
+    try (SinkCommitter mixedCommitter =
+            tables
+                .createSink(sink.clone().addPartlyOmittedColumns(1).build())
+                .createCommitter(TOKEN);
+        SinkCommitter committer =
+            tables.createSink(sink.addDefaultedColumns(1).build()).createCommitter(TOKEN)) {
+      assertFailure(
+          ErrorCode.UNSUPPORTED, () -> mixedCommitter.verifySubmission(commit), "DEFAULT");
+      committer.publishCommit(commit);
+    }
+
+    assertThat(execute("SELECT name FROM target")).containsExactly("open");
+  }
+
+  @Test
   void upsertKeepsOmittedColumns() throws SQLException {
     execute(CREATE_TARGET + "; INSERT INTO target VALUES (1, 'kept')");
     SinkDefinition sink =

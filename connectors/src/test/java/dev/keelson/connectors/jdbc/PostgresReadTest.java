@@ -40,7 +40,8 @@ class PostgresReadTest {
 
   static Stream<Arguments> listConversions() {
     return Stream.of(
-        Arguments.of("float8", DataType.REAL, "0.1", "1234567.89"),
+        Arguments.of("float8", DataType.REAL, "0.5", "1234567.89"),
+        Arguments.of("float8", DataType.REAL, "NaN", "19.99"),
         Arguments.of("float8", DataType.REAL, "Infinity", "1e300"),
         Arguments.of("numeric(12, 2)", DataType.REAL, "0", "1234567.89"),
         Arguments.of("bigint", DataType.DOUBLE, "9007199254740992", "9007199254740993"),
@@ -107,6 +108,16 @@ class PostgresReadTest {
     postgres.execute("CREATE TABLE t AS SELECT 1 AS \"\uFEFFa\", 2 AS \" b\", 3 AS \"c \"");
 
     assertThat(tables.readRows(defineTable("t"))).containsExactly(List.of(1, 2, 3));
+  }
+
+  @Test
+  void readsAHostAddressWithoutANetmask() throws SQLException {
+    postgres.execute(
+        "CREATE TABLE t (v inet); INSERT INTO t VALUES ('10.0.0.1'), ('10.0.0.0/8'), (NULL)");
+
+    assertThat(tables.readRows(defineTable("t")))
+        .extracting(List::getFirst)
+        .containsExactly("10.0.0.1", "10.0.0.0/8", null);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import com.google.common.base.Preconditions;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.TableIdentities;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -115,12 +116,38 @@ final class QueuedOperation {
 
   /** Returns the identities of the tables that the operation still needs. */
   List<String> listIdentities() {
-    return IntStream.range(0, identitiesBySinkIndex.size())
-        .filter(index -> publication.filter(known -> known.isPublished(index)).isEmpty())
-        .filter(index -> !isProbing() || probedSinkIndexes.contains(index))
+    return listNeededSinkIndexes()
         .mapToObj(identitiesBySinkIndex::get)
         .flatMap(Set::stream)
         .toList();
+  }
+
+  /**
+   * Returns whether a foreign key lets one operation invalidate the other's verification of several
+   * tables.
+   */
+  boolean sharesConstraintWith(QueuedOperation other) {
+    return (reliesOnVerification() || other.reliesOnVerification())
+        && (referencesTableOf(other) || other.referencesTableOf(this));
+  }
+
+  private boolean reliesOnVerification() {
+    return !operation.submission().getIsStream() && identitiesBySinkIndex.size() > 1;
+  }
+
+  private boolean referencesTableOf(QueuedOperation other) {
+    return listNeededSinkIndexes()
+        .mapToObj(index -> SinkProfiles.listReferencedIdentities(operation.submission(), index))
+        .anyMatch(
+            identities ->
+                !identities.isEmpty()
+                    && TableIdentities.haveOverlap(identities, other.listIdentities()));
+  }
+
+  private IntStream listNeededSinkIndexes() {
+    return IntStream.range(0, identitiesBySinkIndex.size())
+        .filter(index -> publication.filter(known -> known.isPublished(index)).isEmpty())
+        .filter(index -> !isProbing() || probedSinkIndexes.contains(index));
   }
 
   /** Returns whether the operation has failed, so that it may take any time. */

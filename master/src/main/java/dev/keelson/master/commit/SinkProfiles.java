@@ -41,6 +41,7 @@ public final class SinkProfiles {
           .addCanonicalTableIdentities(canonicalIdentity)
           .addSinkProfilesBuilder()
           .addAllOverlapIdentities(sink.resolveOverlapIdentities())
+          .addAllReferencedIdentities(sink.resolveReferencedIdentities())
           .setTransactionGroup(sink.resolveTransactionGroup().orElse(""))
           .setPublicationRank(sink.getPublicationOrder().getRank());
     }
@@ -70,7 +71,7 @@ public final class SinkProfiles {
       int sinkIndex) {
     TableSink sink = sinks.get(sinkIndex);
     SinkProfile profile = profiles.get(sinkIndex);
-    List<String> referencedIdentities = sink.resolveReferencedIdentities();
+    List<String> referencedIdentities = profile.getReferencedIdentitiesList();
     for (int otherIndex = 0; otherIndex < sinks.size(); otherIndex++) {
       if (otherIndex == sinkIndex) {
         continue;
@@ -141,6 +142,10 @@ public final class SinkProfiles {
             .filter(index -> getProfile(submission, index).getTransactionGroup().equals(group))
             .boxed()
             .toList();
+  }
+
+  static List<String> listReferencedIdentities(Submission submission, int sinkIndex) {
+    return getProfile(submission, sinkIndex).getReferencedIdentitiesList();
   }
 
   private static SinkProfile getProfile(Submission submission, int sinkIndex) {

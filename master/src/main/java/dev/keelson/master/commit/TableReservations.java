@@ -24,7 +24,8 @@ final class TableReservations {
     for (Reservation reservation : reservations) {
       boolean isStalled = reservation.queued().isStalled();
       if ((isStalled || blocker.isEmpty())
-          && TableIdentities.haveOverlap(identities, reservation.identities())) {
+          && (TableIdentities.haveOverlap(identities, reservation.identities())
+              || queued.sharesConstraintWith(reservation.queued()))) {
         blocker = Optional.of(reservation.queued());
         if (isStalled) {
           break;

@@ -297,6 +297,30 @@ class PartialCommitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verifiedCommitBlocksTheWritersAtTheOtherEndOfAForeignKey(boolean isReferenced) {
+    Submission.Builder submission = CommitFixture.createSubmission("job", false, "a", "b");
+    Submission.Builder other = CommitFixture.createSubmission("other", false, "c");
+    submission.addSinkProfilesBuilder();
+    (isReferenced ? other : submission)
+        .addSinkProfilesBuilder()
+        .addReferencedIdentities(isReferenced ? "b" : "c");
+    appendRecord(LogRecord.newBuilder().setSubmission(submission));
+    fixture
+        .context
+        .log()
+        .appendRecord(LogRecord.newBuilder().setJobId("other").setSubmission(other));
+    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+
+    List.of("job", "other").forEach(fixture::commitBatchJob);
+    assertThat(fixture.getTable("c").writes).isEmpty();
+
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(2000);
+    assertState("other", JobState.SUCCEEDED);
+  }
+
   @Test
   void retryOfAHangingVerificationDoesNotHoldTheOtherTables() {
     fixture.submitJob("batch", false, "a", "b");

@@ -1,5 +1,6 @@
 package dev.keelson.planner.job;
 
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -102,6 +103,10 @@ final class JobOutputs {
     TableSink declaredSink = name.reportErrors(() -> connectors.createSink(declaration));
     SinkDefinition definition =
         declaration.toBuilder()
+            .addAllDefaultedColumns(
+                table.getPrimaryKeyCount() == 0
+                    ? listUnnamedColumns(table, allNames, columnNames)
+                    : List.of())
             .setTable(
                 name.reportErrors(() -> declaredSink.resolveColumnNames(declaration.getTable())))
             .build();
@@ -130,6 +135,9 @@ final class JobOutputs {
             "Line %d upserts %s with another column list; expected the same columns in both statements"
                 .formatted(earlier.name().line(), identity));
       }
+      PlanNode.Builder operator = earlier.node().getOperator().toBuilder();
+      mergeDefaultedColumns(operator.getSinkBuilder().getSinkBuilder(), definition);
+      earlier.node().setOperator(operator);
       earlier.node().setInput(0, Nodes.createUnion(List.of(earlier.node().getInput(0), rows)));
     } else {
       throw name.createError(
@@ -140,10 +148,25 @@ final class JobOutputs {
     return new View(columns, rows);
   }
 
+  private static void mergeDefaultedColumns(SinkDefinition.Builder sink, SinkDefinition statement) {
+    Set<Integer> earlierIndexes = new TreeSet<>(sink.getDefaultedColumnsList());
+    Set<Integer> indexes = new TreeSet<>(statement.getDefaultedColumnsList());
+    sink.clearDefaultedColumns()
+        .addAllDefaultedColumns(Sets.intersection(earlierIndexes, indexes))
+        .addAllPartlyOmittedColumns(Sets.symmetricDifference(earlierIndexes, indexes));
+  }
+
   /** Returns the indexes of the non-key columns that the column list of an upsert omits. */
   private static List<Integer> listOmittedColumns(
       TableDefinition table, List<String> allNames, List<Token> columnNames) {
-    if (table.getPrimaryKeyCount() == 0 || columnNames.isEmpty()) {
+    return table.getPrimaryKeyCount() == 0
+        ? List.of()
+        : listUnnamedColumns(table, allNames, columnNames);
+  }
+
+  private static List<Integer> listUnnamedColumns(
+      TableDefinition table, List<String> allNames, List<Token> columnNames) {
+    if (columnNames.isEmpty()) {
       return List.of();
     }
     Set<String> writtenNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.SinkWrites;
@@ -36,6 +37,7 @@ final class Publisher implements AutoCloseable {
   /** Each verification holds up to a few megabytes of file descriptions. */
   private static final int CONCURRENT_VERIFICATION_COUNT = 4;
 
+  private final ConnectorContext context;
   private final ObjectStore store;
   private final ReportedPins pins = new ReportedPins();
   private final JobCommitters committers;
@@ -43,6 +45,7 @@ final class Publisher implements AutoCloseable {
   private final DeadLetterPublisher deadLetters;
 
   Publisher(ConnectorContext context, FencingToken token) {
+    this.context = context;
     store = context.objectStore();
     committers = new JobCommitters(new ConnectorRegistry(context.withPins(pins)), token);
     rejectedRowStore = new RejectedRowStore(context, token);
@@ -263,15 +266,27 @@ final class Publisher implements AutoCloseable {
 
   /** Stores the rows that the sinks have rejected, in this attempt or an earlier one. */
   private void publishRejectedRows(PublishRequest request, RequestProgress progress) {
+    List<RejectedRows> buffers = new ArrayList<>();
+    try {
+      publishRejectedRows(request, progress, buffers);
+    } finally {
+      buffers.forEach(RejectedRows::close);
+    }
+  }
+
+  private void publishRejectedRows(
+      PublishRequest request, RequestProgress progress, List<RejectedRows> buffers) {
     Map<Integer, List<RejectedRow>> deadLettersBySinkIndex = new TreeMap<>();
     for (SinkWrites writes : request.getWritesList()) {
       int sinkIndex = writes.getSinkIndex();
       progress.setCurrentSink(sinkIndex);
-      List<RejectedRow> rows =
-          writes.getHasCommit()
-                  && (omitsRejectedRows(request, writes) || request.getIsResumedCommit())
-              ? rejectedRowStore.readRejectedRows(request, sinkIndex)
-              : List.of();
+      if (!writes.getHasCommit()
+          || !(omitsRejectedRows(request, writes) || request.getIsResumedCommit())) {
+        continue;
+      }
+      buffers.add(new RejectedRows(context.createMemoryReservation()));
+      rejectedRowStore.readRejectedRows(request, sinkIndex, buffers.getLast());
+      List<RejectedRow> rows = buffers.getLast().getRows();
       if (rows.isEmpty()) {
         continue;
       }

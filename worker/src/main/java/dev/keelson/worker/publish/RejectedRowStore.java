@@ -3,20 +3,28 @@ package dev.keelson.worker.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.ApiJson;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.publish.RejectedRows;
+import dev.keelson.formats.io.RangeInput;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.RejectedRowList;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.RejectedRowHandler;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUpload;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /**
  * Keeps rejected rows in storage, so that they survive a publisher that dies between the commit
@@ -27,6 +35,8 @@ import java.util.stream.Collectors;
  * and before it applies the commit, and writes none if the table holds the commit already.
  */
 final class RejectedRowStore {
+  private static final int READ_BUFFER_BYTES = 1 << 20;
+
   private final ConnectorContext context;
   private final ObjectStore store;
   private final String listName;
@@ -60,14 +70,17 @@ final class RejectedRowStore {
     };
   }
 
-  /** Returns the rows that a published commit omits, whichever publisher applied it. */
-  List<RejectedRow> readRejectedRows(PublishRequest request, int sinkIndex) {
+  /**
+   * Adds to {@code output} the rows that a published commit omits, whichever publisher applied it.
+   */
+  void readRejectedRows(PublishRequest request, int sinkIndex, RejectedRows output) {
     if (request.getPublishedSinkIndexesList().contains(sinkIndex)) {
       lastDirectoriesBySinkIndex.put(sinkIndex, getDirectoryUri(request, sinkIndex));
     }
-    return Optional.ofNullable(lastDirectoriesBySinkIndex.get(sinkIndex))
-        .map(this::readLastList)
-        .orElse(List.of());
+    Optional.ofNullable(lastDirectoriesBySinkIndex.get(sinkIndex))
+        .map(store::listObjects)
+        .filter(lists -> !lists.isEmpty())
+        .ifPresent(lists -> readList(lists.getLast(), output));
   }
 
   private String getDirectoryUri(PublishRequest request, int sinkIndex) {
@@ -81,25 +94,46 @@ final class RejectedRowStore {
     String uri =
         "%s/skipped-rows/%s/checkpoint-%d-%s.json"
             .formatted(context.storageUri(), request.getOwnerId(), request.getCheckpointId(), name);
-    store.writeObject(
-        uri,
-        rows.stream()
-            .map(row -> ApiJson.format(row) + "\n")
-            .collect(Collectors.joining())
-            .getBytes(UTF_8));
+    writeRows(uri, rows, row -> (ApiJson.format(row) + "\n").getBytes(UTF_8));
     return uri;
   }
 
+  /** Concatenated lists of one row each are the encoding of the whole list. */
   private void writeList(String directoryUri, List<RejectedRow> rows) {
-    RejectedRowList.Builder list = RejectedRowList.newBuilder();
-    rows.forEach(row -> list.addRowsBuilder().setContent(row.content()).setReason(row.reason()));
-    store.writeObject(directoryUri + "/" + listName, list.build().toByteArray());
+    writeRows(
+        directoryUri + "/" + listName,
+        rows,
+        row ->
+            RejectedRowList.newBuilder()
+                .addRows(
+                    RejectedRowList.Row.newBuilder()
+                        .setContent(row.content())
+                        .setReason(row.reason()))
+                .build()
+                .toByteArray());
   }
 
-  private List<RejectedRow> readLastList(String directoryUri) {
-    return StoredMessages.readLastMessage(store, directoryUri, RejectedRowList.parser()).stream()
-        .flatMap(list -> list.getRowsList().stream())
-        .map(row -> new RejectedRow(row.getContent(), row.getReason()))
-        .toList();
+  private void writeRows(
+      String uri, List<RejectedRow> rows, Function<RejectedRow, byte[]> encoder) {
+    try (ObjectUpload upload = store.createUpload(uri)) {
+      for (RejectedRow row : rows) {
+        byte[] bytes = encoder.apply(row);
+        upload.write(bytes, 0, bytes.length);
+      }
+      upload.complete();
+    }
+  }
+
+  private void readList(ObjectMetadata list, RejectedRows output) {
+    try (InputStream input = new RangeInput(store, list, 0, list.length(), READ_BUFFER_BYTES)) {
+      // Each row follows the one-byte tag of its field.
+      while (input.read() >= 0) {
+        RejectedRowList.Row row = RejectedRowList.Row.parseDelimitedFrom(input);
+        output.addRow(row.getContent(), row.getReason());
+      }
+    } catch (IOException e) {
+      throw new KeelsonException(
+          ErrorCode.CORRUPT_DATA, "Cannot parse the rejected rows in " + list.uri(), e);
+    }
   }
 }

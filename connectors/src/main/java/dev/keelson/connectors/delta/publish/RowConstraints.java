@@ -8,16 +8,15 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.formats.json.JsonEncoder;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.publish.RejectedRow;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -29,14 +28,12 @@ import java.util.stream.IntStream;
  * such rows, so that they never block a stream's input.
  */
 final class RowConstraints implements AutoCloseable {
-  private static final int REJECTED_ROW_OVERHEAD_BYTES = 128;
 
   private final DeltaTarget target;
   private final List<Field> columns;
   private final List<String> notNullColumns;
   private final boolean omitsRejectedRows;
-  private final List<RejectedRow> rejectedRows = new ArrayList<>();
-  private final MemoryReservation memory;
+  private final RejectedRows rejectedRows;
 
   /** Without {@code omitsRejectedRows}, the first rejected row causes {@code ROW_REJECTED}. */
   RowConstraints(DeltaTarget target, List<String> notNullColumns, boolean omitsRejectedRows) {
@@ -44,7 +41,7 @@ final class RowConstraints implements AutoCloseable {
     this.notNullColumns = notNullColumns;
     this.omitsRejectedRows = omitsRejectedRows;
     columns = target.layout().columns();
-    memory = target.context().createMemoryReservation();
+    rejectedRows = new RejectedRows(target.context().createMemoryReservation());
   }
 
   boolean canRejectRows() {
@@ -105,12 +102,12 @@ final class RowConstraints implements AutoCloseable {
   }
 
   List<RejectedRow> getRejectedRows() {
-    return rejectedRows;
+    return rejectedRows.getRows();
   }
 
   @Override
   public void close() {
-    memory.close();
+    rejectedRows.close();
   }
 
   private Optional<String> findViolation(RowBatch rows, int rowIndex) {
@@ -144,12 +141,6 @@ final class RowConstraints implements AutoCloseable {
     if (!omitsRejectedRows) {
       throw new KeelsonException(ErrorCode.ROW_REJECTED, reason);
     }
-    RejectedRow row = new RejectedRow(content, reason);
-    memory.resize(
-        memory.getReservedBytes()
-            + REJECTED_ROW_OVERHEAD_BYTES
-            + row.content().length()
-            + reason.length());
-    rejectedRows.add(row);
+    rejectedRows.addRow(content, reason);
   }
 }

@@ -21,6 +21,7 @@ public record PostgresSinkDefinition(
     SinkDefinition.Mode mode,
     ReadSet readSet,
     List<Integer> omittedIndexes,
+    List<Integer> partlyOmittedIndexes,
     Optional<Long> lastAppliedCommit) {
   /** The option with which the user states which commit of a stream job a restored table holds. */
   public static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";

@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  *
  * @param columns with the types that hold their values
  */
-public record SourceTable(String identity, TableName name, List<Field> columns) {
+public record SourceTable(
+    String identity, TableName name, List<Field> columns, List<String> inetColumnNames) {
   private static final Pattern PLAN_ESTIMATE = Pattern.compile("rows=(\\d+) width=(\\d+)\\)$");
 
   private static final String NUMBER_PATTERN =
@@ -36,10 +37,9 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
 
   public static SourceTable readCatalog(
       SqlSession session, PostgresDatabase database, String tableName) throws SQLException {
-    List<Field> columns =
-        session
-            .execute(
-                """
+    List<List<String>> attributes =
+        session.execute(
+            """
                 WITH RECURSIVE attributes (number, name, type_id, modifier) AS (
                   SELECT attnum, attname, atttypid, atttypmod FROM pg_attribute
                   WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped
@@ -48,12 +48,19 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
                 SELECT name, format_type(type_id, modifier)
                 FROM attributes JOIN pg_type t ON t.oid = type_id WHERE typtype <> 'd' ORDER BY number
                 """,
-                tableName)
-            .stream()
+            tableName);
+    List<Field> columns =
+        attributes.stream()
             .map(row -> new Field(row.getFirst(), PostgresTypes.inferSourceType(row.getLast())))
             .toList();
     return new SourceTable(
-        database.describeTable(tableName), TableName.resolveName(session, tableName), columns);
+        database.describeTable(tableName),
+        TableName.resolveName(session, tableName),
+        columns,
+        attributes.stream()
+            .filter(row -> row.getLast().equals("inet"))
+            .map(List::getFirst)
+            .toList());
   }
 
   /**
@@ -161,6 +168,11 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
       case REAL ->
           switch (source.kind()) {
             case REAL, SMALLINT -> Optional.empty();
+            // A REAL is widened by value, so one that is only printed alike would differ.
+            case DOUBLE ->
+                Optional.of(
+                    "CASE WHEN abs(%1$s) BETWEEN 1.4e-45 AND 3.4028235e38 THEN CAST(%1$s AS real) <> %1$s ELSE abs(%1$s) NOT IN (0, 'Infinity', 'NaN') END"
+                        .formatted(value));
             default ->
                 Optional.of(formatRoundingCondition(number, "real", "1.4e-45", "3.4028235e38"));
           };
@@ -216,7 +228,11 @@ public record SourceTable(String identity, TableName name, List<Field> columns) 
                   : "CAST(%s AS text)".formatted(quotedName);
           case TIMESTAMP_TZ -> "CAST(%s AS timestamp)".formatted(quotedName);
           // The cast spells out a boolean, and removes the padding of a CHAR.
-          default -> "CAST(%s AS text)".formatted(quotedName);
+          // It would append a netmask to a host address.
+          default ->
+              inetColumnNames.contains(source.name())
+                  ? "abbrev(%s)".formatted(quotedName)
+                  : "CAST(%s AS text)".formatted(quotedName);
         };
     return value + " AS " + SqlSession.quoteIdentifier(getHeaderName(column));
   }

@@ -40,13 +40,13 @@ final class RowStatements {
     this.session = session;
     this.sink = sink;
     this.qualifiedName = qualifiedName;
-    columns = TargetColumn.resolveColumns(session, sink, qualifiedName);
-    keys = sink.keyIndexes().stream().map(columns::get).toList();
-    updatedColumns =
-        columns.stream()
-            .filter(
-                column -> !keys.contains(column) && !sink.omittedIndexes().contains(column.index()))
+    List<TargetColumn> declaredColumns = TargetColumn.resolveColumns(session, sink, qualifiedName);
+    columns =
+        declaredColumns.stream()
+            .filter(column -> !sink.omittedIndexes().contains(column.index()))
             .toList();
+    keys = sink.keyIndexes().stream().map(declaredColumns::get).toList();
+    updatedColumns = columns.stream().filter(column -> !keys.contains(column)).toList();
     isUpsert = sink.mode() == Mode.UPSERT;
   }
 
@@ -68,6 +68,22 @@ final class RowStatements {
       // Only a stream job retracts keys.
       if (isStream) {
         checks.checkDeletes();
+      }
+    }
+  }
+
+  /** A staged row does not show whether its statement has omitted a column or written NULL. */
+  void checkDefaults() throws SQLException {
+    for (TargetColumn column : columns) {
+      if (sink.partlyOmittedIndexes().contains(column.index())
+          && session.queryBoolean(
+              "SELECT atthasdef FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attname = (parse_ident(?))[1]",
+              qualifiedName,
+              column.name())) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "Column %s of %s has a DEFAULT, and only some INSERT statements omit it; name it in all of them or in none"
+                .formatted(column.name(), sink.getTableIdentity()));
       }
     }
   }

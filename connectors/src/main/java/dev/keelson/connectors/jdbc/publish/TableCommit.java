@@ -96,6 +96,9 @@ final class TableCommit {
               + " is partitioned, and INSERT OVERWRITE would also delete the partitions that the query does not write; set 'table-name' to one partition, or use CREATE OR REPLACE TABLE to replace all rows");
     }
     statements.checkTable(commit.isStream());
+    if (isVerification && commit.sequenceNumber() <= 1) {
+      statements.checkDefaults();
+    }
     if (replacesRows()) {
       new SideEffectChecks(session, sink, target.getQualifiedName()).checkReplacement();
     }

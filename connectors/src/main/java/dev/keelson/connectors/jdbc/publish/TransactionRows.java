@@ -12,7 +12,6 @@ import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.formats.json.JsonEncoder;
-import dev.keelson.spi.publish.RejectedRow;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
@@ -39,9 +38,10 @@ final class TransactionRows {
 
   private final SqlSession session;
   private final List<CommitRows> tables;
-  // Accounts for the memory of the rows in the map.
+
   private final RejectedRows rejectedRows;
-  private final Map<CommitRows, TreeMap<Long, RejectedRow>> rejectedRowsByTable = new HashMap<>();
+  // Maps the index of each rejection to that of its row in `rejectedRows`.
+  private final Map<CommitRows, TreeMap<Long, Integer>> rejectedRowsByTable = new HashMap<>();
   private long rejectionCount;
   private final List<Rejection> candidates = new ArrayList<>();
   private final List<Rejection> deferredRows = new ArrayList<>();
@@ -93,7 +93,11 @@ final class TransactionRows {
       table
           .findRejectedRowHandler()
           .ifPresent(
-              handler -> handler.recordRejectedRows(List.copyOf(getRejectedRows(table).values())));
+              handler ->
+                  handler.recordRejectedRows(
+                      Lists.transform(
+                          List.copyOf(getRejectedRows(table).values()),
+                          rejectedRows.getRows()::get)));
     }
   }
 
@@ -266,10 +270,10 @@ final class TransactionRows {
     ByteWriter json = new ByteWriter(0);
     new JsonEncoder(rejection.table.getSink().columns()).encodeRow(rejection.row, 0, json);
     rejectedRows.addRow(new String(json.toByteArray(), UTF_8), rejection.error.getMessage());
-    getRejectedRows(rejection.table).put(rejection.index, rejectedRows.getRows().getLast());
+    getRejectedRows(rejection.table).put(rejection.index, rejectedRows.getRows().size() - 1);
   }
 
-  private Map<Long, RejectedRow> getRejectedRows(CommitRows table) {
+  private Map<Long, Integer> getRejectedRows(CommitRows table) {
     return rejectedRowsByTable.computeIfAbsent(table, _ -> new TreeMap<>());
   }
 
