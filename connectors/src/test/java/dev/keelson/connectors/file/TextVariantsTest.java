@@ -379,6 +379,16 @@ class TextVariantsTest {
         .isEqualTo("[[0, HH], [1, B]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\uFEFF"})
+  void infersColumnsBesideFileWithoutRecords(String text) {
+    assertFailure(
+        ErrorCode.INVALID_SQL,
+        () -> readText("1.csv", text, List.of(), HEADER),
+        "needs a column list");
+    assertThat(readText("2.csv", "id,depot\n1,HH\n", List.of(), HEADER)).isEqualTo("[[1, HH]]");
+  }
+
   @Test
   void prefersByteOrderMarkToDeclaredEncoding() {
     assertThat(readText("1.csv", "\uFEFFKöln\n", List.of(DEPOT), "encoding", "windows-1252"))

@@ -71,6 +71,8 @@ public final class CsvFormat implements FileFormat {
     for (int index = 0; index < headers.size(); index++) {
       filesByHeader.putIfAbsent(headers.get(index), sampledFiles.get(index));
     }
+    // A file without records has no header to compare.
+    filesByHeader.remove(List.<Field>of());
     if (filesByHeader.size() > 1) {
       ParallelRequests.runInParallel(
           List.copyOf(filesByHeader.values()),
@@ -80,13 +82,13 @@ public final class CsvFormat implements FileFormat {
   }
 
   private List<Field> readHeader(ObjectMetadata file) {
-    CsvPreamble preamble = dialect.hasHeader() ? preambles.readPreamble(file, List.of()) : null;
-    if (preamble == null || preamble.fieldNames().isEmpty()) {
+    if (!dialect.hasHeader()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL,
           "The table of CSV file %s needs a column list, or a header and 'csv.header' = 'true'"
               .formatted(file.uri()));
     }
+    CsvPreamble preamble = preambles.readPreamble(file, List.of());
     List<String> names = preamble.fieldNames();
     if (2 * Collections.frequency(names, "") > names.size()) {
       throw new KeelsonException(

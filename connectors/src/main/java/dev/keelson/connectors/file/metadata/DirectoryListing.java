@@ -96,6 +96,12 @@ public final class DirectoryListing implements FileListing {
         new ArrayList<>(
             format.inferColumns(
                 Lists.transform(sampleFiles(MAX_SCHEMA_FILE_COUNT), DataFile::object)));
+    if (columns.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "The table at %s needs a column list, because no sampled file has a column"
+              .formatted(uri));
+    }
     for (String name : listPartitionColumns()) {
       if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
         columns.add(new Field(name, inferPartitionType(name)));
