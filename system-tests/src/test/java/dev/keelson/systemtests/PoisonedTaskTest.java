@@ -103,7 +103,9 @@ class PoisonedTaskTest {
     assertThat(job.error().code()).as(job.error().message()).isEqualTo(expectedCode);
     assertThat(job.error().message())
         .contains(expectedCause, directory.resolve("input").toString());
-    assertThat(job.tasks().failedAttemptCount()).isLessThanOrEqualTo(MAX_ATTEMPT_COUNT);
+    assertThat(job.tasks().failedAttemptCount())
+        .as(() -> "failed attempts, with the job log " + cluster.getClient().getJobLog(jobId))
+        .isLessThanOrEqualTo(MAX_ATTEMPT_COUNT);
     assertThat(cluster.getLocalCluster().getDefinition().nodes())
         .filteredOn(node -> cluster.getLocalCluster().getProcess(node.id()).findProcess().isEmpty())
         .hasSizeLessThanOrEqualTo(maxCrashCount);

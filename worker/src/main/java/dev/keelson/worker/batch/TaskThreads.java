@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,8 @@ final class TaskThreads implements AutoCloseable {
 
   // Time is counted in ticks, so that a pause of this process times no task out.
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  // A lack of CPU time lengthens a timeout at most eightfold.
+  private static final double MIN_CPU_SHARE = 0.125;
   private static final int TERMINATE_TICKS = 4;
   private static final int ABANDON_TICKS = 12;
   private static final long OUT_OF_MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -39,6 +42,7 @@ final class TaskThreads implements AutoCloseable {
 
   private final EventLoop eventLoop;
   private final BooleanSupplier sharesCore;
+  private final ToDoubleFunction<TaskThread> cpuShareGauge;
   private final Set<Run> runs = new LinkedHashSet<>();
   private final AtomicInteger threadCount = new AtomicInteger();
   private final ExecutorService executor =
@@ -51,9 +55,28 @@ final class TaskThreads implements AutoCloseable {
    * start.
    */
   TaskThreads(EventLoop eventLoop, BooleanSupplier sharesCore) {
+    this(eventLoop, sharesCore, TaskThread::measureCpuShare);
+  }
+
+  TaskThreads(
+      EventLoop eventLoop, BooleanSupplier sharesCore, ToDoubleFunction<TaskThread> cpuShareGauge) {
+    this.cpuShareGauge = cpuShareGauge;
     this.sharesCore = sharesCore;
     this.eventLoop = eventLoop;
-    eventLoop.scheduleRepeatedly(TICK_INTERVAL, () -> List.copyOf(runs).forEach(Run::handleTick));
+    eventLoop.scheduleRepeatedly(TICK_INTERVAL, this::handleTick);
+  }
+
+  /**
+   * The time in which a stalled run waits for a core counts toward no timeout, because other runs
+   * may be waiting for the classes that it loads.
+   */
+  private void handleTick() {
+    double cpuShare = 1;
+    for (Run run : runs) {
+      cpuShare = Math.min(cpuShare, run.sampleProgress());
+    }
+    long elapsedMillis = (long) (TICK_INTERVAL.toMillis() * Math.max(cpuShare, MIN_CPU_SHARE));
+    List.copyOf(runs).forEach(run -> run.advanceTime(elapsedMillis));
   }
 
   /** Returns the number of abandoned threads that are still running. */
@@ -108,7 +131,8 @@ final class TaskThreads implements AutoCloseable {
     private final Consumer<AttemptOutcome> listener;
     private final Consumer<AttemptOutcome> lateListener;
     private long lastProgressCount;
-    private long stalledTickCount;
+    private boolean isStalled;
+    private long stalledMillis;
     private int cancelledTickCount = -1;
     private @Nullable Failure timeoutFailure;
 
@@ -201,9 +225,9 @@ final class TaskThreads implements AutoCloseable {
       }
     }
 
-    private void handleTick() {
+    private void advanceTime(long elapsedMillis) {
       if (cancelledTickCount < 0) {
-        checkProgress();
+        checkTimeout(elapsedMillis);
       } else if (++cancelledTickCount == TERMINATE_TICKS) {
         terminateThread();
       } else if (cancelledTickCount == ABANDON_TICKS) {
@@ -220,11 +244,17 @@ final class TaskThreads implements AutoCloseable {
       }
     }
 
-    private void checkProgress() {
+    /** Returns the CPU share of the run's thread if the run is stalled, and otherwise 1. */
+    private synchronized double sampleProgress() {
       long progressCount = body.getProgressCount();
-      stalledTickCount = progressCount == lastProgressCount ? stalledTickCount + 1 : 0;
+      isStalled = progressCount == lastProgressCount;
       lastProgressCount = progressCount;
-      if (TICK_INTERVAL.multipliedBy(stalledTickCount).compareTo(timeout) > 0) {
+      return isStalled && thread != null ? cpuShareGauge.applyAsDouble(thread) : 1;
+    }
+
+    private void checkTimeout(long elapsedMillis) {
+      stalledMillis = isStalled ? stalledMillis + elapsedMillis : 0;
+      if (Duration.ofMillis(stalledMillis).compareTo(timeout) > 0) {
         timeoutFailure = createTimeoutFailure();
         cancelRun();
       }

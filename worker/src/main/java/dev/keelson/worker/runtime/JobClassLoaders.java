@@ -6,7 +6,9 @@ import dev.keelson.formats.io.RangeInput;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One class loader per job for the JARs of ADD JAR. Thread-safe. */
 public final class JobClassLoaders {
   private static final int READ_AHEAD_BYTES = 1 << 20;
+  private static final int MAX_ENDED_JOB_COUNT = 1_000;
 
   private final ObjectStore objectStore;
   private final Map<String, LazyLoader> loadersByJob = new ConcurrentHashMap<>();
+
+  // Their closed loaders stay in the map, because a cancelled task may still ask for one.
+  private final SequencedSet<String> endedJobIds = new LinkedHashSet<>();
 
   public JobClassLoaders(ObjectStore objectStore) {
     this.objectStore = objectStore;
@@ -39,8 +45,13 @@ public final class JobClassLoaders {
   }
 
   /** Deletes the JARs of an ended job, and lets its classes be unloaded. Does not block. */
-  public void removeJob(String jobId) {
-    LazyLoader loader = loadersByJob.remove(jobId);
+  public synchronized void removeJob(String jobId) {
+    LazyLoader closedLoader = new LazyLoader();
+    closedLoader.closeLoader();
+    LazyLoader loader = loadersByJob.put(jobId, closedLoader);
+    if (endedJobIds.add(jobId) && endedJobIds.size() > MAX_ENDED_JOB_COUNT) {
+      loadersByJob.remove(endedJobIds.removeFirst());
+    }
     if (loader != null) {
       Thread.startVirtualThread(loader::closeLoader);
     }

@@ -13,6 +13,7 @@ public final class TaskThread extends Thread {
   private volatile boolean isTerminating;
   private volatile boolean isReusable = true;
   private volatile @Nullable ThreadPriority priority;
+  private volatile @Nullable CpuShareGauge cpuShareGauge;
   private boolean hasLowPriority;
 
   public TaskThread(Runnable body, String name) {
@@ -23,6 +24,7 @@ public final class TaskThread extends Thread {
   @Override
   public void run() {
     priority = new ThreadPriority();
+    cpuShareGauge = new CpuShareGauge();
     try {
       super.run();
     } catch (TerminationError _) {
@@ -61,6 +63,12 @@ public final class TaskThread extends Thread {
   public void abandonThread() {
     preventReuse();
     increaseNiceValue(ABANDONED_NICE_INCREMENT);
+  }
+
+  /** See {@link CpuShareGauge#measureShare}. */
+  public double measureCpuShare() {
+    CpuShareGauge gauge = cpuShareGauge;
+    return gauge == null ? 1 : gauge.measureShare();
   }
 
   /** Makes this thread end after its current task. */

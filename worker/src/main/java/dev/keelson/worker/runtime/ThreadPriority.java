@@ -25,7 +25,7 @@ final class ThreadPriority {
   /** Refers to the calling thread. */
   ThreadPriority() {}
 
-  private static int findCurrentThreadId() {
+  static int findCurrentThreadId() {
     try {
       return Integer.parseInt(
           String.valueOf(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName()));

@@ -1,19 +1,25 @@
 package dev.keelson.worker.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.JobClassLoaders;
+import dev.keelson.worker.runtime.TaskThread;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.ToDoubleFunction;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
@@ -56,6 +62,29 @@ class TaskThreadsTest {
   }
 
   @Test
+  void countsNoTimeWithoutCpuTowardTheTimeout() throws Exception {
+    // Without the lack of CPU time, the run would be interrupted at the sixth tick.
+    CountDownLatch ticks = new CountDownLatch(7);
+    ToDoubleFunction<TaskThread> cpuShareGauge =
+        _ -> {
+          ticks.countDown();
+          return 0;
+        };
+    try (TaskThreads threads = new TaskThreads(loop, () -> false, cpuShareGauge);
+        loop) {
+      startRun(
+          threads,
+          () -> {
+            Uninterruptibles.awaitUninterruptibly(ticks);
+            assertThat(Thread.interrupted()).isFalse();
+            return SUCCESS;
+          });
+
+      assertThat(outcome.get()).isEqualTo(SUCCESS);
+    }
+  }
+
+  @Test
   void reportsErrorsAsFailures() throws Exception {
     try (TaskThreads threads = new TaskThreads(loop, () -> false);
         loop) {
@@ -92,6 +121,18 @@ class TaskThreadsTest {
     } finally {
       loaders.removeJob("job-1");
     }
+  }
+
+  @Test
+  void loadsNoJarOfAnEndedJob() {
+    JobClassLoaders loaders = new JobClassLoaders(new ObjectStores(Map.of()));
+    loaders.removeJob("job-1");
+
+    assertThatThrownBy(
+            () ->
+                loaders.getClassLoader(
+                    "job-1", JobSettings.newBuilder().addJarUris("file:///missing.jar").build()))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
   }
 
   private void startRun(TaskThreads threads, AttemptBody body) {
