@@ -10,4 +10,6 @@
 path, also leave the relay trees. A related lead is fixed too: a worker now frees the join tables of a stage that the new leader has not
 defined, whose completion it would never be told.
 
-**Test.** `WorkerNodeTest.forgetsWorkersThatDoNotRegisterWithTheNewLeader`.
+A worker that only relays is never excluded, so a broken path to it still cost 5 s per broadcast. Its child now skips it until a new connection succeeds.
+
+**Test.** `WorkerNodeTest.forgetsWorkersThatDoNotRegisterWithTheNewLeader` and `ShuffleTest.skipsRelaysBehindABrokenPathInLaterBroadcasts`.

@@ -9,11 +9,16 @@ import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchCommand;
+import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StoredOutput;
+import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -634,6 +639,37 @@ class ShuffleTest {
         workers.sendSources(index, 0);
         assertHasAllRows(workers, List.of(workers.assignReducer(index, job)), job);
       }
+    }
+  }
+
+  @Test
+  void skipsRelaysBehindABrokenPathInLaterBroadcasts() throws Exception {
+    TestStages job = new TestStages(1, 100, 1, true);
+    try (TestWorkers workers = new TestWorkers(directory, 2);
+        ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      DirectoryUpdate.Builder update = DirectoryUpdate.newBuilder();
+      for (int index = 2; index < 26; index++) {
+        update
+            .addEntriesBuilder()
+            .setWorkerIndex(index)
+            .getWorkerBuilder()
+            .setWorkerId("worker-" + index)
+            .setDataAddress(NodeAddress.createLoopback(silentServer.getLocalPort()).toString());
+      }
+      workers.runMap(0, job, 0);
+      workers.sendMessage(1, MasterMessage.newBuilder().setDirectoryUpdate(update));
+      List<Long> requestCounts = new ArrayList<>();
+
+      for (int count = 0; count < 2; count++) {
+        workers.sendSources(1, 0);
+        AttemptId reducer = workers.assignReducer(1, job);
+        assertHasAllRows(workers, List.of(reducer), job);
+        requestCounts.add(workers.leader.waitForResult(reducer).getFetchRequestCount());
+        workers.sendCommand(1, BatchCommand.newBuilder().addReleases(TestStages.MAP_STAGE));
+      }
+
+      assertThat(requestCounts.getFirst()).isGreaterThan(1);
+      assertThat(requestCounts.getLast()).isEqualTo(1);
     }
   }
 

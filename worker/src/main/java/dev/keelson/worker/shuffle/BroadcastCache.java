@@ -125,7 +125,9 @@ public final class BroadcastCache {
     }
     return tree.getWorkerCount() < MIN_RELAY_READER_COUNT
         ? List.of()
-        : tree.listAncestors(services.workerId(), read);
+        : tree.listAncestors(services.workerId(), read).stream()
+            .filter(fetcher::isUsableRelay)
+            .toList();
   }
 
   /** Returns the size of the pieces on the local disk. Any thread may call it. */

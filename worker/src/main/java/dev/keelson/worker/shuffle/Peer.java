@@ -68,6 +68,10 @@ final class Peer implements FrameHandler<FetchResponse> {
     return hasFailed;
   }
 
+  boolean isConnected() {
+    return connection != null && !hasFailed;
+  }
+
   boolean hasPendingReads() {
     return !pendingReads.isEmpty();
   }

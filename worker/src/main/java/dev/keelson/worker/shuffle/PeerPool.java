@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ final class PeerPool {
   private final Set<Peer> askedPeers = new LinkedHashSet<>();
   private final Set<Peer> peersWithRequests = new LinkedHashSet<>();
   private final Set<Peer> urgentPeers = new LinkedHashSet<>();
+  // The relays that have timed out, until a connection to them is established again.
+  private final Set<String> silentRelayIds = new HashSet<>();
   private final TransferWindow<Peer> window = new TransferWindow<>(MAX_ACTIVE_TRANSFER_COUNT);
   private final Deque<String> workersToConnect = new ArrayDeque<>();
   private long tickCount;
@@ -87,6 +90,27 @@ final class PeerPool {
   boolean isResponsive(Peer peer, int timeoutFactor) {
     return services.workers().isAlive(peer.getWorker().getWorkerId())
         && peer.getSilentTickCount() < timeoutFactor * computeUnresponsiveTicks();
+  }
+
+  /**
+   * Records a relay whose read was cancelled without an answer. A new connection tests its path.
+   */
+  void recordSilentRelay(Peer peer) {
+    String workerId = peer.getWorker().getWorkerId();
+    silentRelayIds.add(workerId);
+    if (!peer.hasPendingReads()) {
+      peer.failPeer("it does not relay a broadcast");
+      getPeer(workerId);
+    }
+  }
+
+  boolean isUsableRelay(String workerId) {
+    if (silentRelayIds.contains(workerId)
+        && getPeer(workerId) instanceof Peer peer
+        && peer.isConnected()) {
+      silentRelayIds.remove(workerId);
+    }
+    return !silentRelayIds.contains(workerId);
   }
 
   long getRequestCount() {

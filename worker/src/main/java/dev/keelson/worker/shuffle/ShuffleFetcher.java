@@ -202,6 +202,10 @@ public final class ShuffleFetcher {
     return input;
   }
 
+  boolean isUsableRelay(String workerId) {
+    return peers.isUsableRelay(workerId);
+  }
+
   /** Opens a piece of a broadcast. The root of its tree collects it from many sources by proxy. */
   ExchangeInput openBroadcastPiece(SliceRead slice, FetchPlan plan, boolean isKeptOnDisk) {
     return openInput(
@@ -272,7 +276,9 @@ public final class ShuffleFetcher {
         && !input.plan.isPaused()
         && input.pendingReads.keySet().stream().noneMatch(peers::isResponsive)) {
       if (input.plan.isRelaying()) {
+        List<Peer> silentRelays = List.copyOf(input.pendingReads.keySet());
         cancelReads(input);
+        silentRelays.forEach(peers::recordSilentRelay);
       }
       List<String> sources = getSources(input);
       if (input.plan.isExhausted(input.missingMaps, () -> isLossLikely(input))) {
