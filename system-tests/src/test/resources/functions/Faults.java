@@ -54,4 +54,11 @@ public final class Faults {
       }
     }
   }
+
+  /** Returns other values in each run. */
+  public static final class DrawRandom implements ScalarFunction {
+    public double evaluate(long value) {
+      return Math.random();
+    }
+  }
 }

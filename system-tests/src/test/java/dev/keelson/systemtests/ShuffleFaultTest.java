@@ -177,18 +177,22 @@ class ShuffleFaultTest {
     }
   }
 
-  @Test
-  void readersOfRandomValuesAgreeAfterRecomputation() throws Exception {
+  /** A rerun repeats the values of RAND, but not those of the Java function. */
+  @ParameterizedTest
+  @ValueSource(strings = {"RAND()", "draw_random(id)"})
+  void readersOfRandomValuesAgreeAfterRecomputation(String expression) throws Exception {
     startBlockedJob(
         NUMBERS
             + """
+            CREATE FUNCTION draw_random AS 'example.Faults$DrawRandom';
             CREATE VIEW draws AS SELECT id, CAST(RAND() * 1000000 AS BIGINT) AS draw FROM numbers;
             CREATE VIEW by_draw AS SELECT draw, COUNT(*) AS n FROM draws GROUP BY draw;
             CREATE VIEW by_id AS SELECT id % 100000 AS k, SUM(draw) AS total FROM draws GROUP BY 1;
             SELECT (SELECT SUM(barrier(draw * n, '${barrier}')) FROM by_draw)
                  - (SELECT SUM(barrier(total, '${barrier}')) FROM by_id),
                    (SELECT SUM(n) FROM by_draw)
-            """);
+            """
+                .replace("RAND()", expression));
     String workerId = findWorkerWithOutputs();
 
     cluster.destroyNodes(List.of(workerId));

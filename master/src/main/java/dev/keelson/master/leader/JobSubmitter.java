@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -190,6 +192,9 @@ public final class JobSubmitter {
     JobPlan plan =
         inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
     plan = streamAdmission.adaptSinks(request, plan, checkpoint);
+    if (!plan.hasStream()) {
+      plan = addRandomSeed(plan);
+    }
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     List<PlanStep> steps =
         plan.hasStream() || shape.isEmpty()
@@ -227,6 +232,14 @@ public final class JobSubmitter {
     logAndStartJob(jobId, submission, plan, steps, checkpoint);
     logger.info(
         "Job {} is submitted after {} ms", jobId, ChronoUnit.MILLIS.between(now, Instant.now()));
+  }
+
+  private static JobPlan addRandomSeed(JobPlan plan) {
+    return plan.toBuilder()
+        .setSettings(
+            plan.getSettings().toBuilder()
+                .setRandomSeed(ByteString.copyFromUtf8(UUID.randomUUID().toString())))
+        .build();
   }
 
   private void logAndStartJob(

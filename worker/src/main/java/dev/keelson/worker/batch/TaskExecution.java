@@ -7,6 +7,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.expression.function.TaskRandom;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.join.SharedJoinBuilds;
@@ -105,7 +106,15 @@ final class TaskExecution implements AttemptBody {
         stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasExchangeWrite);
     try (OutputFileWriter file =
         hasExchanges ? outputs.createWriter(assignment.getAttempt(), hasManyTasks) : null) {
-      runFragment(file);
+      if (stage.getIsNondeterministic()) {
+        TaskRandom.runTask(
+            stage.getSettings().getRandomSeed(),
+            stage.getStage().getStageId(),
+            assignment.getAttempt().getTaskIndex(),
+            () -> runFragment(file));
+      } else {
+        runFragment(file);
+      }
       Map<Integer, long[]> histograms = new HashMap<>();
       exchangeWriters.forEach(
           (nodeIndex, writer) -> {

@@ -16,7 +16,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -55,12 +54,13 @@ final class EncodingFunctions {
       case FROM_BASE64 -> bindDecoder(call, text -> Base64.getDecoder().decode(text));
       case RAND ->
           call.bindLongs(
-              "", (_, _) -> LongColumn.encodeDouble(ThreadLocalRandom.current().nextDouble()));
+              "", (_, _) -> LongColumn.encodeDouble(TaskRandom.getGenerator().nextDouble()));
       case RAND_INTEGER ->
           call.bindLongs(
               "i", (arguments, row) -> drawInteger(RowKernels.getLong(arguments[0], row)));
       case UUID ->
-          call.bindBytes("", (_, _, output) -> output.appendString(UUID.randomUUID().toString()));
+          call.bindBytes(
+              "", (_, _, output) -> output.appendString(TaskRandom.drawUuid().toString()));
       default -> null;
     };
   }
@@ -166,6 +166,6 @@ final class EncodingFunctions {
           ErrorCode.INVALID_ARGUMENT,
           "The bound of rand_integer is %d; expected at least 1".formatted(bound));
     }
-    return ThreadLocalRandom.current().nextLong(bound);
+    return TaskRandom.getGenerator().nextLong(bound);
   }
 }
