@@ -281,6 +281,7 @@ public final class BatchScheduler {
       dispatcher.rebalanceQueues(networkCosts, nowMillis);
     }
     if (isMaintenanceDue) {
+      jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       for (ScheduledWorker worker : workers.getWorkers()) {

@@ -95,7 +95,7 @@ final class InheritedJobs {
 
   /**
    * Marks the tasks whose results were probably lost with a worker, so that their reruns count
-   * toward the recovery budget. The log does not list finished tasks, but all except large ones
+   * toward the recovery budget. The log lacks the latest finished tasks, but all except large ones
    * start roughly in order, so a few gaps among the reported tasks are losses.
    */
   static void markLostTasks(ScheduledStage stage) {

@@ -94,6 +94,7 @@ final class ResultRecorder {
       case SINK_CHECKPOINT ->
           LineageCheckpointer.applySinkCheckpoint(job, decision.getSinkCheckpoint());
       case TASK_FAILURES -> job.failureLog.restoreFailures(job, decision.getTaskFailures());
+      case FINISHED_TASKS -> FinishedTaskLog.applyDecision(job, decision.getFinishedTasks());
       case KIND_NOT_SET -> throw new IllegalArgumentException("Unknown decision: " + decision);
     }
   }

@@ -59,6 +59,7 @@ final class ScheduledStage {
   // The number of SUSPECT workers that hold a copy of some output.
   int suspectSourceCount;
   int outstandingTaskCount;
+  int loggedFinishedTaskCount;
   int missingSinkResultCount;
   int attemptCount;
   // The outstanding task count of each producer at the latest prefetch round; null without one.

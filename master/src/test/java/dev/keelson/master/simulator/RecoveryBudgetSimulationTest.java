@@ -6,6 +6,7 @@ import dev.keelson.protocol.control.AttemptId;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,14 +26,7 @@ class RecoveryBudgetSimulationTest {
     cluster.waitUntil(() -> job.finishedRunCounts.size() == 300);
     cluster.submitJob(JobShape.createChain(1, otherTaskCount, 60_000));
     cluster.advanceTime(1_000);
-    Set<Integer> rerunIndexes = new HashSet<>();
-    cluster.assignmentListener =
-        assignment -> {
-          AttemptId id = assignment.getAttempt();
-          if (id.getStage().getJobId().equals(job.id) && id.getStage().getStageId() == maps) {
-            rerunIndexes.add(id.getTaskIndex());
-          }
-        };
+    Set<Integer> rerunIndexes = collectAssignedIndexes(cluster, job, maps);
 
     if (killsLeader) {
       cluster.killLeader();
@@ -43,5 +37,40 @@ class RecoveryBudgetSimulationTest {
     cluster.advanceTime(20_000);
 
     assertThat(rerunIndexes).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void limitsRerunsOfAStageThatLosesMostOutputsWithTheLeader() {
+    SimulatedCluster cluster = new SimulatedCluster(11, 20, 1, 1);
+    JobShape shape = new JobShape();
+    int maps = shape.addStage(300, 30_000, 1_000);
+    int slow = shape.addStage(1, 5_000_000, 1_000);
+    shape.addStage(4, 100, 0, JobShape.shuffle(maps), JobShape.shuffle(slow));
+    SimulatedJob job =
+        cluster.submitJob(
+            shape, Map.of("job.weight", "10", "batch.lineage-checkpoint.mode", "off"));
+    cluster.waitUntil(() -> job.finishedRunCounts.size() == 300);
+    cluster.submitJob(JobShape.createChain(1, 1_000, 60_000));
+    cluster.advanceTime(5_000);
+    Set<Integer> rerunIndexes = collectAssignedIndexes(cluster, job, maps);
+
+    cluster.killLeader();
+    cluster.hosts.subList(0, 12).forEach(host -> cluster.destroyWorker(host, false));
+    cluster.advanceTime(20_000);
+
+    assertThat(rerunIndexes).hasSizeBetween(1, 2);
+  }
+
+  private static Set<Integer> collectAssignedIndexes(
+      SimulatedCluster cluster, SimulatedJob job, int stageId) {
+    Set<Integer> taskIndexes = new HashSet<>();
+    cluster.assignmentListener =
+        assignment -> {
+          AttemptId id = assignment.getAttempt();
+          if (id.getStage().getJobId().equals(job.id) && id.getStage().getStageId() == stageId) {
+            taskIndexes.add(id.getTaskIndex());
+          }
+        };
+    return taskIndexes;
   }
 }
