@@ -5,6 +5,7 @@
 - **Cause:** The result column was reserved only after the last row of a batch.
 - **Fix:** It is reserved as it grows, as those of built-in functions are. The task fails with `OUT_OF_MEMORY` and the size.
   A Java aggregate is measured after its first row, and then about once per 2 MiB of growth.
-- **Remaining:** A Java aggregate that starts to grow fast after many small rows is measured too late. Array caches are not reserved.
+  That missed sudden growth after many small rows, so it is also measured whenever its thread has allocated 1 MiB.
+- **Remaining:** Array caches are not reserved, and a new stream job can lack memory that a batch task holds.
 - **Test:** `ExpressionMemoryTest.failsForLargeResultsOfJavaFunctionThatFollowSmallOnes` and
-  `UserFunctionTest.reservesStateOfAggregateWithinABatch`.
+  `OrderedAggregatesTest.reservesStateOfUserFunctionWithinABatch`.

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import com.sun.management.ThreadMXBean;
 import dev.keelson.api.function.AggregateFunction;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnValues;
@@ -13,6 +14,7 @@ import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a user's {@link AggregateFunction}, of which one instance exists at a time. */
 public final class UserAggregator implements RowAggregator {
   private static final long RESERVATION_STEP_BYTES = 1 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final AggregateCall call;
   private final List<DataType> argumentTypes;
@@ -35,6 +38,8 @@ public final class UserAggregator implements RowAggregator {
 
   private int unmeasuredRowCount;
   private long measuredBytes;
+  // The state cannot grow by more than the thread allocates, so this also detects sudden growth.
+  private long allocatedBytesAtMeasurement;
   private boolean needsReservation;
 
   public UserAggregator(AggregateCall call, ClassLoader loader) {
@@ -69,7 +74,10 @@ public final class UserAggregator implements RowAggregator {
       throw createFailure(e);
     }
     needsReservation = false;
-    if (++unmeasuredRowCount >= pieceSizer.getRowCount()) {
+    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+    if (++unmeasuredRowCount >= pieceSizer.getRowCount()
+        || allocatedBytes - allocatedBytesAtMeasurement >= RESERVATION_STEP_BYTES) {
+      allocatedBytesAtMeasurement = allocatedBytes;
       long byteCount = getRetainedBytes();
       pieceSizer.recordPiece(unmeasuredRowCount, Math.max(0, byteCount - measuredBytes));
       needsReservation =

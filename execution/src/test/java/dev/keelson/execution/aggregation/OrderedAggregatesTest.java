@@ -31,6 +31,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class OrderedAggregatesTest {
   /** The key, a value, a separator, an order and a condition. */
@@ -81,6 +83,33 @@ public class OrderedAggregatesTest {
     @Override
     public long getRetainedBytes() {
       return rowCount << 50;
+    }
+
+    @Override
+    public Long getResult() {
+      return rowCount;
+    }
+  }
+
+  /**
+   * Allocates in its third row, then reports a state that no worker can reserve, and rejects a
+   * fourth row.
+   */
+  public static final class SuddenlyHugeState implements AggregateFunction {
+    private long rowCount;
+    private byte[] state = new byte[0];
+
+    @Override
+    public void addRow(List<Object> arguments) {
+      if (++rowCount > 3) {
+        throw new IllegalStateException("The size was not reserved");
+      }
+      state = new byte[rowCount == 3 ? 2 << 20 : 0];
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return (long) state.length << 29;
     }
 
     @Override
@@ -185,8 +214,9 @@ public class OrderedAggregatesTest {
         .containsEntry(1L, "a");
   }
 
-  @Test
-  void reservesStateOfUserFunctionWithinABatch(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(classes = {HugeState.class, SuddenlyHugeState.class})
+  void reservesStateOfUserFunctionWithinABatch(Class<?> functionClass, @TempDir Path directory) {
     TaskMemory memory =
         new MemoryManager(64 << 20, 1).createTaskMemory(MemoryManager.TaskKind.BATCH);
     TaskContext context =
@@ -194,7 +224,7 @@ public class OrderedAggregatesTest {
             JobSettings.getDefaultInstance(), getClass().getClassLoader(), memory, directory);
     AggregateCall.Builder call =
         createAggregateCall("median", DataType.BIGINT, TYPES, 3)
-            .setClassName(HugeState.class.getName());
+            .setClassName(functionClass.getName());
 
     assertThatThrownBy(() -> aggregateRows(call, ROWS, context))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_MEMORY);
