@@ -11,4 +11,8 @@ them delete those outputs.
 whole sectors, so its length stays the same; earlier releases can read it. The start empties `temporary/` instead of creating it again. A
 full copy-on-write file system can refuse the overwrite too.
 
-**Test.** `WorkerNodeTest.storesEpochAndRestartsWithoutCreatingAFile`.
+By reading, zstd-jni and snappy-java stay unusable if their first use finds the disk full, because they extract their code in a class initializer.
+A worker now loads them at its start, and retries until the disk has space. A use before that moment still fails for good.
+
+**Test.** `WorkerNodeTest.storesEpochAndRestartsWithoutCreatingAFile` and `FullDiskTest.workerLoadsNativeCodecsBeforeItsDiskFills`.
+`unwritable_disk_blocks_registration.py` is the expected failure.

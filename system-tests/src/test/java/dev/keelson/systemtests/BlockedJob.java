@@ -51,7 +51,10 @@ final class BlockedJob {
   private final Path lateBarrier;
   private final String jobId;
 
-  /** Returns when all slots are blocked. {@code declarations} come from {@link FaultFunctions}. */
+  /**
+   * Returns when all slots are blocked. {@code declarations} come from {@link FaultFunctions}, and
+   * may be followed by further statements of the job.
+   */
   BlockedJob(ProcessCluster cluster, String declarations, Path directory, String checkpointMode)
       throws IOException, InterruptedException {
     this(cluster, declarations, directory, Map.of("batch.lineage-checkpoint.mode", checkpointMode));

@@ -2,6 +2,7 @@ package dev.keelson.systemtests;
 
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
@@ -12,6 +13,7 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.SmallDisk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,7 +97,15 @@ class FullDiskTest extends ServiceClusterFixture {
 
   @Test
   void batchJobNamesTheCauseWhenAllDisksAreFull() throws Exception {
-    BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
+    Path outputDirectory = directory.resolve("failed-output");
+    Path deltaTable = directory.resolve("failed-table");
+    String sinks =
+"""
+CREATE TABLE files WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = '%s') AS SELECT 1 AS a;
+CREATE TABLE delta WITH ('connector' = 'delta', 'path' = '%s') AS SELECT 1 AS a;
+"""
+            .formatted(outputDirectory, deltaTable);
+    BlockedJob job = new BlockedJob(cluster, declarations + sinks, directory, "storage");
     for (String workerId : NODE_IDS.subList(3, 6)) {
       fillDiskAfterCheckpoint(workerId);
     }
@@ -106,6 +116,8 @@ class FullDiskTest extends ServiceClusterFixture {
     assertThat(status.error().code()).isEqualTo("LOCAL_DISK_FAILURE");
     assertThat(status.error().message())
         .contains(disks.get("worker-1").getErrorMessage(), "The job needs about");
+    assertThat(outputDirectory).doesNotExist();
+    assertThat(deltaTable.resolve("_delta_log/00000000000000000000.json")).doesNotExist();
   }
 
   /**
@@ -128,6 +140,18 @@ class FullDiskTest extends ServiceClusterFixture {
       assertThat(status.error().code()).isEqualTo("LOCAL_DISK_FAILURE");
       assertThat(status.error().message()).contains(disks.get("worker-1").getErrorMessage());
     }
+  }
+
+  @Test
+  void workerLoadsNativeCodecsBeforeItsDiskFills() throws Exception {
+    long pid = cluster.getLocalCluster().getProcess("worker-1").findProcess().orElseThrow().pid();
+
+    waitUntil(
+        "worker-1 has loaded the libraries",
+        () -> {
+          String mappings = contentOf(new File("/proc/" + pid + "/maps"));
+          return mappings.contains("libzstd-jni") && mappings.contains("libsnappyjava");
+        });
   }
 
   @Test

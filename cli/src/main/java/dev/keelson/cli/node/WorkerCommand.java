@@ -1,11 +1,14 @@
 package dev.keelson.cli.node;
 
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.worker.WorkerConfiguration;
 import dev.keelson.worker.WorkerNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,6 +57,9 @@ public final class WorkerCommand extends NodeLauncher {
 
   @Override
   AutoCloseable startNode() throws IOException {
+    if (advertisedAddress == null) {
+      checkBindAddress(bindAddress, parseMasters().stream().map(RaftMember::address).toList());
+    }
     WorkerNode node =
         WorkerNode.start(
             new WorkerConfiguration(
@@ -70,6 +76,26 @@ public final class WorkerCommand extends NodeLauncher {
                 resolveStorageUri(),
                 readAllowedEnvironment()));
     exitAfterFailure(node.getTermination());
+    NativeCodecs.startLoading();
     return node;
+  }
+
+  /** Other hosts would connect to themselves at an advertised wildcard address. */
+  static void checkBindAddress(NodeAddress bindAddress, List<NodeAddress> masterAddresses)
+      throws IOException {
+    InetAddress boundHost = bindAddress.toSocketAddress().getAddress();
+    if (boundHost == null || !boundHost.isAnyLocalAddress()) {
+      return;
+    }
+    for (NodeAddress master : masterAddresses) {
+      InetAddress host = master.toSocketAddress().getAddress();
+      if (host != null
+          && !host.isLoopbackAddress()
+          && NetworkInterface.getByInetAddress(host) == null) {
+        throw CommandException.createUsageError(
+            "--listen is %s, at which workers on other hosts cannot reach this one; pass --advertise HOST:PORT"
+                .formatted(bindAddress));
+      }
+    }
   }
 }
