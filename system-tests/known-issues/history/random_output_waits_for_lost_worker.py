@@ -1,17 +1,21 @@
-"""A job waits until a silent worker is LOST if that worker holds the only copy of an output of RAND()."""
+"""A job waits until a silent worker is LOST if that worker holds the only copy of an output of a random Java function."""
 
 import signal
 
-from cluster_support import Cluster, describe_job, run_scenario, wait_until
+from cluster_support import Cluster, build_function_jar, describe_job, run_scenario, wait_until
 
-SCRIPT = """SET 'batch.lineage-checkpoint.mode' = 'off'; SET 'batch.scan.max-task-rows' = '3000000';
-    CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '300000000');
-    SELECT MAX(total) FROM (SELECT SUM(RAND()) AS total FROM numbers GROUP BY MOD(id, 1000)) totals"""
+SOURCE = """public class Draw implements dev.keelson.api.function.ScalarFunction {
+  public double evaluate(long id) { return java.util.concurrent.ThreadLocalRandom.current().nextDouble(); }
+}"""
+SCRIPT = """CREATE FUNCTION draw_random AS 'Draw';
+    SET 'batch.lineage-checkpoint.mode' = 'off'; SET 'batch.scan.max-task-rows' = '1000000';
+    CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '100000000');
+    SELECT MAX(total) FROM (SELECT SUM(draw_random(id)) AS total FROM numbers GROUP BY MOD(id, 1000)) totals"""
 
 
 def check_behavior(environment, _):
     cluster = Cluster(environment, worker_count=3, slot_count=1).wait_for_nodes()
-    job_id = cluster.submit_job(SCRIPT)
+    job_id = cluster.submit_job(build_function_jar(environment, cluster, "Draw", SOURCE) + SCRIPT)
     wait_until(lambda: any(stage["finishedTaskCount"] >= 15 for stage in cluster.get_job(job_id)["stages"]), "15 tasks")
     cluster.signal_node("w0", signal.SIGSTOP)
 
