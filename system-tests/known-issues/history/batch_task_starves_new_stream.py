@@ -5,7 +5,8 @@ In the control run, the batch task holds half as much.
 
 import re
 
-from cluster_support import Cluster, EventDirectory, build_function_jar, describe_job, format_delta_options, poll_until, run_scenario, wait_until
+from cluster_support import (Cluster, EventDirectory, build_function_jar, describe_job, format_delta_options,
+                             poll_until, read_delta_rows, run_scenario, wait_until)
 
 SOURCE = """public class Hold implements dev.keelson.api.function.AggregateFunction {
   private java.util.List<Object> arguments;
@@ -27,17 +28,16 @@ def check_stream_makes_progress(environment, is_control):
         return cluster.submit_job(f"{declarations} SELECT hold_bytes(id + {byte_count}, '{marker}') FROM r")
 
     message = cluster.wait_for_job(submit_batch_job(1 << 40))["error"]["message"]
-    print(message)
-    limit_bytes = max(size for size in (int(text) << 20 for text in re.findall(r"(\d+) MiB", message)) if size < 1 << 39)
-    submit_batch_job(limit_bytes // 2 if is_control else limit_bytes - (2 << 20))
+    limit_bytes = int(re.search(r"worker's (\d+) bytes", message)[1])
+    submit_batch_job(limit_bytes // 2 if is_control else limit_bytes - (600 << 10))
     wait_until(marker.exists, "the reservation", 20)
     events = EventDirectory(environment)
     events.write_events(*({"id": index} for index in range(200_000)))
     job_id = cluster.submit_job(f"""CREATE TABLE events (id BIGINT) {events.options};
         CREATE TABLE totals (id BIGINT, n BIGINT, PRIMARY KEY (id) NOT ENFORCED) {format_delta_options(environment.directory / 'totals')};
         INSERT INTO totals SELECT id, COUNT(*) FROM events GROUP BY id""")
-    is_published = poll_until(lambda: any((environment.directory / "totals").glob("_delta_log/*.json")), 20)
-    return bool(is_published), "a commit of the stream job", describe_job(cluster.get_job(job_id))
+    is_published = poll_until(lambda: len(read_delta_rows(environment.directory / "totals") or []) == 200_000, 25, 1)
+    return bool(is_published), "200,000 published rows", describe_job(cluster.get_job(job_id))
 
 
 run_scenario(check_stream_makes_progress)
