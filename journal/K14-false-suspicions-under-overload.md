@@ -12,7 +12,27 @@ the first command silenced every worker. Each suspicion adds backups and reruns,
 `SuspectTimeout` lengthens the timeout while different workers are late at different times, and the timeouts between workers follow it. The
 same job now has 28 false suspicions, 27 of them in one burst. It took 183 s without start-up caches on a busy machine, which is not
 comparable with the tester's 96 and 124 s. Two intermediate versions had 65 and 64: one without the separate thread, and one in which the
-new timeout of the control connection counted a busy I/O thread as silence. The collapse itself was not reproduced, and the run with 600
-workers was not repeated.
+new timeout of the control connection counted a busy I/O thread as silence.
 
-**Test.** `MembershipTest`.
+**The collapse.** On 600 workers some worker is silent at every moment. To get that on one core, 56 cold workers of 176 MB with start-up caches ran two
+shuffles of 2,000 partitions, and after the scan one random worker was paused every 0.7 s, for 3 to 7 s. Each row is one run.
+
+| Version | Pauses | Result | Suspicions | Recomputed tasks |
+|---|---|---|---|---|
+| f316c2a | No | 108 s | 10 | 0 |
+| 272d3c3b | No | 121 s | 229 | 0 |
+| 272d3c3b | Yes | No first run finished from 123 s until the stop at 230 s | 527 | 382 |
+| With the fix above | Yes | 156 s | 1 | 0 |
+| With the two further fixes | Yes | 161 s | 0 | 0 |
+
+A stage starts only when all its inputs are available. Each suspicion started reruns that fetched from all workers, and most were cancelled when the worker
+returned, by which time another was suspect. The longer timeout ends that cycle. Two further causes show only with more workers:
+
+- Each announcement of changed sources made every blocked reader ask all sources again, up to 600 requests every 1.8 s. Retries now ask the changed and
+  unanswered sources, and rounds over all sources have a backoff that no announcement resets.
+- The timeouts for broken paths did not grow under overload. On 600 simulated workers with a pause every 0.3 s, 20 healthy workers were excluded and the job took 193 s. It now
+  takes 77 s, with none excluded.
+
+Raising the longest suspect timeout to 31.5 s did not speed up a simulated job with pauses of up to 29 s, and was not kept. The run on 60 machines was not repeated.
+
+**Test.** `MembershipTest`, `OverloadSimulationTest` and `FetchPlanTest.retriesOnlyTheAnnouncedSourcesInALargeCluster`.
