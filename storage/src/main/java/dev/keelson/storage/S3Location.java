@@ -1,5 +1,7 @@
 package dev.keelson.storage;
 
+import java.io.UncheckedIOException;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.util.function.Supplier;
@@ -33,13 +35,13 @@ record S3Location(String bucket, String key) {
   <T> T executeRequest(String operation, Supplier<T> request) {
     try {
       return request.get();
-    } catch (SdkException e) {
+    } catch (SdkException | UncheckedIOException e) {
       throw new KeelsonException(
           classifyFailure(e), "Cannot %s %s: %s".formatted(operation, getUri(), e.getMessage()), e);
     }
   }
 
-  private static ErrorCode classifyFailure(SdkException failure) {
+  private static ErrorCode classifyFailure(RuntimeException failure) {
     if (failure instanceof S3Exception response) {
       AwsErrorDetails details = response.awsErrorDetails();
       return response.isRetryableException()

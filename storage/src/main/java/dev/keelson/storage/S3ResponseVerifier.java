@@ -25,7 +25,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /**
  * Makes the SDK retry a response whose XML document is missing or truncated. It would otherwise
- * parse a missing body as an empty listing, and a truncated error as one without a code.
+ * parse a missing body as an empty listing, and a truncated error as one without a code or with an unchecked exception.
  */
 final class S3ResponseVerifier implements ExecutionInterceptor {
   /** Captures the root element's name, and the slash of an empty element. */
@@ -36,12 +36,13 @@ final class S3ResponseVerifier implements ExecutionInterceptor {
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
-    if (!requiresDocument(context)) {
+    boolean requiresDocument = requiresDocument(context);
+    if (!requiresDocument && (context.httpResponse().isSuccessful() || context.responseBody().isEmpty())) {
       return context.responseBody();
     }
     try (InputStream body = context.responseBody().orElseGet(InputStream::nullInputStream)) {
       byte[] content = body.readAllBytes();
-      if (!isCompleteDocument(new String(content, ISO_8859_1))) {
+      if (requiresDocument && !isCompleteDocument(new String(content, ISO_8859_1))) {
         throw new EOFException(
             "the body of %d bytes with status %d is not a complete S3 document"
                 .formatted(content.length, context.httpResponse().statusCode()));

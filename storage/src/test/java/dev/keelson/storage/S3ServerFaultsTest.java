@@ -1,5 +1,7 @@
 package dev.keelson.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -404,6 +406,21 @@ class S3ServerFaultsTest {
         404, "<Error><Code>NoSuchKey</Code></Error>", sentLength, hasContentLength);
 
     assertThat(store.readObject("s3://bucket/key")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 412, 500, 503})
+  void retriesErrorResponseThatLosesItsBody(int status) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    startServer(exchange -> {
+      if (requestCount.incrementAndGet() > 1) {
+        sendResponse(exchange, 200, "content");
+        return;
+      }
+      exchange.sendResponseHeaders(status, 0); exchange.getResponseBody().flush(); throw new IOException("closes the connection before the last chunk");
+    });
+
+    assertThat(store.readObject("s3://bucket/key")).contains("content".getBytes(UTF_8));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.keelson.systemtests;
 
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,61 +29,83 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class BackupTest {
   private static final List<String> NODE_IDS = List.of("master-1", "worker-1");
-  private static final int DEPOT_COUNT = 5_000;
+  private static final String MASTER_PATH = "cluster/nodes/master-1";
+private static final int DEPOT_COUNT = 5_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   private int fileCount;
 
-  @Test
-  void streamJobContinuesExactlyFromACopyOfMastersStorageAndSinks() throws Exception {
-    List<String> copiedPaths = List.of("cluster/nodes/master-1", "cluster/storage", "totals");
-    ClusterSettings settings =
-        ClusterSettings.create(1, 1).withWorkerSize(2, MemorySize.parse("512m"));
+  private ProcessCluster cluster;
+
+  @BeforeEach
+  void startStreamJob() throws IOException, InterruptedException {
     Files.createDirectories(directory.resolve("events"));
     Files.createDirectories(directory.resolve("backup"));
-    try (ProcessCluster cluster =
+    cluster =
         new ProcessCluster(
-            directory.resolve("cluster"), settings, ProxyNetwork.Scope.NO_LINKS, Map.of())) {
-      cluster
-          .getClient()
-          .submitJob(
-              SubmitJobRequest.forScript(
+            directory.resolve("cluster"), ClusterSettings.create(1, 1).withWorkerSize(2, MemorySize.parse("512m")), ProxyNetwork.Scope.NO_LINKS, Map.of());
+    cluster.getClient().submitJob(SubmitJobRequest.forScript(
                   declareTotals()
                       + """
           SET 'execution.checkpointing.interval' = '1 s';
-          CREATE TABLE events (depot INT) WITH ('connector' = 'filesystem', 'path' = '%s/events', 'format' = 'json',
+          CREATE TABLE events (depot INT) WITH ('connector' = 'filesystem', 'path' = '%1$s/events', 'format' = 'json',
             'source.monitor-interval' = '200 ms');
+          CREATE TABLE charges (depot INT) WITH ('connector' = 'delta', 'path' = '%1$s/charges');
+          INSERT INTO charges SELECT depot FROM events;
           INSERT INTO totals SELECT depot, COUNT(*) FROM events GROUP BY depot
           """
                           .formatted(directory)));
-      commitEvents(cluster);
-      cluster.killNodes(NODE_IDS);
-      for (String path : copiedPaths) {
-        runCommand("cp", "-a", "--parents", path, "backup");
-      }
-      // The later epochs and checkpoints are lost with the restore.
-      for (int index = 0; index < 2; index++) {
-        cluster.restoreAllNodes();
-        commitEvents(cluster);
-        cluster.killNodes(NODE_IDS);
-      }
-
-      cluster.destroyNodes(List.of("worker-1"));
-      for (String path : copiedPaths) {
-        runCommand("rm", "-r", path);
-        runCommand("cp", "-a", "backup/" + path, path);
-      }
-      cluster.restoreAllNodes();
-
-      commitEvents(cluster);
-      assertThat(cluster.getClient().listJobs()).extracting(JobStatus::error).containsOnlyNulls();
-    }
+    commitEvents();
+    cluster.killNodes(NODE_IDS);
   }
 
-  /** Adds one event per depot, and waits until each depot's total is the number of files. */
-  private void commitEvents(ProcessCluster cluster) throws IOException, InterruptedException {
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void jobsContinueExactlyFromACopyOfMastersStorageAndSinks() throws Exception {
+    List<String> copiedPaths = List.of(MASTER_PATH, "cluster/storage", "totals", "charges");
+    backUpPaths(copiedPaths);
+    String nightlyScript = "CREATE TABLE nights (id INT) WITH ('connector' = 'delta', 'path' = '%s/nights');".formatted(directory);
+    // The later epochs and checkpoints are lost with the restore.
+    for (int index = 0; index < 2; index++) {
+      cluster.restoreAllNodes();
+      commitEvents();
+      cluster.getRunner().runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
+      cluster.killNodes(NODE_IDS);
+    }
+
+    restorePaths(copiedPaths);
+    runCommand("touch", MASTER_PATH + "/raft/restored");
+    cluster.restoreAllNodes();
+
+    commitEvents();
+    cluster.getRunner().runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
+    assertThat(cluster.getRunner().runQuery(nightlyScript + "SELECT COUNT(*) FROM nights")).containsExactly(List.of("3"));
+    assertThat(cluster.getClient().listJobs()).extracting(JobStatus::error).containsOnlyNulls();
+  }
+
+  @Test
+  void olderLogOverwritesNoCommittedFile() throws Exception {
+    backUpPaths(List.of(MASTER_PATH));
+    cluster.restoreAllNodes();
+    commitEvents();
+    cluster.killNodes(NODE_IDS);
+    writeEventFile();
+
+    restorePaths(List.of(MASTER_PATH));
+    cluster.restoreAllNodes();
+    waitUntil("the stream job finds that its sinks are ahead", () -> cluster.getClient().listJobs().stream().allMatch(job -> job.state().isTerminal()));
+
+    assertThat(cluster.getRunner().runQuery("CREATE TABLE charges WITH ('connector' = 'delta', 'path' = '%s/charges'); SELECT SUM(depot) FROM charges".formatted(directory)))
+        .containsExactly(List.of(String.valueOf(DEPOT_COUNT * (DEPOT_COUNT - 1))));
+  }
+
+  private void writeEventFile() throws IOException {
     int fileNumber = ++fileCount;
     Path file =
         Files.write(
@@ -89,10 +114,15 @@ class BackupTest {
                 .mapToObj(depot -> "{\"file\": %d, \"depot\": %d}".formatted(fileNumber, depot))
                 .toList());
     Files.move(file, directory.resolve("events/%d.json".formatted(fileNumber)));
+}
+
+/** Adds one event per depot, and waits until each depot's total is the number of files. */
+  private void commitEvents() throws IOException, InterruptedException {
+  writeEventFile();
     List<String> expectedRow =
-        Stream.of(DEPOT_COUNT, fileNumber, fileNumber).map(String::valueOf).toList();
+        Stream.of(DEPOT_COUNT, fileCount, fileCount).map(String::valueOf).toList();
     waitUntil(
-        "the totals include file " + fileNumber,
+        "the totals include file " + fileCount,
         () ->
             Files.exists(directory.resolve("totals/_delta_log/00000000000000000000.json"))
                 && cluster
@@ -104,6 +134,15 @@ class BackupTest {
   private String declareTotals() {
     return "CREATE TABLE totals (depot INT, n BIGINT, PRIMARY KEY (depot) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = '%s/totals');"
         .formatted(directory);
+  }
+
+  private void backUpPaths(List<String> paths) throws IOException, InterruptedException {
+    for (String path : paths) { runCommand("cp", "-a", "--parents", path, "backup"); }
+  }
+
+  private void restorePaths(List<String> paths) throws IOException, InterruptedException {
+    cluster.destroyNodes(List.of("worker-1"));
+    for (String path : paths) { runCommand("rm", "-r", path); runCommand("cp", "-a", "backup/" + path, path); }
   }
 
   private void runCommand(String... arguments) throws IOException, InterruptedException {

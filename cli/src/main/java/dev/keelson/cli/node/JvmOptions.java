@@ -31,7 +31,13 @@ public final class JvmOptions {
    * Below this size a worker gives up the optimizing compiler, the Vector API, huge pages and the
    * parallel collector.
    */
-  private static final long SMALL_WORKER_MEBIBYTES = 320;
+  private static final long SMALL_WORKER_MEBIBYTES = 512;
+
+  /** For the AOT cache, class metadata, compiled code, stacks, libraries and the compiler's peaks. */
+  private static final long RUNTIME_MEBIBYTES = 256;
+
+  private static final long SMALL_RUNTIME_MEBIBYTES = 128;
+  private static final long MIN_HEAP_AND_DIRECT_MEBIBYTES = 74;
 
   /** Network buffers reserve more direct memory than they touch. */
   private static final long MIN_DIRECT_LIMIT_MEBIBYTES = 48;
@@ -113,7 +119,7 @@ public final class JvmOptions {
   public static List<String> createMasterOptions(MemorySize memory) {
     long totalMebibytes = requireMemory(memory, MIN_MASTER_MEBIBYTES, "master");
     long directMebibytes = totalMebibytes / 8;
-    List<String> options = createMemoryOptions(totalMebibytes, directMebibytes, 256);
+    List<String> options = createMemoryOptions(totalMebibytes, directMebibytes, RUNTIME_MEBIBYTES);
     options.addAll(
         List.of(
             "-Xms64m",
@@ -128,7 +134,7 @@ public final class JvmOptions {
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
     long totalMebibytes = requireMemory(memory, MIN_WORKER_MEBIBYTES, "worker");
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
-    long runtimeMebibytes = isSmall ? 86 : Math.min(totalMebibytes * 47 / 100, 160);
+    long runtimeMebibytes = Math.min(totalMebibytes - MIN_HEAP_AND_DIRECT_MEBIBYTES, Math.clamp(totalMebibytes * 47 / 100, SMALL_RUNTIME_MEBIBYTES, RUNTIME_MEBIBYTES));
     List<String> options =
         createMemoryOptions(
             totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);

@@ -16,7 +16,7 @@ public final class FencingChecks {
     if (token.isBefore(tableEpoch, tableAttempt)) {
       throw new KeelsonException(
           ErrorCode.STALE_EPOCH,
-          "%s has seen epoch %d, attempt %d, and rejects epoch %d, attempt %d"
+          "%s has seen epoch %d, attempt %d, and rejects epoch %d, attempt %d. If the masters were restored from a backup, create the file raft/restored in their directories and restart them"
               .formatted(tableName, tableEpoch, tableAttempt, token.epoch(), token.attempt()));
     }
   }

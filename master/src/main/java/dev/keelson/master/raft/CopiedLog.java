@@ -1,5 +1,7 @@
 package dev.keelson.master.raft;
 
+import java.time.Instant;
+
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -16,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the term of a log that an operator has copied from another master. That master may have
+ * Raises the term of a log that an operator has copied from a backup or another master. The copy may have
  * missed elections, and workers and sinks reject every epoch below the highest that they have seen.
  * A higher term without a vote is always safe in Raft.
  */
@@ -29,21 +31,27 @@ final class CopiedLog {
   /** Makes {@code nodeId} the owner of {@code directory}, before Ratis opens its group there. */
   static void claimDirectory(Path directory, String groupName, String nodeId) throws IOException {
     Path ownerFile = directory.resolve("master-id");
-    if (Files.exists(ownerFile)) {
-      String ownerId = Files.readString(ownerFile);
-      if (ownerId.equals(nodeId)) {
-        return;
-      }
-      Path metadataFile = directory.resolve(groupName, "current", "raft-meta");
-      if (Files.exists(metadataFile)) {
-        Properties metadata = new Properties();
-        metadata.load(new StringReader(Files.readString(metadataFile)));
-        long term = Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT;
-        replaceFile(metadataFile, "term=" + term + "\nvotedFor=\n");
-        logger.warn("The log is a copy of that of master {}; continuing in term {}", ownerId, term);
-      }
+    Path restoreMarkerFile = directory.resolve("restored");
+    boolean isOwner = Files.exists(ownerFile) && Files.readString(ownerFile).equals(nodeId);
+    if (Files.exists(restoreMarkerFile) || (!isOwner && Files.exists(ownerFile))) {
+      raiseTerm(directory.resolve(groupName, "current", "raft-meta"));
+      Files.deleteIfExists(restoreMarkerFile);
     }
-    replaceFile(ownerFile, nodeId);
+    if (!isOwner) {
+      replaceFile(ownerFile, nodeId);
+    }
+  }
+
+  private static void raiseTerm(Path metadataFile) throws IOException {
+    if (Files.notExists(metadataFile)) {
+      return;
+    }
+    Properties metadata = new Properties();
+    metadata.load(new StringReader(Files.readString(metadataFile)));
+    // The clock orders two restores of the same copy.
+    long term = Math.max(Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT, Instant.now().getEpochSecond());
+    replaceFile(metadataFile, "term=" + term + "\nvotedFor=\n");
+    logger.warn("The log is a copy; continuing in term {}", term);
   }
 
   private static void replaceFile(Path file, String content) throws IOException {

@@ -1,5 +1,7 @@
 package dev.keelson.worker.batch;
 
+import dev.keelson.spi.WriterNames;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -194,14 +196,13 @@ final class TaskExecution implements AttemptBody {
     PlanNode node = specification.node();
     AttemptId id = assignment.getAttempt();
     String name =
-        "s%d-t%d-e%d-a%d-r%d-n%d"
+        WriterNames.createUniqueName("s%d-t%d-e%d-a%d-r%d-n%d"
             .formatted(
                 id.getStage().getStageId(),
                 id.getTaskIndex(),
                 id.getEpoch(),
                 id.getSequenceNumber(),
-                runIndex,
-                specification.nodeIndex());
+                runIndex, specification.nodeIndex()));
     return switch (node.getKindCase()) {
       case SINK -> {
         SinkWriter writer =

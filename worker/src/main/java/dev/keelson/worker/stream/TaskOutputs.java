@@ -1,5 +1,7 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.spi.WriterNames;
+
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.Operator;
@@ -62,7 +64,7 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
                 specification.nodeIndex(),
                 task.getTaskIndex());
     SinkWriter writer =
-        connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), writerName);
+        connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), WriterNames.createUniqueName(writerName));
     writer.setMemoryReservation(specification.context().createReservation("Table writer"));
     sinks.add(new Sink(sink.getSinkIndex(), writer));
     return (_, batch) -> {
