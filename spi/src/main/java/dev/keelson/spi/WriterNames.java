@@ -12,6 +12,8 @@ public final class WriterNames {
    * attempt numbers, and its tasks must not replace committed files.
    */
   public static String createUniqueName(String attemptName) {
-    return attemptName + "-" + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), 12);
+    return attemptName
+        + "-"
+        + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), 12);
   }
 }

@@ -25,7 +25,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /**
  * Makes the SDK retry a response whose XML document is missing or truncated. It would otherwise
- * parse a missing body as an empty listing, and a truncated error as one without a code or with an unchecked exception.
+ * parse a missing body as an empty listing, and a truncated error as one without a code or with an
+ * unchecked exception.
  */
 final class S3ResponseVerifier implements ExecutionInterceptor {
   /** Captures the root element's name, and the slash of an empty element. */
@@ -37,7 +38,8 @@ final class S3ResponseVerifier implements ExecutionInterceptor {
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
     boolean requiresDocument = requiresDocument(context);
-    if (!requiresDocument && (context.httpResponse().isSuccessful() || context.responseBody().isEmpty())) {
+    if (!requiresDocument
+        && (context.httpResponse().isSuccessful() || context.responseBody().isEmpty())) {
       return context.responseBody();
     }
     try (InputStream body = context.responseBody().orElseGet(InputStream::nullInputStream)) {

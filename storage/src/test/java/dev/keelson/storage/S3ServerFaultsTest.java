@@ -1,7 +1,5 @@
 package dev.keelson.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -412,13 +411,16 @@ class S3ServerFaultsTest {
   @ValueSource(ints = {403, 412, 500, 503})
   void retriesErrorResponseThatLosesItsBody(int status) throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
-    startServer(exchange -> {
-      if (requestCount.incrementAndGet() > 1) {
-        sendResponse(exchange, 200, "content");
-        return;
-      }
-      exchange.sendResponseHeaders(status, 0); exchange.getResponseBody().flush(); throw new IOException("closes the connection before the last chunk");
-    });
+    startServer(
+        exchange -> {
+          if (requestCount.incrementAndGet() > 1) {
+            sendResponse(exchange, 200, "content");
+            return;
+          }
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().flush();
+          throw new IOException("closes the connection before the last chunk");
+        });
 
     assertThat(store.readObject("s3://bucket/key")).contains("content".getBytes(UTF_8));
   }

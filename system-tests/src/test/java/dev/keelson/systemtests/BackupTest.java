@@ -1,8 +1,5 @@
 package dev.keelson.systemtests;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-
 import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupTest {
   private static final List<String> NODE_IDS = List.of("master-1", "worker-1");
   private static final String MASTER_PATH = "cluster/nodes/master-1";
-private static final int DEPOT_COUNT = 5_000;
+  private static final int DEPOT_COUNT = 5_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -45,10 +44,16 @@ private static final int DEPOT_COUNT = 5_000;
     Files.createDirectories(directory.resolve("backup"));
     cluster =
         new ProcessCluster(
-            directory.resolve("cluster"), ClusterSettings.create(1, 1).withWorkerSize(2, MemorySize.parse("512m")), ProxyNetwork.Scope.NO_LINKS, Map.of());
-    cluster.getClient().submitJob(SubmitJobRequest.forScript(
-                  declareTotals()
-                      + """
+            directory.resolve("cluster"),
+            ClusterSettings.create(1, 1).withWorkerSize(2, MemorySize.parse("512m")),
+            ProxyNetwork.Scope.NO_LINKS,
+            Map.of());
+    cluster
+        .getClient()
+        .submitJob(
+            SubmitJobRequest.forScript(
+                declareTotals()
+                    + """
           SET 'execution.checkpointing.interval' = '1 s';
           CREATE TABLE events (depot INT) WITH ('connector' = 'filesystem', 'path' = '%1$s/events', 'format' = 'json',
             'source.monitor-interval' = '200 ms');
@@ -56,7 +61,7 @@ private static final int DEPOT_COUNT = 5_000;
           INSERT INTO charges SELECT depot FROM events;
           INSERT INTO totals SELECT depot, COUNT(*) FROM events GROUP BY depot
           """
-                          .formatted(directory)));
+                        .formatted(directory)));
     commitEvents();
     cluster.killNodes(NODE_IDS);
   }
@@ -70,12 +75,16 @@ private static final int DEPOT_COUNT = 5_000;
   void jobsContinueExactlyFromACopyOfMastersStorageAndSinks() throws Exception {
     List<String> copiedPaths = List.of(MASTER_PATH, "cluster/storage", "totals", "charges");
     backUpPaths(copiedPaths);
-    String nightlyScript = "CREATE TABLE nights (id INT) WITH ('connector' = 'delta', 'path' = '%s/nights');".formatted(directory);
+    String nightlyScript =
+        "CREATE TABLE nights (id INT) WITH ('connector' = 'delta', 'path' = '%s/nights');"
+            .formatted(directory);
     // The later epochs and checkpoints are lost with the restore.
     for (int index = 0; index < 2; index++) {
       cluster.restoreAllNodes();
       commitEvents();
-      cluster.getRunner().runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
+      cluster
+          .getRunner()
+          .runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
       cluster.killNodes(NODE_IDS);
     }
 
@@ -84,8 +93,11 @@ private static final int DEPOT_COUNT = 5_000;
     cluster.restoreAllNodes();
 
     commitEvents();
-    cluster.getRunner().runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
-    assertThat(cluster.getRunner().runQuery(nightlyScript + "SELECT COUNT(*) FROM nights")).containsExactly(List.of("3"));
+    cluster
+        .getRunner()
+        .runJob(SubmitJobRequest.forScript(nightlyScript + "INSERT INTO nights VALUES (1)"));
+    assertThat(cluster.getRunner().runQuery(nightlyScript + "SELECT COUNT(*) FROM nights"))
+        .containsExactly(List.of("3"));
     assertThat(cluster.getClient().listJobs()).extracting(JobStatus::error).containsOnlyNulls();
   }
 
@@ -99,9 +111,16 @@ private static final int DEPOT_COUNT = 5_000;
 
     restorePaths(List.of(MASTER_PATH));
     cluster.restoreAllNodes();
-    waitUntil("the stream job finds that its sinks are ahead", () -> cluster.getClient().listJobs().stream().allMatch(job -> job.state().isTerminal()));
+    waitUntil(
+        "the stream job finds that its sinks are ahead",
+        () -> cluster.getClient().listJobs().stream().allMatch(job -> job.state().isTerminal()));
 
-    assertThat(cluster.getRunner().runQuery("CREATE TABLE charges WITH ('connector' = 'delta', 'path' = '%s/charges'); SELECT SUM(depot) FROM charges".formatted(directory)))
+    assertThat(
+            cluster
+                .getRunner()
+                .runQuery(
+                    "CREATE TABLE charges WITH ('connector' = 'delta', 'path' = '%s/charges'); SELECT SUM(depot) FROM charges"
+                        .formatted(directory)))
         .containsExactly(List.of(String.valueOf(DEPOT_COUNT * (DEPOT_COUNT - 1))));
   }
 
@@ -114,11 +133,11 @@ private static final int DEPOT_COUNT = 5_000;
                 .mapToObj(depot -> "{\"file\": %d, \"depot\": %d}".formatted(fileNumber, depot))
                 .toList());
     Files.move(file, directory.resolve("events/%d.json".formatted(fileNumber)));
-}
+  }
 
-/** Adds one event per depot, and waits until each depot's total is the number of files. */
+  /** Adds one event per depot, and waits until each depot's total is the number of files. */
   private void commitEvents() throws IOException, InterruptedException {
-  writeEventFile();
+    writeEventFile();
     List<String> expectedRow =
         Stream.of(DEPOT_COUNT, fileCount, fileCount).map(String::valueOf).toList();
     waitUntil(
@@ -137,12 +156,17 @@ private static final int DEPOT_COUNT = 5_000;
   }
 
   private void backUpPaths(List<String> paths) throws IOException, InterruptedException {
-    for (String path : paths) { runCommand("cp", "-a", "--parents", path, "backup"); }
+    for (String path : paths) {
+      runCommand("cp", "-a", "--parents", path, "backup");
+    }
   }
 
   private void restorePaths(List<String> paths) throws IOException, InterruptedException {
     cluster.destroyNodes(List.of("worker-1"));
-    for (String path : paths) { runCommand("rm", "-r", path); runCommand("cp", "-a", "backup/" + path, path); }
+    for (String path : paths) {
+      runCommand("rm", "-r", path);
+      runCommand("cp", "-a", "backup/" + path, path);
+    }
   }
 
   private void runCommand(String... arguments) throws IOException, InterruptedException {

@@ -33,7 +33,9 @@ public final class JvmOptions {
    */
   private static final long SMALL_WORKER_MEBIBYTES = 512;
 
-  /** For the AOT cache, class metadata, compiled code, stacks, libraries and the compiler's peaks. */
+  /**
+   * For the AOT cache, class metadata, compiled code, stacks, libraries and the compiler's peaks.
+   */
   private static final long RUNTIME_MEBIBYTES = 256;
 
   private static final long SMALL_RUNTIME_MEBIBYTES = 128;
@@ -134,7 +136,10 @@ public final class JvmOptions {
   public static List<String> createWorkerOptions(MemorySize memory, int slotCount) {
     long totalMebibytes = requireMemory(memory, MIN_WORKER_MEBIBYTES, "worker");
     boolean isSmall = totalMebibytes < SMALL_WORKER_MEBIBYTES;
-    long runtimeMebibytes = Math.min(totalMebibytes - MIN_HEAP_AND_DIRECT_MEBIBYTES, Math.clamp(totalMebibytes * 47 / 100, SMALL_RUNTIME_MEBIBYTES, RUNTIME_MEBIBYTES));
+    long runtimeMebibytes =
+        Math.min(
+            totalMebibytes - MIN_HEAP_AND_DIRECT_MEBIBYTES,
+            Math.clamp(totalMebibytes * 47 / 100, SMALL_RUNTIME_MEBIBYTES, RUNTIME_MEBIBYTES));
     List<String> options =
         createMemoryOptions(
             totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);

@@ -166,9 +166,15 @@ public final class Leader {
     try {
       while (true) {
         Thread.sleep(GARBAGE_INTERVAL);
-        garbageCollector.collectGarbage(loop.getNowMillis());
+        try {
+          garbageCollector.collectGarbage(loop.getNowMillis());
+        } catch (LeadershipLostException _) {
+          return;
+        } catch (RuntimeException e) {
+          logger.warn("A pass of the garbage collection failed; retrying: {}", e.toString());
+        }
       }
-    } catch (InterruptedException | LeadershipLostException _) {
+    } catch (InterruptedException _) {
       // The epoch has ended.
     } finally {
       garbageDeletionThreads.shutdownNow();

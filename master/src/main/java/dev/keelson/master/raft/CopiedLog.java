@@ -1,7 +1,5 @@
 package dev.keelson.master.raft;
 
-import java.time.Instant;
-
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -13,14 +11,15 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Properties;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the term of a log that an operator has copied from a backup or another master. The copy may have
- * missed elections, and workers and sinks reject every epoch below the highest that they have seen.
- * A higher term without a vote is always safe in Raft.
+ * Raises the term of a log that an operator has copied from a backup or another master. The copy
+ * may have missed elections, and workers and sinks reject every epoch below the highest that they
+ * have seen. A higher term without a vote is always safe in Raft.
  */
 final class CopiedLog {
   private static final Logger logger = LoggerFactory.getLogger(CopiedLog.class);
@@ -49,7 +48,10 @@ final class CopiedLog {
     Properties metadata = new Properties();
     metadata.load(new StringReader(Files.readString(metadataFile)));
     // The clock orders two restores of the same copy.
-    long term = Math.max(Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT, Instant.now().getEpochSecond());
+    long term =
+        Math.max(
+            Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT,
+            Instant.now().getEpochSecond());
     replaceFile(metadataFile, "term=" + term + "\nvotedFor=\n");
     logger.warn("The log is a copy; continuing in term {}", term);
   }

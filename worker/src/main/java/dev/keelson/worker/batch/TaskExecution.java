@@ -1,7 +1,5 @@
 package dev.keelson.worker.batch;
 
-import dev.keelson.spi.WriterNames;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +22,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.WriterNames;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.write.SinkWriter;
@@ -196,13 +195,15 @@ final class TaskExecution implements AttemptBody {
     PlanNode node = specification.node();
     AttemptId id = assignment.getAttempt();
     String name =
-        WriterNames.createUniqueName("s%d-t%d-e%d-a%d-r%d-n%d"
-            .formatted(
-                id.getStage().getStageId(),
-                id.getTaskIndex(),
-                id.getEpoch(),
-                id.getSequenceNumber(),
-                runIndex, specification.nodeIndex()));
+        WriterNames.createUniqueName(
+            "s%d-t%d-e%d-a%d-r%d-n%d"
+                .formatted(
+                    id.getStage().getStageId(),
+                    id.getTaskIndex(),
+                    id.getEpoch(),
+                    id.getSequenceNumber(),
+                    runIndex,
+                    specification.nodeIndex()));
     return switch (node.getKindCase()) {
       case SINK -> {
         SinkWriter writer =

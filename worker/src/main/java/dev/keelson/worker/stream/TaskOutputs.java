@@ -1,7 +1,5 @@
 package dev.keelson.worker.stream;
 
-import dev.keelson.spi.WriterNames;
-
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.Operator;
@@ -16,6 +14,7 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.WriteManifests;
+import dev.keelson.spi.WriterNames;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +63,9 @@ final class TaskOutputs implements OperatorFactory, AutoCloseable {
                 specification.nodeIndex(),
                 task.getTaskIndex());
     SinkWriter writer =
-        connectors.createSink(sink.getSink()).createWriter(execution.getJobId(), WriterNames.createUniqueName(writerName));
+        connectors
+            .createSink(sink.getSink())
+            .createWriter(execution.getJobId(), WriterNames.createUniqueName(writerName));
     writer.setMemoryReservation(specification.context().createReservation("Table writer"));
     sinks.add(new Sink(sink.getSinkIndex(), writer));
     return (_, batch) -> {
