@@ -11,6 +11,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.connector.KafkaHangingTransaction;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;
@@ -293,6 +294,25 @@ class KafkaCommitFaultTest {
           () -> committer.verifyCommit(stageCommit(1, false, 0)),
           "buffer.memory");
     }
+  }
+
+  @Test
+  void doesNotResendCommittedRecordsThatAStaleReplicaReportedAsHanging() throws IOException {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    Path hangingDirectory =
+        Files.createDirectory(findFiles("/checked").getFirst().resolveSibling("hanging"));
+    Files.write(
+        hangingDirectory.resolve("transaction"),
+        KafkaHangingTransaction.newBuilder()
+            .putFirstOffsets(1, 0)
+            .setIsCommitted(true)
+            .build()
+            .toByteArray());
+
+    publishCommit(commit);
+
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
   }
 
   @Test

@@ -52,6 +52,11 @@ final class CommitEvidence {
     for (KafkaHangingTransaction transaction : hangingTransactions) {
       for (KafkaRecordIdentity record :
           HangingTransactions.selectRecords(records, transaction.getFirstOffsetsMap())) {
+        // A replica that lacks the marker, such as a deposed leader, shows a committed transaction
+        // as open.
+        if (states.get(record.getPartition()) == RecordState.COMMITTED) {
+          continue;
+        }
         // These records were aborted, whatever the outcome in the other partitions was.
         states.remove(record.getPartition());
         hasHangingRecords = true;
