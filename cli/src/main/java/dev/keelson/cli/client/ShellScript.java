@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ShellScript {
   /** Of a block comment, this matches only the opening delimiter. */
   private static final Pattern QUOTED_TEXT_OR_COMMENT =
-      Pattern.compile("'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*");
+      Pattern.compile(
+          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*");
 
   /** The group is the declaration, from TABLE to the end of the options. */
   private static final Pattern TABLE_DECLARATION =

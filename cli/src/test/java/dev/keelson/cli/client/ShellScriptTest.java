@@ -27,6 +27,8 @@ class ShellScriptTest {
     assertThat(ShellScript.isComplete("/* /* old */ INSERT INTO t VALUES (1);")).isFalse();
     assertThat(ShellScript.isComplete("/* scans/*.csv */ SELECT 1;")).isTrue();
     assertThat(ShellScript.isComplete("SELECT 1; /* done */")).isTrue();
+    assertThat(ShellScript.isComplete("SELECT E'it\\'s;', 1;")).isTrue();
+    assertThat(ShellScript.isComplete("SELECT E'\\\\', a LIKE b ESCAPE'\\';")).isTrue();
     assertThat(ShellScript.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
         .containsExactly("SELECT 'it''s;';", " SELECT \"a;b\";");
   }
