@@ -19,5 +19,5 @@ suspect rows after the watermark.
 After such a reset, the earlier release may have merged an uncovered row with later entries before the upgrade. The files then equal those of a valid row, and the
 checkpoint before the reset is deleted, so no repair is possible. That row is appended again, as that release would have done.
 
-**Test.** `KeyedStateStoreTest.partialMergeKeepsExpiredEntryThatHidesOlderValue`, `FinalRowRepairTest`, `UpgradeTest`, and the `StreamQueryTest` cases with
+**Test.** `KeyedStateStoreTest.partialMergeKeepsExpiredEntryThatHidesOlderValue`, `FinalRowRepairTest`, and the `StreamQueryTest` cases with
 evicted and partly merged state.
