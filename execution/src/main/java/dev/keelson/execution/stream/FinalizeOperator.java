@@ -23,6 +23,9 @@ import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * change, and then emits them as an append-only relation. Its state maps each row to its count.
  */
 final class FinalizeOperator implements Operator {
+  /** A last final time this long before that of a row states that no sink has the row. */
+  private static final long ABSENCE_OFFSET_MICROS = 1000;
+
   private final List<DataType> types;
   private final TimeBound bound;
   private final OperatorState state;
@@ -69,6 +75,7 @@ final class FinalizeOperator implements Operator {
    */
   private void discardEmittedRows(long watermarkMicros, StreamSettings settings) {
     LongSummaryStatistics finalTimes = new LongSummaryStatistics();
+    NavigableMap<Long, Long> undecidedTimesByFinalTime = new TreeMap<>();
     long maxMicros =
         settings.hasLastFinalTimeMicros()
             ? Math.min(watermarkMicros, settings.getLastFinalTimeMicros())
@@ -82,6 +89,15 @@ final class FinalizeOperator implements Operator {
               IntStream.range(0, rows.getRowCount())
                   .filter(row -> getFinalTimeMicros(rows, row) <= maxMicros)
                   .toArray();
+          for (int row = 0; row < rows.getRowCount(); row++) {
+            long finalMicros = getFinalTimeMicros(rows, row);
+            long timeMicros = finalMicros - bound.getOffsetMicros();
+            if (timeMicros <= maxMicros
+                && maxMicros < finalMicros
+                && finalMicros <= watermarkMicros) {
+              undecidedTimesByFinalTime.put(finalMicros, timeMicros);
+            }
+          }
           IntStream.of(rowIndexes).forEach(row -> finalTimes.accept(getFinalTimeMicros(rows, row)));
           deleteKeys(StateKeys.encodeKeys(rows.gather(rowIndexes, 0, rowIndexes.length)));
         });
@@ -91,6 +107,21 @@ final class FinalizeOperator implements Operator {
           ("An earlier release wrote the checkpoint, and may already have appended some of its rows that are final from %s on."
                   + " Resume the job with 'stream.resume.last-final-time' set to the end of the latest window in its sinks; see docs/streaming.md")
               .formatted(formatTime(finalTimes.getMin())));
+    }
+    // A row can become final after the end of its window, because a bound gives every month 31
+    // days.
+    Map.Entry<Long, Long> undecided = undecidedTimesByFinalTime.firstEntry();
+    if (undecided != null
+        && (maxMicros < undecided.getKey() - ABSENCE_OFFSET_MICROS
+            || bound.getOffsetMicros() < ABSENCE_OFFSET_MICROS)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "'stream.resume.last-final-time' is %s, but the rows whose window or event time is %s became final later. If the sinks have those rows, resume with the value %s, and otherwise with %s"
+              .formatted(
+                  formatTime(maxMicros),
+                  formatTime(undecided.getValue()),
+                  formatTime(undecided.getKey()),
+                  formatTime(undecided.getKey() - ABSENCE_OFFSET_MICROS)));
     }
   }
 

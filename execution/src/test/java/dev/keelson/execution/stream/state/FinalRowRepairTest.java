@@ -39,6 +39,8 @@ final class FinalRowRepairTest {
 
   private final ObjectStores objectStore = new ObjectStores();
 
+  private long offsetMicros;
+
   @AfterEach
   void closeStore() {
     objectStore.close();
@@ -92,6 +94,22 @@ final class FinalRowRepairTest {
     assertThat(emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(1)))
         .as("known issue stream-1; remove it from README.md if time 1 is absent")
         .containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
+  void failsIfRowBecameFinalAfterEndOfItsWindow() {
+    offsetMicros = 5000;
+    StreamCheckpoint.Builder checkpoint = writeCheckpoint(true);
+    checkpoint.getOperatorsBuilder(0).getTimesBuilder().setUnverifiedWatermarkMicros(5002);
+
+    assertThatThrownBy(
+            () -> emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(3000)))
+        .hasMessageContainingAll("00.005001", "00.004001");
+    assertThat(
+            emitRows(checkpoint.clone(), StreamSettings.newBuilder().setLastFinalTimeMicros(4001)))
+        .containsExactlyInAnyOrder(1L, 2L);
+    assertThat(emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(5001)))
+        .containsExactly(2L);
   }
 
   /** The older run has the times 1 and 2. The newer one deletes 1 and adds 3. */
@@ -154,7 +172,8 @@ final class FinalRowRepairTest {
         .setOperatorId("buffer")
         .setFinalize(FinalizeNode.getDefaultInstance())
         .getKeyExpiryBuilder()
-        .setUnitMicros(1);
+        .setUnitMicros(1)
+        .setOffsetMicros(offsetMicros);
     nodes.addNodesBuilder().addInputNodes(1).setResult(ResultNode.getDefaultInstance());
     List<Object> times = new ArrayList<>();
     try (TaskContext context = TaskContext.createStandalone(2 << 20, directory);
@@ -170,7 +189,8 @@ final class FinalRowRepairTest {
                     Runnable::run,
                     StoreSizes.DEFAULT),
                 _ -> (_, batch) -> ColumnValues.getRows(TYPES, batch).forEach(times::addAll))) {
-      fragment.flushOutput(Barrier.newBuilder().setEffectiveWatermarkMicros(2).build());
+      fragment.flushOutput(
+          Barrier.newBuilder().setEffectiveWatermarkMicros(2 + offsetMicros).build());
       checkpoint.clearOperators().addAllOperators(fragment.takeSnapshot().join());
     }
     return times;
