@@ -11,7 +11,7 @@ that followed it.
 partition, a last event that jumps ahead waits up to 5 s for that event. A contradicted time is discarded if events keep arriving. It counts after 5 s if the input ends,
 because a small unordered file must still close its windows. The cost is those 5 s for the last windows of such inputs.
 
-**What remains.** Two consecutive wrong events, a wrong event in the last 5 s before a pause, and the wrong last event of a quiet partition. In the last case
+**What remains.** Two wrong events within 5 s, a wrong event in the last 5 s before a pause, and the wrong last event of a quiet partition. In the last case
 the input is an event at 12:00 and one at 12:30, both appended at 13:00. The same input comes from a right clock and half an hour without events, and then the window
 of 12:00 must close within the checkpoint interval. Any timeout breaks that promise for every sparse input, and still fails if the next punctual event comes after it.
 The late events are dead-lettered or fail the job, so none is lost silently. A negative `stream.watermark.max-clock-skew` gives the missing information for

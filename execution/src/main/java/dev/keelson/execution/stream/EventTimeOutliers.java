@@ -25,7 +25,9 @@ final class EventTimeOutliers {
   /** After this long without a pause of the confirmation timeout, another event is expected. */
   private static final long MIN_BUSY_MILLIS = 60_000;
 
+  private final long delayMicros;
   private final long maxDistanceMicros;
+  private boolean isInScanOfOutlier;
   private long confirmedMicros = NO_TIME;
   private long lastMicros = NO_TIME;
   private long outlierMicros = NO_TIME;
@@ -34,8 +36,10 @@ final class EventTimeOutliers {
   private long outlierReadMillis;
   private long busyStartMillis;
   private long lastReadMillis;
+  private long batchReadMillis;
 
   EventTimeOutliers(long delayMicros, long nowMillis) {
+    this.delayMicros = delayMicros;
     maxDistanceMicros = LongMath.saturatedAdd(delayMicros, TOLERANCE_MICROS);
     outlierReadMillis = nowMillis;
     busyStartMillis = nowMillis;
@@ -44,18 +48,29 @@ final class EventTimeOutliers {
 
   /** Precedes the calls of {@link #addTime} for the events of one batch. */
   void recordRead(long nowMillis) {
-    if (nowMillis - lastReadMillis >= CONFIRMATION_TIMEOUT_MILLIS) {
-      busyStartMillis = nowMillis;
-    }
-    lastReadMillis = nowMillis;
+    batchReadMillis = nowMillis;
   }
 
   void addTime(long timeMicros) {
+    if (LongMath.saturatedAdd(timeMicros, delayMicros) < confirmedMicros) {
+      // A late event is no evidence against another one.
+      return;
+    }
+    if (batchReadMillis - lastReadMillis >= CONFIRMATION_TIMEOUT_MILLIS) {
+      busyStartMillis = batchReadMillis;
+    }
+    lastReadMillis = batchReadMillis;
     if (!isFarAhead(lastMicros, timeMicros)) {
       confirmTime(lastMicros);
-    } else if (lastMicros > outlierMicros) {
-      outlierMicros = lastMicros;
-      outlierReadMillis = lastReadMillis;
+    } else {
+      // Two outliers confirm the earlier time, because the events between them may be the wrong
+      // ones.
+      confirmTime(Math.min(lastMicros, outlierMicros));
+      if (lastMicros > outlierMicros) {
+        outlierMicros = lastMicros;
+        outlierReadMillis = lastReadMillis;
+        isInScanOfOutlier = true;
+      }
     }
     lastMicros = timeMicros;
   }
@@ -66,6 +81,7 @@ final class EventTimeOutliers {
 
   void restoreOutlier(long timeMicros) {
     outlierMicros = timeMicros;
+    isInScanOfOutlier = true;
   }
 
   /** Confirms or discards the withheld times, as far as {@code state} allows. */
@@ -77,7 +93,8 @@ final class EventTimeOutliers {
     if (!expectsEvent || confirmedMicros == NO_TIME || !isFarAhead(lastMicros, confirmedMicros)) {
       confirmTime(lastMicros);
     }
-    if (state == PartitionState.BEHIND_UNORDERED) {
+    isInScanOfOutlier &= state == PartitionState.BEHIND_UNORDERED;
+    if (isInScanOfOutlier) {
       // These events may have been appended before the outlier.
       outlierReadMillis = nowMillis;
     } else if (lastReadMillis - outlierReadMillis >= CONFIRMATION_TIMEOUT_MILLIS) {

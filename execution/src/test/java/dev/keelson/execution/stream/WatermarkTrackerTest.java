@@ -85,13 +85,39 @@ final class WatermarkTrackerTest {
   @Test
   void ignoresFastClockInReplay() {
     nowSeconds = 10_000;
-    addEvents(100, 1900, 101, 1901);
+    addEvents(100, 101, 1900);
     recordStatus(PartitionState.BEHIND);
     assertThat(getWatermarkSeconds()).isEqualTo(99);
 
     addLiveEvents(102, 110);
     nowSeconds += 600;
     recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(108);
+  }
+
+  @Test
+  void followsEventsThatAlternateWithLateOnes() {
+    for (long timeSeconds = 900; timeSeconds <= 910; timeSeconds++) {
+      nowSeconds++;
+      addEvents(timeSeconds, 0);
+      recordStatus(PartitionState.CAUGHT_UP);
+    }
+
+    assertThat(getWatermarkSeconds()).isEqualTo(908);
+  }
+
+  @Test
+  void discardsOutlierDuringLaterScansOfDirectory() {
+    addEvents(100, 900);
+    for (long timeSeconds = 101; timeSeconds <= 110; timeSeconds++) {
+      nowSeconds++;
+      addEvents(timeSeconds);
+      recordStatus(PartitionState.BEHIND_UNORDERED);
+      recordStatus(PartitionState.CAUGHT_UP);
+    }
+    nowSeconds += 9;
+    recordStatus(PartitionState.CAUGHT_UP);
+
     assertThat(getWatermarkSeconds()).isEqualTo(108);
   }
 

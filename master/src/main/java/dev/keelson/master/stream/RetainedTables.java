@@ -59,8 +59,22 @@ final class RetainedTables {
               .map(Scan::getSplitsList);
       boolean filtersSink = !mustKeepRows && current.getFilteringTableNamesList().contains(name);
       if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode.equals("false")) {
+        if (filtersSink
+            && predecessor.plan().isPresent()
+            && !oldSplits.get().equals(scan.getSplitsList())
+            && !getOption(
+                    predecessor.plan().get().getStream(),
+                    findScan(previous, scan).orElseThrow(),
+                    "path")
+                .equals(getOption(plan, scan, "path"))) {
+          throw new IncompatibleResumeException(
+              "table %s has another path, but the job retains the rows that it has read. To read the new path, set '%s' to 'true'"
+                  .formatted(name, JobOptions.RELOAD_TABLES));
+        }
         setSplits(result, scan, oldSplits.get());
-        if (filtersSink && isPlainFile(plan, scan) && checkpoint.getScanCopiesCount() == 0) {
+        if (filtersSink
+            && getOption(plan, scan, "connector").equals("filesystem")
+            && checkpoint.getScanCopiesCount() == 0) {
           // An earlier release kept no copy, and the files may have been replaced.
           setSplits(result, scan, scan.getSplitsList());
         }
@@ -76,6 +90,8 @@ final class RetainedTables {
             BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
       } else if (reloadMode.equals("unchanged")) {
         verifiedNames.add(name);
+        reloadedDigests.add(
+            BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
       } else if (!oldSplits.equals(Optional.of(scan.getSplitsList()))) {
         throw new IncompatibleResumeException(
             "an update takes back what was added only while table %s has the rows that the job has read, but %s. If those rows have not changed, set '%s' to 'unchanged'; other rows need a new job"
@@ -96,14 +112,13 @@ final class RetainedTables {
     return result.build();
   }
 
-  private static boolean isPlainFile(StreamPlan plan, Scan scan) {
+  private static String getOption(StreamPlan plan, Scan scan, String key) {
     return plan.getStages(scan.getStageId())
         .getFragment()
         .getNodes(scan.getNodeIndex())
         .getScan()
         .getTable()
-        .getOptionsOrDefault("connector", "")
-        .equals("filesystem");
+        .getOptionsOrDefault(key, "");
   }
 
   /** Returns whether the table of {@code scan} has filtered a sink, and now has other splits. */

@@ -280,6 +280,26 @@ final class ResumedStreamTest {
   }
 
   @Test
+  void refusesNewPathOfRetainedTable() throws Exception {
+    Files.writeString(directory.resolve("new-rates"), "{\"k\":1,\"rate\":2}");
+
+    assertRefusal(
+        FILTERED.replace("'path' = 'rates'", "'path' = 'new-rates'"),
+        createPredecessorWithCopy(FILTERED),
+        "another path");
+  }
+
+  @Test
+  void verifiedReloadIgnoresCopy() throws Exception {
+    ResumedStream resumed =
+        resumeJob(
+            "SET 'stream.resume.reload-tables' = 'unchanged';" + PRICED,
+            createPredecessorWithCopy(PRICED));
+
+    assertThat(resumed.checkpoint().getScanCopies(0).getScanDigest()).isEmpty();
+  }
+
+  @Test
   void readsTableAgainThatNoStateDependsOn() throws Exception {
     String script = APPEND_TABLES + "SELECT k, rate FROM events JOIN rates USING (k)";
 
