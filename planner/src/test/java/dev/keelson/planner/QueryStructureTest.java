@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -111,6 +113,55 @@ class QueryStructureTest {
 
     assertThat(LocalJobRunner.runScript(script, directory).getRows())
         .containsExactly(List.of(99_995L));
+  }
+
+  /** A cross join has 10 billion pairs here. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COUNT(*) FROM t WHERE id < 9 OR id IN (SELECT a.id FROM t a JOIN t b ON CAST(a.s AS BIGINT) = b.id)",
+        "SELECT COUNT(x.id) FROM t l LEFT JOIN t x ON x.id = (SELECT MAX(CAST(i.s AS BIGINT)) FROM t i WHERE i.id = l.id)"
+      })
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keepsJoinKeyWithFallibleSubquery(String query) {
+    String script =
+        """
+        CREATE TABLE r WITH ('connector' = 'range', 'end' = '100000');
+        CREATE VIEW t AS SELECT id, CAST(id AS VARCHAR) AS s FROM r;""";
+
+    assertThat(LocalJobRunner.runScript(script + query, directory).getRows())
+        .containsExactly(List.of(100_000L));
+  }
+
+  /** A copy of each row for each null mask gives 268 million rows here. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void joinsRowsWithManyNullMasks() {
+    String fields =
+        IntStream.range(0, 14)
+            .mapToObj(bit -> "IF(id / %d %% 2 = 0, NULL, id)".formatted(1 << bit))
+            .collect(Collectors.joining(", "));
+    String script =
+        """
+        CREATE TABLE r WITH ('connector' = 'range', 'end' = '16384');
+        SELECT COUNT(*) FROM r WHERE (id, $) NOT IN (SELECT id, $ FROM r WHERE id > 5)"""
+            .replace("$", fields);
+
+    assertThat(LocalJobRunner.runScript(script, directory).getRows()).containsExactly(List.of(6L));
+  }
+
+  @Test
+  void refusesRandomCorrelatedSubqueryInStream() throws IOException {
+    Files.createDirectories(directory.resolve("e"));
+    String script =
+        """
+        CREATE TABLE e (x BIGINT)
+        WITH ('connector' = 'filesystem', 'path' = 'e', 'format' = 'json', 'source.monitor-interval' = '1 s');
+        CREATE TABLE o (x BIGINT, id VARCHAR) WITH ('connector' = 'delta', 'path' = 'o');
+        INSERT INTO o SELECT y, id FROM e, LATERAL (SELECT x + 1 AS y, UUID() AS id)""";
+
+    assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
+        .hasMessageContaining("random value in a correlated subquery");
   }
 
   static LongStream generateSeeds() {

@@ -287,30 +287,47 @@ record PartitionSelection(
 
   /**
    * Returns whether the join {@code node} emits the rows of its other input, for which this path is
-   * only an existence test or a list of partitions.
+   * only an existence test, a list of partitions or a parameter.
    */
   private boolean suppliesOnlyKeys(LogicalNode node, int inputIndex) {
     JoinNode join = node.getOperator().getJoin();
     if (Joins.isFiltering(join.getType())) {
       return inputIndex == 1;
     }
+    if (isPartitionLevel(values)) {
+      return true;
+    }
     Set<Integer> equalColumns = findEqualColumns(node, inputIndex).keySet();
-    return isPartitionLevel(values)
-        || (isSummary
-            && join.getOutputColumnsList().stream()
-                .anyMatch(
-                    column ->
-                        getInputIndex(node, column) != inputIndex
-                            && !equalColumns.contains(column)));
+    List<Expression> ownOutputs = new ArrayList<>();
+    boolean emitsOtherValues = false;
+    for (int column : join.getOutputColumnsList()) {
+      if (getInputIndex(node, column) == inputIndex) {
+        ownOutputs.add(values.get(column - inputIndex * node.getInput(0).getColumnCount()));
+      } else {
+        emitsOtherValues |= !equalColumns.contains(column);
+      }
+    }
+    boolean isLookup =
+        Joins.emitsUnmatchedRows(join.getType(), 1 - inputIndex)
+            && !Joins.emitsUnmatchedRows(join.getType(), inputIndex);
+    return isSummary
+        && emitsOtherValues
+        && (isLookup
+            || values.stream().allMatch(scan::isForeign)
+            || isPartitionLevel(ownOutputs)
+            || scan.suppliesRows(node.getInput(1 - inputIndex)));
   }
 
   /** Maps columns of the other input of an inner join to equal columns of {@code inputIndex}. */
   private static Map<Integer, Integer> findEqualColumns(LogicalNode node, int inputIndex) {
     Map<Integer, Integer> equalColumns = new HashMap<>();
     for (Expression conjunct : Joins.listConjuncts(node)) {
-      List<Expression> operands = Expressions.getArguments(conjunct);
+      boolean isNegated = Expressions.isCall(conjunct, BuiltInScalar.NOT);
+      Expression comparison = isNegated ? Expressions.getArguments(conjunct).getFirst() : conjunct;
+      List<Expression> operands = Expressions.getArguments(comparison);
       if (node.getOperator().getJoin().getType() == JoinNode.Type.INNER
-          && Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
+          && Expressions.isCall(
+              comparison, isNegated ? BuiltInScalar.IS_DISTINCT_FROM : BuiltInScalar.EQUAL)
           && operands.stream().allMatch(Expression::hasColumnIndex)) {
         List<Integer> columns = operands.stream().map(Expression::getColumnIndex).sorted().toList();
         if (getInputIndex(node, columns.getFirst()) != getInputIndex(node, columns.getLast())) {

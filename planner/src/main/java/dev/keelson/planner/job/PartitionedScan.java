@@ -1,12 +1,16 @@
 package dev.keelson.planner.job;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.TableColumns;
@@ -61,6 +65,23 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
               : paths);
     }
     return selectionsByNode.getOrDefault(root, List.of());
+  }
+
+  /** Returns whether rows of the table reach {@code root} without being aggregated by partition. */
+  boolean suppliesRows(LogicalNode root) {
+    return Streams.stream(Traverser.forGraph(this::listRowInputs).breadthFirst(root))
+        .anyMatch(source -> source.getOperator().getScan().getTable().equals(getTable()));
+  }
+
+  private List<LogicalNode> listRowInputs(LogicalNode consumer) {
+    PlanNode operator = consumer.getOperator();
+    if (operator.hasAggregate()
+        && operator.getAggregate().getKeyColumnsCount() <= partitionColumns.size()) {
+      return List.of();
+    }
+    return Joins.isFiltering(operator.getJoin().getType())
+        ? List.of(consumer.getInput(0))
+        : consumer.getInputs();
   }
 
   TableDefinition getTable() {

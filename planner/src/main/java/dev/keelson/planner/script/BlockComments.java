@@ -9,6 +9,13 @@ public final class BlockComments {
   /** A slash and an asterisk directly after other text are part of a glob, and open no comment. */
   private static final Pattern DELIMITER = Pattern.compile("(?<=[\\s(),;])/\\*|\\*/");
 
+  /**
+   * The text after a closing delimiter is read as SQL, so that a script that is valid without
+   * nesting keeps its meaning.
+   */
+  private static final Pattern SQL_TOKEN =
+      Pattern.compile("/\\*|\\*/(?!\\*)|'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--[^\r\n]*+");
+
   private BlockComments() {}
 
   /**
@@ -19,9 +26,15 @@ public final class BlockComments {
     Matcher delimiter = DELIMITER.matcher(text).region(start + 2, text.length());
     int depth = 1;
     while (delimiter.find()) {
-      depth += text.charAt(delimiter.start()) == '/' ? 1 : -1;
-      if (depth == 0) {
-        return OptionalInt.of(delimiter.end());
+      if (delimiter.group().equals("/*")) {
+        depth++;
+        delimiter.usePattern(DELIMITER);
+      } else if (delimiter.group().equals("*/")) {
+        depth--;
+        if (depth == 0) {
+          return OptionalInt.of(delimiter.end());
+        }
+        delimiter.usePattern(SQL_TOKEN);
       }
     }
     return OptionalInt.empty();

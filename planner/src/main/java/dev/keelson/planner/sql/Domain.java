@@ -67,7 +67,7 @@ record Domain(LogicalNode node) {
    * A Java function with arguments does not count, because it would make an ordinary subquery
    * quadratic.
    */
-  private static boolean isRandom(Expression expression) {
+  static boolean isRandom(Expression expression) {
     List<Expression> arguments = Expressions.getArguments(expression);
     return BuiltInScalar.getFunction(expression.getCall())
             .hasProperty(FunctionProperty.NONDETERMINISTIC)

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
@@ -70,7 +72,11 @@ final class JoinTranslator {
         type == JoinNode.Type.INNER
             || ((left.hasPartialSubquery() || right.hasPartialSubquery())
                 && !translator.isStream()
-                && RexNodes.isDeterministic(join.condition()));
+                && RexNodes.isDeterministic(join.condition())
+                && hasDeterministicSubqueries(left, leftInput)
+                && hasDeterministicSubqueries(right, rightInput)
+                && RexNodes.splitConjuncts(join.condition()).stream()
+                    .noneMatch(this::isKeyWithSubquery));
     if (startsWithInnerJoin) {
       left.setNode(leftInput);
       right.setNode(rightInput);
@@ -107,6 +113,30 @@ final class JoinTranslator {
               : column);
     }
     return Joins.createJoin(type, left.getNode(), right.getNode(), conjuncts).addProject(outputs);
+  }
+
+  /** Returns whether the nodes that {@code scope} has added to {@code input} are deterministic. */
+  private boolean hasDeterministicSubqueries(RowScope scope, LogicalNode input) {
+    Set<LogicalNode> inputNodes = Set.copyOf(translator.listOwnNodes(input));
+    return translator.listOwnNodes(scope.getNode()).stream()
+        .allMatch(node -> inputNodes.contains(node) || Nodes.isDeterministic(node.getOperator()));
+  }
+
+  /** A subquery in a hash key must be computed before the join, which is otherwise a cross join. */
+  private boolean isKeyWithSubquery(RexNode conjunct) {
+    if (!(conjunct.isA(SqlKind.EQUALS) || conjunct.isA(SqlKind.IS_NOT_DISTINCT_FROM))
+        || !RelTranslator.hasSubquery(conjunct)) {
+      return false;
+    }
+    List<Set<Integer>> inputIndexes =
+        ((RexCall) conjunct).getOperands().stream().map(this::findInputIndexes).toList();
+    return inputIndexes.contains(Set.of(0)) && inputIndexes.contains(Set.of(1));
+  }
+
+  private Set<Integer> findInputIndexes(RexNode expression) {
+    return RexNodes.findFields(List.of(expression)).stream()
+        .map(field -> field < leftFields.size() ? 0 : 1)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the output rows for the rows of one input that are in none of {@code pairs}. */

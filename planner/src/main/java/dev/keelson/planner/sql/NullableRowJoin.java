@@ -25,11 +25,17 @@ import org.apache.calcite.sql.SqlKind;
  * cleared fields are not distinct.
  */
 final class NullableRowJoin {
+  /** Wider rows can have so many masks that a join on a prefix of the fields selects them. */
+  private static final int MAX_CROSS_JOIN_FIELD_COUNT = 4;
+
+  private static final int PREFIX_FIELD_COUNT = 2;
+
   private NullableRowJoin() {}
 
   /**
    * Returns each matching pair at least once. A right field is NULL if the left one is. The columns
-   * after the first {@code fieldCount} must not be distinct.
+   * after the first {@code fieldCount} must not be distinct, except for those that only {@code
+   * right} has.
    */
   static LogicalNode joinRows(LogicalNode left, LogicalNode right, int fieldCount) {
     int columnCount = left.getColumnCount();
@@ -43,7 +49,7 @@ final class NullableRowJoin {
             rightCopies.addProject(
                 Nodes.concatenate(
                     clearFields(rightCopies, fieldCount),
-                    rightCopies.getColumns().subList(fieldCount, columnCount + fieldCount))));
+                    rightCopies.getColumns().subList(fieldCount, rightCopies.getColumnCount()))));
 
     List<Expression> columns = Joins.listInputColumns(probe, build);
     List<Expression> buildColumns = columns.subList(probe.getColumnCount(), columns.size());
@@ -66,10 +72,11 @@ final class NullableRowJoin {
               BuiltInScalar.EQUAL,
               BOOLEAN,
               createPresenceTest(columns.get(field)),
-              buildColumns.get(columnCount + field)));
+              buildColumns.get(right.getColumnCount() + field)));
     }
     return Joins.createJoin(JoinNode.Type.INNER, probe, build, conjuncts)
-        .addProject(Nodes.concatenate(left.getColumns(), buildColumns.subList(0, columnCount)));
+        .addProject(
+            Nodes.concatenate(left.getColumns(), buildColumns.subList(0, right.getColumnCount())));
   }
 
   /**
@@ -82,8 +89,37 @@ final class NullableRowJoin {
             .limit(fieldCount)
             .map(NullableRowJoin::createPresenceTest)
             .toList();
+    if (fieldCount <= MAX_CROSS_JOIN_FIELD_COUNT) {
+      return Joins.createJoin(
+          JoinNode.Type.INNER, rows, Nodes.createDistinct(other.addProject(mask)), List.of());
+    }
+    List<Expression> keys = listPrefixColumns(rows, fieldCount);
+    LogicalNode pairs =
+        joinRows(
+            Nodes.createDistinct(rows.addProject(keys)),
+            other.addProject(Nodes.concatenate(listPrefixColumns(other, fieldCount), mask)),
+            PREFIX_FIELD_COUNT);
+    LogicalNode masks =
+        Nodes.createDistinct(
+            pairs.selectColumns(
+                Nodes.concatenate(
+                    Nodes.listRange(2 * keys.size(), pairs.getColumnCount()),
+                    Nodes.listRange(0, keys.size()))));
+    List<Expression> columns = Joins.listInputColumns(rows, masks);
+    int maskEnd = rows.getColumnCount() + fieldCount;
     return Joins.createJoin(
-        JoinNode.Type.INNER, rows, Nodes.createDistinct(other.addProject(mask)), List.of());
+            JoinNode.Type.INNER,
+            rows,
+            masks,
+            Joins.createNullSafeEqualities(keys, columns.subList(maskEnd, columns.size())))
+        .addProject(columns.subList(0, maskEnd));
+  }
+
+  /** Returns the fields of the prefix, then the columns after the first {@code fieldCount}. */
+  private static List<Expression> listPrefixColumns(LogicalNode rows, int fieldCount) {
+    List<Expression> columns = rows.getColumns();
+    return Nodes.concatenate(
+        columns.subList(0, PREFIX_FIELD_COUNT), columns.subList(fieldCount, columns.size()));
   }
 
   private static List<Expression> clearFields(LogicalNode copies, int fieldCount) {

@@ -4,6 +4,10 @@ import static dev.keelson.planner.logical.Expressions.BIGINT;
 import static dev.keelson.planner.logical.Expressions.BOOLEAN;
 import static dev.keelson.planner.logical.Expressions.createCall;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.Traverser;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.expression.Comparisons;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
@@ -25,7 +29,9 @@ import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -153,7 +159,10 @@ final class SubqueryTranslator {
     if (body instanceof Filter filter
         && !filter.input().isCorrelated()
         && (operands.isEmpty() || !outputs.isEmpty())
-        && canApplySubqueriesFirst(filter)) {
+        && canApplySubqueriesFirst(filter)
+        && !(usesGuards()
+            && subquery.relation().isCorrelated()
+            && matchesTerm(filter.condition(), Domain::isRandom))) {
       joinFilter(type, filter, operands, outputs, scope.translateExpressions(subquery.arguments()));
     } else {
       joinSubquery(
@@ -168,7 +177,10 @@ final class SubqueryTranslator {
     boolean followsCorrelatedTerm = false;
     for (RexNode term : RexNodes.splitConjuncts(filter.condition())) {
       if (RelTranslator.hasSubquery(term)
-          && (isCorrelated(term) || (followsCorrelatedTerm && usesGuards() && needsGuard(term)))) {
+          && (isCorrelated(term)
+              || (followsCorrelatedTerm
+                  && usesGuards()
+                  && matchesTerm(term, Predicates::needsGuard)))) {
         return false;
       }
       followsCorrelatedTerm |= isCorrelated(term);
@@ -176,8 +188,11 @@ final class SubqueryTranslator {
     return true;
   }
 
-  /** Returns whether {@code term} can fail outside the relations of its subqueries. */
-  private boolean needsGuard(RexNode term) {
+  /**
+   * Returns whether {@code term} satisfies {@code predicate} outside the relations of its
+   * subqueries.
+   */
+  private boolean matchesTerm(RexNode term, Predicate<Expression> predicate) {
     List<RexNode> references = new ArrayList<>();
     Expression expression =
         translator
@@ -188,12 +203,13 @@ final class SubqueryTranslator {
                     Expressions.createColumn(
                         Nodes.findOrAdd(references, reference),
                         TypeMapping.toDescriptor(reference.getType())));
-    return Predicates.needsGuard(expression)
+    return predicate.test(expression)
         || references.stream()
             .anyMatch(
                 reference ->
                     reference instanceof RexCall subquery
-                        && subquery.getOperands().stream().anyMatch(this::needsGuard));
+                        && subquery.getOperands().stream()
+                            .anyMatch(operand -> matchesTerm(operand, predicate)));
   }
 
   /** Joins without a domain: the correlated conjuncts of {@code filter} are the join condition. */
@@ -446,11 +462,12 @@ final class SubqueryTranslator {
             ? Domain.createEmpty()
             : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
     LogicalNode rows = translator.translateRelation(relation, domain);
-    if (usesGuards()
-        && !hasRowId
-        && !domain.isEmpty()
-        && !translator.isStream()
-        && domain.hasRandomReader(rows)) {
+    if (usesGuards() && !hasRowId && !domain.isEmpty() && domain.hasRandomReader(rows)) {
+      if (translator.isStream()) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "A stream job cannot compute a random value in a correlated subquery, because outer rows would share it; call RAND, UUID or a Java function without arguments in the outer query");
+      }
       Expression rowId = scope.addColumn(createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
       return planSubquery(relation, Nodes.concatenate(outerValues, List.of(rowId)), true);
     }
@@ -476,10 +493,19 @@ final class SubqueryTranslator {
     List<Expression> marker = List.of(Expressions.TRUE);
     Domain demand = new Domain(Nodes.createDistinct(scope.getNode().addProject(marker)));
     demand.restrictValues(scope.getNode().addProject(Expressions.splitConjuncts(guard), marker));
-    for (LogicalNode node : translator.listOwnNodes(subquery)) {
-      if (Domain.needsGuard(node)) {
-        isPartial = true;
-        for (int index = 0; index < node.getInputs().size(); index++) {
+    // A semi join between a filter and its join would keep the filter from becoming a hash key.
+    Set<LogicalNode> rowOperators =
+        translator.listOwnNodes(subquery).stream()
+            .filter(node -> node.getOperator().hasProject() || node.getOperator().hasJoin())
+            .collect(ImmutableSet.toImmutableSet());
+    Traverser<LogicalNode> inputs =
+        Traverser.forGraph(
+            node -> node.getInputs().stream().filter(rowOperators::contains).toList());
+    List<LogicalNode> fallibleNodes = rowOperators.stream().filter(Domain::needsGuard).toList();
+    for (LogicalNode node : ImmutableSet.copyOf(inputs.breadthFirst(fallibleNodes))) {
+      isPartial = true;
+      for (int index = 0; index < node.getInputs().size(); index++) {
+        if (!rowOperators.contains(node.getInput(index))) {
           node.setInput(
               index,
               Joins.createJoin(JoinNode.Type.SEMI, node.getInput(index), demand.node(), List.of()));
