@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The bucket and key of an {@code s3://} URI. */
@@ -28,6 +29,13 @@ record S3Location(String bucket, String key) {
   /** Returns the prefix of the keys below this location. */
   String getDirectoryPrefix() {
     return key.isEmpty() || key.endsWith("/") ? key : key + "/";
+  }
+
+  /** Sends a GET, because its error response has a body that names the error. */
+  void requestFirstByte(S3Client client) {
+    var _ =
+        client.getObject(
+            request -> request.bucket(bucket).key(key).range("bytes=0-0"), (headers, _) -> headers);
   }
 
   /** Runs {@code request} and translates its failure into an error that names this location. */

@@ -34,11 +34,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int NOT_FOUND = 404;
 
   private final S3Client client;
-  private final S3Writes writes = new S3Writes(S3Clients::getWriteTimeout);
+  private final S3Writes writes;
   private final Set<String> probedBuckets = ConcurrentHashMap.newKeySet();
 
   S3ObjectStore(S3Client client) {
     this.client = client;
+    this.writes = new S3Writes(client, S3Clients::getWriteTimeout);
   }
 
   @Override
@@ -60,10 +61,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         throw e;
       }
       // Only the error's name shows expired credentials, and the response to HEAD has no body.
-      var _ =
-          client.getObject(
-              request -> request.bucket(location.bucket()).key(location.key()).range("bytes=0-0"),
-              (headers, _) -> headers);
+      location.requestFirstByte(client);
       throw RetryableException.create("the server refused HEAD, but then accepted GET", e);
     }
   }

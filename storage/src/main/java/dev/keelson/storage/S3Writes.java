@@ -14,18 +14,21 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** Sends requests that have a body, with a timeout and with the digest that a bucket requires. */
 final class S3Writes {
+  private final S3Client client;
   private final LongFunction<Duration> attemptTimeout;
 
   /** Buckets with Object Lock require Content-MD5. Other buckets are spared its CPU time. */
   private final Set<String> bucketsRequiringDigest = ConcurrentHashMap.newKeySet();
 
   /** {@code attemptTimeout} gives the time limit of one attempt from the length of its body. */
-  S3Writes(LongFunction<Duration> attemptTimeout) {
+  S3Writes(S3Client client, LongFunction<Duration> attemptTimeout) {
+    this.client = client;
     this.attemptTimeout = attemptTimeout;
   }
 
@@ -49,6 +52,11 @@ final class S3Writes {
               try {
                 return request.apply(configureRequest(body, hasDigest));
               } catch (S3Exception e) {
+                if (isUnnamedRefusal(e)) {
+                  checkCredentials(location);
+                  // The credentials may have been renewed before the check.
+                  return request.apply(configureRequest(body, hasDigest));
+                }
                 if (hasDigest || !isMissingDigestError(e)) {
                   throw e;
                 }
@@ -72,6 +80,25 @@ final class S3Writes {
           "Content-MD5", Md5Utils.md5AsBase64(body.contentStreamProvider().newStream()));
     }
     return configuration.build();
+  }
+
+  /** The JDK discards the body of a response that arrives before the request's body is sent. */
+  private static boolean isUnnamedRefusal(S3Exception response) {
+    return response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN
+        && (response.awsErrorDetails() == null || response.awsErrorDetails().errorCode() == null);
+  }
+
+  /** Sends a GET, and throws its error if that is an outage, such as expired credentials. */
+  private void checkCredentials(S3Location location) {
+    try {
+      location.requestFirstByte(client);
+    } catch (S3Exception e) {
+      if (e.statusCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+          || (e.awsErrorDetails() != null
+              && S3CredentialMonitor.OUTAGE_ERROR_NAME.equals(e.awsErrorDetails().errorCode()))) {
+        throw e;
+      }
+    }
   }
 
   /** S3 uses the general code InvalidRequest, so only the message names the missing header. */

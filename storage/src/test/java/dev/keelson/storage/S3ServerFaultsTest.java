@@ -151,6 +151,28 @@ class S3ServerFaultsTest {
         .hasFieldOrPropertyWithValue("errorCode", expectedCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "403,InvalidAccessKeyId,SERVICE_UNAVAILABLE",
+    "403,AccessDenied,ACCESS_DENIED",
+    "404,NoSuchKey,ACCESS_DENIED"
+  })
+  void classifiesRefusedUploadByResponseToGet(int status, String errorName, ErrorCode expectedCode)
+      throws IOException {
+    startServer(
+        exchange -> {
+          switch (exchange.getRequestMethod()) {
+            case "DELETE" -> sendResponse(exchange, 200, "");
+            case "PUT" -> sendResponse(exchange, 403, "");
+            default -> sendError(exchange, status, errorName);
+          }
+        });
+    store.deleteObject("s3://bucket/key");
+
+    assertThatThrownBy(() -> store.writeObject("s3://bucket/key", new byte[1]))
+        .hasFieldOrPropertyWithValue("errorCode", expectedCode);
+  }
+
   @Test
   void reportsKeyThatSuccessfulResponseDidNotDelete() throws IOException {
     startServer(
@@ -264,7 +286,7 @@ class S3ServerFaultsTest {
     RequestBody body = RequestBody.fromBytes(new byte[32 << 20]);
 
     try (S3Client client = S3Clients.createClient(environment)) {
-      new S3Writes(_ -> Duration.ofSeconds(5))
+      new S3Writes(client, _ -> Duration.ofSeconds(5))
           .sendBody(
               new S3Location("bucket", "key"),
               body,
