@@ -147,7 +147,7 @@ public final class WorkerNode implements AutoCloseable {
                         batchRuntime.getShuffleAcceptor(),
                         ConnectionKind.STREAM,
                         streamRuntime.getConnectionAcceptor())));
-    descriptor = createDescriptor(configuration, server.getPort());
+    descriptor = createDescriptor(configuration, server.getPort(), stateFile.followsOrderlyStop());
     if (configuration.httpBindAddress().isPresent()) {
       monitoringServer =
           addResource(
@@ -244,7 +244,8 @@ public final class WorkerNode implements AutoCloseable {
         new JobClassLoaders(objectStores));
   }
 
-  private WorkerDescriptor createDescriptor(WorkerConfiguration configuration, int dataPort)
+  private WorkerDescriptor createDescriptor(
+      WorkerConfiguration configuration, int dataPort, boolean followsOrderlyStop)
       throws IOException {
     Path hostMarker =
         Files.createFile(services.temporaryDirectory().resolve("host-" + UUID.randomUUID()));
@@ -255,6 +256,7 @@ public final class WorkerNode implements AutoCloseable {
     return WorkerDescriptor.newBuilder()
         .setWorkerId(configuration.nodeId())
         .setIncarnation(services.incarnation())
+        .setFollowsOrderlyStop(followsOrderlyStop)
         .setHostMarkerPath(hostMarker.toAbsolutePath().toString())
         .setRack(configuration.rack())
         .setDataAddress(dataAddress.toString())

@@ -96,6 +96,16 @@ final class FailureLog {
     }
   }
 
+  /** Ends the unreported attempts of {@code workerId} without counting a crash. */
+  void recordOrderlyStop(String workerId) {
+    for (ScheduledTask task : List.copyOf(unreportedWorkerIds.keySet())) {
+      if (unreportedWorkerIds.remove(task, workerId)) {
+        recordChange(task);
+        task.stage.job.isLineageStale = true;
+      }
+    }
+  }
+
   int countUnreportedAttempts() {
     return unreportedWorkerIds.size();
   }

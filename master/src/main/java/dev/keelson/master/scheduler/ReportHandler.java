@@ -48,6 +48,7 @@ final class ReportHandler {
     boolean hasRestarted =
         worker.member.descriptor().getIncarnation() != member.descriptor().getIncarnation();
     if (hasRestarted) {
+      worker.isStopping |= member.descriptor().getFollowsOrderlyStop();
       endAttempts(worker, failurePolicy::recordCrash);
       worker.isDraining = false;
       worker.isStopping = false;
@@ -87,6 +88,11 @@ final class ReportHandler {
             new Attempt(id, status.getKind(), task, worker, task.getAttemptReason(), 0);
         attempts.trackAttempt(attempt, nowMillis);
         task.stage.job.failureLog.recordReport(attempt);
+      }
+    }
+    if (worker.member.descriptor().getFollowsOrderlyStop()) {
+      for (ScheduledJob job : jobs.values()) {
+        job.failureLog.recordOrderlyStop(worker.member.getWorkerId());
       }
     }
     applyReport(worker, state, true, nowMillis);

@@ -81,6 +81,25 @@ class RetrySimulationTest {
   }
 
   @Test
+  void countsNoOrderlyClusterRestartAsCrash() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 100_000));
+    cluster.crashWorker(findBusyHost(cluster));
+    cluster.crashWorker(findBusyHost(cluster));
+
+    for (int count = 0; count < 4; count++) {
+      SimulatedHost host = findBusyHost(cluster);
+      cluster.advanceTime(2_000);
+      cluster.killLeader();
+      cluster.crashWorker(host);
+      host.followsOrderlyStop = true;
+      cluster.startWorker(host);
+    }
+
+    cluster.waitForSuccess(job);
+  }
+
+  @Test
   void blamesNoTaskForWorkersThatWereSilentBeforeItsAssignment() {
     for (int seed = 0; seed < 100; seed++) {
       SimulatedCluster cluster = new SimulatedCluster(seed, 12, 1, 1);

@@ -36,6 +36,7 @@ final class SimulatedHost {
   // The hosts that cannot fetch from this one.
   final Set<SimulatedHost> blockedReaders = new HashSet<>();
   long incarnation;
+  boolean followsOrderlyStop;
   long highestEpoch;
   long disconnectedUntilMillis;
   double slowdownFactor = 1;

@@ -207,6 +207,7 @@ final class SimulatedWorker extends SimulatedProcess {
                 WorkerDescriptor.newBuilder()
                     .setWorkerId(host.workerId)
                     .setIncarnation(host.incarnation)
+                    .setFollowsOrderlyStop(host.followsOrderlyStop)
                     .setRack(host.rack)
                     .setTaskMemoryBytes(1L << 30)
                     .setSlotCount(cluster.slotsPerWorker))

@@ -15,6 +15,7 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -126,10 +127,11 @@ public final class LeaderSession implements AutoCloseable {
   }
 
   /**
-   * Tells the leader that no task causes the coming shutdown. It blocks, outside the event loop.
+   * Tells the leader and the next process that no task causes the coming shutdown. It blocks,
+   * outside the event loop.
    */
   public void announceStop() {
-    CountDownLatch sent = new CountDownLatch(1);
+    CountDownLatch sent = new CountDownLatch(2);
     loop.execute(
         () -> {
           if (link == null || link.connection == null) {
@@ -139,6 +141,13 @@ public final class LeaderSession implements AutoCloseable {
                 link.connection
                     .sendTracked(WorkerMessage.newBuilder().setIsStopping(true).build(), List.of())
                     .addListener(_ -> sent.countDown());
+          }
+          try {
+            stateFile.recordOrderlyStop();
+          } catch (IOException e) {
+            logger.warn("Cannot record the orderly shutdown in the worker's directory", e);
+          } finally {
+            sent.countDown();
           }
         });
     var _ = Uninterruptibles.awaitUninterruptibly(sent, STOP_ANNOUNCEMENT_TIMEOUT);

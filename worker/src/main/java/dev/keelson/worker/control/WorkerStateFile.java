@@ -28,6 +28,7 @@ public final class WorkerStateFile implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String INCARNATION = "incarnation";
   private static final String HIGHEST_EPOCH = "highest-epoch";
+  private static final String STOPPED_INCARNATION = "stopped-incarnation";
   // The file is padded to a multiple of this size, so that an overwrite does not change its length.
   private static final int SECTOR_BYTES = 512;
 
@@ -35,6 +36,7 @@ public final class WorkerStateFile implements AutoCloseable {
   private final Path file;
   private final FileChannel lockFile;
   private final Properties properties = new Properties();
+  private final boolean followsOrderlyStop;
   private long highestEpoch;
 
   /** Opens or creates the state in {@code directory}, and starts a new incarnation. */
@@ -54,6 +56,8 @@ public final class WorkerStateFile implements AutoCloseable {
       requireProperty("cluster-id", clusterId);
       requireProperty("worker-id", workerId);
       highestEpoch = getLongProperty(HIGHEST_EPOCH);
+      followsOrderlyStop =
+          getIncarnation() > 0 && getLongProperty(STOPPED_INCARNATION) == getIncarnation();
       // The clock keeps incarnations increasing when the worker returns with an empty disk.
       long incarnation = Math.max(getIncarnation() + 1, System.currentTimeMillis());
       properties.setProperty(INCARNATION, Long.toString(incarnation));
@@ -66,6 +70,16 @@ public final class WorkerStateFile implements AutoCloseable {
 
   public long getIncarnation() {
     return getLongProperty(INCARNATION);
+  }
+
+  /** Returns whether the previous incarnation called {@link #recordOrderlyStop}. */
+  public boolean followsOrderlyStop() {
+    return followsOrderlyStop;
+  }
+
+  void recordOrderlyStop() throws IOException {
+    properties.setProperty(STOPPED_INCARNATION, Long.toString(getIncarnation()));
+    storeProperties();
   }
 
   public long getHighestEpoch() {
