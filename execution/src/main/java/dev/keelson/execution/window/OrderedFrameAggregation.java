@@ -17,6 +17,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.spi.function.BuiltInAggregate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,8 +47,10 @@ final class OrderedFrameAggregation {
     }
     inputTypes.addAll(List.of(DataType.BIGINT, DataType.BIGINT));
     AggregateCall unordered = arguments.getCall();
+    // Without an order, the aggregate sorts by its arguments, which a percentile requires.
     this.call =
         unordered.getIsDistinct()
+                || RankedAggregate.PERCENTILES.contains(BuiltInAggregate.getFunction(unordered))
             ? unordered
             : unordered.toBuilder()
                 .addOrder(SortKey.newBuilder().setColumnIndex(inputTypes.size() - 1))

@@ -25,7 +25,7 @@ import java.util.function.BiConsumer;
  * arguments of all rows once, and counts the {@link ValueRanks} of the rows in the frame.
  */
 final class RankedAggregate implements MovingAggregate {
-  private static final Set<BuiltInAggregate> PERCENTILES =
+  static final Set<BuiltInAggregate> PERCENTILES =
       Set.of(
           BuiltInAggregate.MEDIAN,
           BuiltInAggregate.PERCENTILE_CONT,

@@ -214,7 +214,8 @@ final class AggregateBinder {
             ignoresNulls,
             definition.getPartitionList().size(),
             SortItem.listOrders(orderItems),
-            new FrameBinder(definition, orderKeys, expressions).bindFrame(signature.function())),
+            new FrameBinder(definition, orderKeys, expressions)
+                .bindFrame(signature.function(), scope.context().environment().getSqlVersion())),
         operands);
   }
 

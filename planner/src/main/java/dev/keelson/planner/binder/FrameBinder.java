@@ -8,6 +8,7 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.FrameBound.Kind;
 import dev.keelson.protocol.plan.WindowCall.Exclusion;
 import dev.keelson.protocol.plan.WindowCall.FrameUnit;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.rel.type.RelDataType;
@@ -51,7 +52,7 @@ final class FrameBinder {
   }
 
   /** As in PostgreSQL, the frame has no effect on a ranking function, LAG or LEAD. */
-  Frame bindFrame(SqlAggFunction function) {
+  Frame bindFrame(SqlAggFunction function, int sqlVersion) {
     Bound start =
         bindBound(
             window.getLowerBound(), window.getUpperBound() == null ? PARTITION_START : CURRENT_ROW);
@@ -65,7 +66,9 @@ final class FrameBinder {
               .formatted(start.kind(), end.kind())
               .replace('_', ' '));
     }
-    if (!function.allowsFraming()) {
+    // Calcite also disallows the frame of PERCENTILE_DISC, which the initial SQL version ignores.
+    if (!function.allowsFraming()
+        && (function.requiresOver() || sqlVersion <= SqlVersions.INITIAL)) {
       FrameUnit defaultUnit =
           function.getKind() == SqlKind.ROW_NUMBER ? FrameUnit.ROWS : FrameUnit.RANGE;
       return new Frame(defaultUnit, PARTITION_START, CURRENT_ROW, Exclusion.EXCLUDE_NO_OTHER);

@@ -54,7 +54,8 @@ record PartitionRewrite(
               : scan.getTableColumn(scanColumn);
       List<Expression> alternatives = listAlternatives(value, scan);
       // A value such as MIN(day) or a CASE moves some rows out of their partition.
-      removesRows |= alternatives.size() > 1 && alternatives.contains(column);
+      removesRows |=
+          alternatives.size() > 1 && (alternatives.contains(column) || scan.hasUnknownValue(value));
       List<Expression> terms =
           alternatives.stream()
               .filter(
@@ -118,6 +119,18 @@ record PartitionRewrite(
   /** Returns a condition that is true wherever {@code column} may equal {@code value}. */
   private static Expression createEquality(
       Expression column, Expression value, PartitionedScan scan) {
+    List<Expression> parts =
+        Expressions.splitOperands(
+            value,
+            Expressions.isCall(value, BuiltInScalar.CONCAT)
+                ? BuiltInScalar.CONCAT
+                : BuiltInScalar.CONCATENATE);
+    if (!scan.hasPlaceholder(column)
+        && parts.contains(column)
+        && parts.stream().anyMatch(part -> !part.getLiteral().getBytesValue().isEmpty())) {
+      // The value is longer than the column, whatever its other parts are.
+      return Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, column);
+    }
     if (value.equals(column)
         || scan.hasPlaceholder(column)
         || scan.hasPlaceholder(value)

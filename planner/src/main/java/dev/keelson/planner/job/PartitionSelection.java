@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -222,10 +223,17 @@ record PartitionSelection(
     if (arguments.stream().allMatch(scan::isForeign)) {
       return scan.createForeignValue(call.getResultType());
     }
-    return arguments.getFirst().getType().equals(call.getResultType())
-            && call.getClassName().isEmpty()
-        ? scan.createChoice(arguments.subList(0, 1))
-        : scan.createUnknownValue(call.getResultType());
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
+    Expression value =
+        function == BuiltInAggregate.PERCENTILE_DISC ? arguments.getLast() : arguments.getFirst();
+    if (value.getType().equals(call.getResultType()) && call.getClassName().isEmpty()) {
+      return scan.createChoice(List.of(value));
+    }
+    Expression unknownValue = scan.createUnknownValue(call.getResultType());
+    return function == BuiltInAggregate.ARRAY_AGG
+            && Expressions.findColumns(value).stream().anyMatch(scan::isPartitionColumn)
+        ? scan.createChoice(List.of(unknownValue))
+        : unknownValue;
   }
 
   private boolean isPartitionLevel(List<Expression> expressions) {
@@ -262,6 +270,13 @@ record PartitionSelection(
           new PartitionJoin(
               Joins.isFiltering(type) && readsPartition ? type : pairingType, other, condition));
     } else {
+      Expression partitionCondition = weakenCondition(condition, scan::isPartitionLevel);
+      if (dropsUnmatchedRows
+          && !Expressions.findColumns(partitionCondition).get(0, columnCount).isEmpty()
+          && hasOnlyPartitionKeys(condition)
+          && !scan.isTableReadBy(other)) {
+        newJoins.add(new PartitionJoin(JoinNode.Type.SEMI, other, partitionCondition));
+      }
       otherValues = other.getTypes().stream().map(scan::createForeignValue).toList();
     }
     List<Expression> inputValues = listInputValues(otherValues, inputIndex);
@@ -277,6 +292,22 @@ record PartitionSelection(
             join.getOutputColumnsList().stream().map(inputValues::get).toList(),
             isFiltered || type == JoinNode.Type.ANTI || (dropsUnmatchedRows && !selectsMatches),
             isSummary));
+  }
+
+  /** A join with another key selects rows, so a partition without a match counts as emptied. */
+  private boolean hasOnlyPartitionKeys(Expression condition) {
+    return Expressions.splitConjuncts(condition).stream()
+        .allMatch(conjunct -> isPartitionLevel(listEqualOperands(conjunct)));
+  }
+
+  /** Returns the operands of an equality, or an empty list for any other conjunct. */
+  private static List<Expression> listEqualOperands(Expression conjunct) {
+    boolean isNegated = Expressions.isCall(conjunct, BuiltInScalar.NOT);
+    Expression comparison = isNegated ? Expressions.getArguments(conjunct).getFirst() : conjunct;
+    return Expressions.isCall(
+            comparison, isNegated ? BuiltInScalar.IS_DISTINCT_FROM : BuiltInScalar.EQUAL)
+        ? Expressions.getArguments(comparison)
+        : List.of();
   }
 
   private List<Expression> listInputValues(List<Expression> otherValues, int inputIndex) {
@@ -322,12 +353,9 @@ record PartitionSelection(
   private static Map<Integer, Integer> findEqualColumns(LogicalNode node, int inputIndex) {
     Map<Integer, Integer> equalColumns = new HashMap<>();
     for (Expression conjunct : Joins.listConjuncts(node)) {
-      boolean isNegated = Expressions.isCall(conjunct, BuiltInScalar.NOT);
-      Expression comparison = isNegated ? Expressions.getArguments(conjunct).getFirst() : conjunct;
-      List<Expression> operands = Expressions.getArguments(comparison);
+      List<Expression> operands = listEqualOperands(conjunct);
       if (node.getOperator().getJoin().getType() == JoinNode.Type.INNER
-          && Expressions.isCall(
-              comparison, isNegated ? BuiltInScalar.IS_DISTINCT_FROM : BuiltInScalar.EQUAL)
+          && !operands.isEmpty()
           && operands.stream().allMatch(Expression::hasColumnIndex)) {
         List<Integer> columns = operands.stream().map(Expression::getColumnIndex).sorted().toList();
         if (getInputIndex(node, columns.getFirst()) != getInputIndex(node, columns.getLast())) {

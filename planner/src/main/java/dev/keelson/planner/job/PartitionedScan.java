@@ -70,7 +70,15 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
   /** Returns whether rows of the table reach {@code root} without being aggregated by partition. */
   boolean suppliesRows(LogicalNode root) {
     return Streams.stream(Traverser.forGraph(this::listRowInputs).breadthFirst(root))
-        .anyMatch(source -> source.getOperator().getScan().getTable().equals(getTable()));
+        .anyMatch(this::scansTable);
+  }
+
+  boolean isTableReadBy(LogicalNode root) {
+    return new LogicalPlan(List.of(root)).listNodes().stream().anyMatch(this::scansTable);
+  }
+
+  private boolean scansTable(LogicalNode source) {
+    return source.getOperator().getScan().getTable().equals(getTable());
   }
 
   private List<LogicalNode> listRowInputs(LogicalNode consumer) {
@@ -137,6 +145,10 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
   boolean isForeign(Expression value) {
     return Expressions.findColumns(value).stream()
         .allMatch(column -> column == getTable().getColumnsCount());
+  }
+
+  boolean hasUnknownValue(Expression value) {
+    return Expressions.findColumns(value).get(getTable().getColumnsCount() + 1);
   }
 
   boolean hasPlaceholder(Expression value) {

@@ -8,6 +8,8 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,14 @@ import org.apache.calcite.rex.RexNode;
  * reference to one of its columns stays valid.
  */
 final class RowScope implements RexTranslator.Scope {
+  /** The value of a subquery in the rows that pass {@code guard}. */
+  private record GuardedValue(Guard guard, Expression value) {}
+
   private final RelTranslator translator;
   private final List<Expression> fields;
   private final List<Expression> domainColumns;
   private final Map<RexNode, Expression> computedValues = new HashMap<>();
+  private final Map<RexNode, List<GuardedValue>> guardedValues = new HashMap<>();
   private LogicalNode node;
   private boolean hasPartialSubquery;
 
@@ -110,14 +116,39 @@ final class RowScope implements RexTranslator.Scope {
       return domainColumns.get(index);
     }
     if (operation instanceof Operation.Subquery && !computedValues.containsKey(reference)) {
-      SubqueryTranslator subqueries = new SubqueryTranslator(translator, this, guard.toCondition());
-      Expression value = subqueries.translateValue((RexCall) reference);
-      hasPartialSubquery |= subqueries.isPartial();
-      if (subqueries.hasAppliedGuard()) {
-        return value;
-      }
-      computedValues.put(reference, value);
+      return translateSubquery((RexCall) reference, guard);
     }
     return Objects.requireNonNull(computedValues.get(reference));
+  }
+
+  /** An operator such as BETWEEN repeats its operand, which must have one value per row. */
+  private Expression translateSubquery(RexCall subquery, Guard guard) {
+    List<GuardedValue> earlierValues =
+        guardedValues.computeIfAbsent(subquery, _ -> new ArrayList<>());
+    for (GuardedValue earlier : earlierValues) {
+      if (guard.listConjuncts().containsAll(earlier.guard().listConjuncts())) {
+        return earlier.value();
+      }
+    }
+    SubqueryTranslator subqueries = new SubqueryTranslator(translator, this, guard.toCondition());
+    Expression value = subqueries.translateValue(subquery);
+    hasPartialSubquery |= subqueries.isPartial();
+    if (RexNodes.getOperation(subquery, Operation.Subquery.class).tag().isPresent()) {
+      for (GuardedValue earlier : earlierValues) {
+        value =
+            Expressions.createCall(
+                BuiltInScalar.CASE,
+                value.getType(),
+                earlier.guard().toCondition(),
+                earlier.value(),
+                value);
+      }
+    }
+    if (subqueries.hasAppliedGuard()) {
+      earlierValues.add(new GuardedValue(guard, value));
+    } else {
+      computedValues.put(subquery, value);
+    }
+    return value;
   }
 }
