@@ -47,13 +47,16 @@ final class CopiedLog {
     }
     Properties metadata = new Properties();
     metadata.load(new StringReader(Files.readString(metadataFile)));
-    // The clock orders two restores of the same copy.
     long term =
-        Math.max(
-            Long.parseLong(metadata.getProperty("term", "0")) + TERM_INCREMENT,
-            Instant.now().getEpochSecond());
+        computeRaisedTerm(
+            Long.parseLong(metadata.getProperty("term", "0")), Instant.now().getEpochSecond());
     replaceFile(metadataFile, "term=" + term + "\nvotedFor=\n");
     logger.warn("The log is a copy; continuing in term {}", term);
+  }
+
+  /** The clock advances faster than terms do, so it also orders two restores of one copy. */
+  static long computeRaisedTerm(long term, long nowSeconds) {
+    return nowSeconds > term ? nowSeconds : term + TERM_INCREMENT;
   }
 
   private static void replaceFile(Path file, String content) throws IOException {
