@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStores implements ObjectStore, AutoCloseable {
   private final Map<String, String> environment;
   private final ObjectStore fileStore = new FileObjectStore();
+  private final S3CredentialMonitor credentialMonitor = new S3CredentialMonitor();
   private @Nullable S3ObjectStore s3Store;
 
   /** Configures S3 from the {@code AWS_*} variables of this process. */
@@ -25,6 +26,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   /** Configures S3 from the {@code AWS_*} variables in {@code environment}. */
   public ObjectStores(Map<String, String> environment) {
     this.environment = Map.copyOf(environment);
+  }
+
+  /** Makes rejected S3 keys an outage, even if the server has accepted no request of this store. */
+  public void assumeAuthenticated() {
+    credentialMonitor.assumeAuthenticated();
   }
 
   @Override
@@ -111,7 +117,7 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private synchronized ObjectStore getS3Store() {
     if (s3Store == null) {
-      s3Store = new S3ObjectStore(S3Clients.createClient(environment));
+      s3Store = new S3ObjectStore(S3Clients.createClient(environment, credentialMonitor));
     }
     return s3Store;
   }

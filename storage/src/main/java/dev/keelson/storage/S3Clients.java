@@ -42,7 +42,8 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  static S3Client createClient(Map<String, String> environment) {
+  static S3Client createClient(
+      Map<String, String> environment, S3CredentialMonitor credentialMonitor) {
     // The JDK keeps only 5 idle connections per server, so parallel requests would keep
     // reconnecting.
     System.getProperties().putIfAbsent("http.maxConnections", "64");
@@ -65,7 +66,7 @@ final class S3Clients {
                 configuration ->
                     configuration
                         .addExecutionInterceptor(new S3ResponseVerifier())
-                        .addExecutionInterceptor(new S3CredentialMonitor())
+                        .addExecutionInterceptor(credentialMonitor)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)

@@ -21,6 +21,10 @@ final class S3CredentialMonitor implements ExecutionInterceptor {
 
   private volatile boolean hasAuthenticated;
 
+  void assumeAuthenticated() {
+    hasAuthenticated = true;
+  }
+
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
     if (context.httpResponse().isSuccessful()) {

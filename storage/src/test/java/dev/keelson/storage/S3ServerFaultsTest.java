@@ -174,6 +174,15 @@ class S3ServerFaultsTest {
   }
 
   @Test
+  void reportsRejectedFirstRequestOfWorkerAsOutage() throws IOException {
+    startServer(exchange -> sendError(exchange, 403, "InvalidAccessKeyId"));
+    store.assumeAuthenticated();
+
+    assertThatThrownBy(() -> store.readObject("s3://bucket/key"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERVICE_UNAVAILABLE);
+  }
+
+  @Test
   void reportsKeyThatSuccessfulResponseDidNotDelete() throws IOException {
     startServer(
         exchange ->
@@ -285,7 +294,7 @@ class S3ServerFaultsTest {
     // Larger than the socket buffers, so that the first attempt blocks in a write.
     RequestBody body = RequestBody.fromBytes(new byte[32 << 20]);
 
-    try (S3Client client = S3Clients.createClient(environment)) {
+    try (S3Client client = S3Clients.createClient(environment, new S3CredentialMonitor())) {
       new S3Writes(client, _ -> Duration.ofSeconds(5))
           .sendBody(
               new S3Location("bucket", "key"),

@@ -58,6 +58,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final ObjectStores stores;
   private final WorkerServices services;
   private final LeaderSession session;
   private final TableCopyRuntime copyRuntime;
@@ -76,7 +77,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.directory(),
                 configuration.credentials().clusterId(),
                 configuration.nodeId()));
-    ObjectStores stores = addResource(new ObjectStores());
+    stores = addResource(new ObjectStores());
     StorageCheck storageCheck =
         new StorageCheck(
             configuration.storageUri(),
@@ -303,6 +304,9 @@ public final class WorkerNode implements AutoCloseable {
   private final class ControlHandler implements LeaderSession.Handler {
     @Override
     public Registration createRegistration() {
+      // Planning reports invalid keys, and a task may send this worker's first request during a
+      // renewal.
+      stores.assumeAuthenticated();
       copyRuntime.cancelAllCopies();
       services.workers().clearIndexes();
       publishRuntime.stopPublishers();
