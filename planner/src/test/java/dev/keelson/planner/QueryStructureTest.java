@@ -3,6 +3,7 @@ package dev.keelson.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.function.ScalarFunction;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -162,6 +164,33 @@ class QueryStructureTest {
 
     assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
         .hasMessageContaining("random value in a correlated subquery");
+  }
+
+  /** Returns a unique id with a prefix. */
+  public static final class UniqueId implements ScalarFunction {
+    public String evaluate(String prefix) {
+      return prefix + UUID.randomUUID();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT unique_id(name) FROM c WHERE c.k = o.k) AS id FROM o",
+        "SELECT (SELECT unique_id(MAX(name)) FROM c WHERE c.k = o.k HAVING COUNT(*) > 0) AS id FROM o",
+        "SELECT CASE WHEN k = 1 THEN (SELECT unique_id(CAST(1 / k AS VARCHAR))) END AS id FROM o",
+        "SELECT id FROM o LEFT JOIN LATERAL (SELECT unique_id(name) AS id FROM c WHERE c.k = o.k) ON TRUE"
+      })
+  void callsJavaFunctionOfSubqueryPerOuterRow(String query) {
+    String script =
+        """
+        CREATE FUNCTION unique_id AS '%s';
+        WITH o (k) AS (VALUES 1, 1, 1, 0), c (k, name) AS (VALUES (1, 'a'), (2, 'b'))
+        SELECT COUNT(DISTINCT id), COUNT(*) FROM (%s)"""
+            .formatted(UniqueId.class.getName(), query);
+
+    assertThat(LocalJobRunner.runScript(script, directory).getRows())
+        .containsExactly(List.of(3L, 4L));
   }
 
   static LongStream generateSeeds() {

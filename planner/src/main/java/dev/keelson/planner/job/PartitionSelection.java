@@ -262,7 +262,18 @@ record PartitionSelection(
     boolean dropsUnmatchedRows = !Joins.emitsUnmatchedRows(type, inputIndex);
     boolean selectsMatches = false;
     List<PartitionJoin> newJoins = new ArrayList<>(joins);
-    if (isPartitionLevel(List.of(condition))) {
+    List<Expression> newConditions = new ArrayList<>(conditions);
+    if (isPartitionLevel(List.of(condition)) && matchesAllKeys(node, inputIndex)) {
+      // The other input lacks an emptied partition only because of this path's own filter.
+      selectsMatches = true;
+      newJoins.add(new PartitionJoin(JoinNode.Type.LEFT, other, condition));
+      Expressions.splitConjuncts(condition).stream()
+          .filter(conjunct -> Expressions.isCall(conjunct, BuiltInScalar.EQUAL))
+          .flatMap(conjunct -> Expressions.getArguments(conjunct).stream())
+          .filter(key -> Expressions.findColumns(key).length() <= columnCount)
+          .map(key -> Expressions.createCall(BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, key))
+          .forEach(newConditions::add);
+    } else if (isPartitionLevel(List.of(condition))) {
       boolean readsPartition = !Expressions.findColumns(condition).get(0, columnCount).isEmpty();
       selectsMatches = dropsUnmatchedRows && readsPartition;
       JoinNode.Type pairingType = selectsMatches ? JoinNode.Type.INNER : JoinNode.Type.LEFT;
@@ -287,11 +298,28 @@ record PartitionSelection(
     return Optional.of(
         new PartitionSelection(
             scan,
-            conditions,
+            newConditions,
             newJoins,
             join.getOutputColumnsList().stream().map(inputValues::get).toList(),
             isFiltered || type == JoinNode.Type.ANTI || (dropsUnmatchedRows && !selectsMatches),
             isSummary));
+  }
+
+  /**
+   * Returns whether the other input of an inner or semi join has each key of {@code inputIndex}.
+   */
+  private static boolean matchesAllKeys(LogicalNode node, int inputIndex) {
+    JoinNode.Type type = node.getOperator().getJoin().getType();
+    List<Expression> conjuncts = Joins.listConjuncts(node);
+    Map<Integer, Integer> keys = findKeyColumns(node, inputIndex);
+    return (type == JoinNode.Type.INNER || type == JoinNode.Type.SEMI)
+        && !keys.isEmpty()
+        && keys.size() == conjuncts.size()
+        && keys.entrySet().stream()
+            .allMatch(
+                key ->
+                    ColumnSource.findJoinInput(node, key.getKey())
+                        .containsValues(ColumnSource.findJoinInput(node, key.getValue())));
   }
 
   /** A join with another key selects rows, so a partition without a match counts as emptied. */
@@ -351,12 +379,16 @@ record PartitionSelection(
 
   /** Maps columns of the other input of an inner join to equal columns of {@code inputIndex}. */
   private static Map<Integer, Integer> findEqualColumns(LogicalNode node, int inputIndex) {
+    return node.getOperator().getJoin().getType() == JoinNode.Type.INNER
+        ? findKeyColumns(node, inputIndex)
+        : Map.of();
+  }
+
+  private static Map<Integer, Integer> findKeyColumns(LogicalNode node, int inputIndex) {
     Map<Integer, Integer> equalColumns = new HashMap<>();
     for (Expression conjunct : Joins.listConjuncts(node)) {
       List<Expression> operands = listEqualOperands(conjunct);
-      if (node.getOperator().getJoin().getType() == JoinNode.Type.INNER
-          && !operands.isEmpty()
-          && operands.stream().allMatch(Expression::hasColumnIndex)) {
+      if (!operands.isEmpty() && operands.stream().allMatch(Expression::hasColumnIndex)) {
         List<Integer> columns = operands.stream().map(Expression::getColumnIndex).sorted().toList();
         if (getInputIndex(node, columns.getFirst()) != getInputIndex(node, columns.getLast())) {
           equalColumns.put(columns.get(1 - inputIndex), columns.get(inputIndex));

@@ -24,6 +24,7 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
@@ -254,7 +255,8 @@ final class SubqueryTranslator {
   /** Joins each row with its rows of {@code relation}, and returns that relation's fields. */
   List<Expression> joinRelation(
       JoinNode.Type type, BoundRelation relation, List<RexNode> arguments) {
-    return joinSubquery(type, planSubquery(relation, arguments), _ -> List.of());
+    return joinSubquery(
+        type, computeOutputsPerRow(planSubquery(relation, arguments)), _ -> List.of());
   }
 
   /** Appends the columns from which the returned expression computes the subquery's value. */
@@ -269,7 +271,8 @@ final class SubqueryTranslator {
     }
     Subquery subquery = planSubquery(call.relation(), call.arguments());
     return switch (call.kind()) {
-      case SCALAR_QUERY -> translateScalar(subquery, hasAtMostOneRow(call.relation()));
+      case SCALAR_QUERY ->
+          translateScalar(computeOutputsPerRow(subquery), hasAtMostOneRow(call.relation()));
       case EXISTS -> isPositive(joinAggregates(subquery, countRows()).getFirst());
       default -> translateQuantified(call.kind(), operands, subquery);
     };
@@ -483,6 +486,35 @@ final class SubqueryTranslator {
     domain.restrictValues(
         scope.getNode().addProject(Expressions.splitConjuncts(guard), outerValues));
     return new Subquery(rows, applyGuard(outerValues));
+  }
+
+  /**
+   * A Java function may be random, so a select list with one is computed per outer row. The rest of
+   * the subquery still runs once per distinct outer value.
+   */
+  private Subquery computeOutputsPerRow(Subquery subquery) {
+    ProjectNode project = subquery.node().getOperator().getProject();
+    List<Expression> outputs = project.getProjectionsList();
+    if (!usesGuards()
+        || translator.isStream()
+        || subquery.outerValues().isEmpty()
+        || outputs.stream()
+            .allMatch(output -> Expressions.isDeterministic(output) || Domain.isRandom(output))) {
+      return subquery;
+    }
+    Expression rowId = scope.addColumn(createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
+    List<Expression> outerValues = Nodes.concatenate(subquery.outerValues(), List.of(rowId));
+    LogicalNode outerRows = scope.getNode().addProject(outerValues);
+    LogicalNode rows = subquery.node().getInput(0).addFilter(Nodes.listConjuncts(project));
+    List<Expression> columns = Joins.listInputColumns(rows, outerRows);
+    List<Expression> conjuncts =
+        Joins.createNullSafeEqualities(
+            outputs.subList(subquery.getFieldCount(), outputs.size()),
+            columns.subList(rows.getColumnCount(), columns.size()));
+    return new Subquery(
+        Joins.createJoin(JoinNode.Type.INNER, rows, outerRows, conjuncts)
+            .addProject(Nodes.concatenate(outputs, List.of(columns.getLast()))),
+        outerValues);
   }
 
   /**
