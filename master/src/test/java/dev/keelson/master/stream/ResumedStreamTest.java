@@ -289,6 +289,30 @@ final class ResumedStreamTest {
         "another path");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n FROM charges WHERE k IN (SELECT k FROM rates ORDER BY rate LIMIT %s) | 3 | 2 | false
+          n FROM charges WHERE k IN (SELECT %s FROM rates) | k | k + 1 | false
+          n FROM charges c WHERE NOT EXISTS (SELECT 1 FROM rates WHERE k = c.k AND %s) | rate > 1 | TRUE | false
+          %s FROM charges LEFT JOIN (SELECT k, MAX(rate) AS a, MIN(rate) AS b FROM rates GROUP BY k) USING (k) WHERE n * a > 0 | a | a + b | true
+          n FROM charges c WHERE EXISTS (SELECT 1 FROM rates WHERE k = c.k AND n > rate AND %s) | n < 9 * rate | TRUE | true
+          """)
+  void comparesConditionsOnBoundedTables(
+      String query, String original, String edited, boolean isAccepted) throws Exception {
+    String script = TABLES + "SELECT k, " + query;
+    Predecessor predecessor = createPredecessor(script.formatted(original), false);
+
+    if (isAccepted) {
+      assertThat(resumeJob(script.formatted(edited), predecessor).checkpoint())
+          .isEqualTo(predecessor.checkpoint());
+    } else {
+      assertRefusal(script.formatted(edited), predecessor, "stream.resume.allow-stale-rows");
+    }
+  }
+
   @Test
   void verifiedReloadIgnoresCopy() throws Exception {
     ResumedStream resumed =

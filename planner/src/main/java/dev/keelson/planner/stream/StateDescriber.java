@@ -5,13 +5,18 @@ import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.stream.Derivation.Term;
+import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StateDescription;
@@ -92,6 +97,11 @@ public final class StateDescriber {
       case JOIN ->
           describeJoin(
               node.getJoin(), inputs, kinds.listInputKinds(stageId, node).contains(Kind.CHANGING));
+      case AGGREGATE ->
+          kinds.listInputKinds(stageId, node).contains(Kind.BOUNDED)
+                  && node.getAggregate().getStep() == AggregateNode.Step.SINGLE
+              ? describeBoundedAggregate(node.getAggregate(), inputs.getFirst())
+              : describeBatchNode(node, inputs);
       case STREAM -> describeStreamNode(node, inputs);
       case SINK -> {
         if (plan.getStages(stageId)
@@ -192,21 +202,48 @@ public final class StateDescriber {
   /** The digests do not depend on the columns that the join only passes to its output. */
   private static List<String> listJoinConditions(
       JoinNode join, Derivation probe, Derivation build) {
-    List<Term> operands = new ArrayList<>();
+    List<Term> operands = new ArrayList<>(List.of(build.rows()));
     join.getProbeKeyColumnsList().forEach(column -> operands.add(probe.columns().get(column)));
-    operands.add(
-        Derivation.describeExpression(
-            join.getResidualCondition(), Nodes.concatenate(probe.columns(), build.columns())));
+    join.getBuildKeyColumnsList().forEach(column -> operands.add(build.columns().get(column)));
     List<String> conditions = new ArrayList<>();
-    conditions.add(Term.createTerm(join.getType().name(), operands).digest());
-    if (build.origins().isEmpty()) {
-      conditions.add(build.rows().digest());
+    conditions.add(
+        Term.createTerm(join.getType().name() + join.getNullsMatchList(), operands).digest());
+    if (join.hasResidualCondition()) {
+      for (Expression conjunct :
+          Nodes.listConjuncts(
+              ProjectNode.newBuilder().setCondition(join.getResidualCondition()).build())) {
+        conditions.add(
+            Derivation.describeExpression(
+                    conjunct, Nodes.concatenate(probe.columns(), build.columns()))
+                .digest());
+      }
     }
-    for (StateDescription.Origin table : build.origins()) {
-      conditions.add(table.getDigest());
-      conditions.addAll(table.getFiltersList());
+    build.origins().forEach(table -> conditions.addAll(table.getFiltersList()));
+    // Below an anti join, a limit or an aggregation, the removal of a filter can remove rows too.
+    boolean isMonotonic =
+        (join.getType() == JoinNode.Type.INNER || join.getType() == JoinNode.Type.SEMI)
+            && build.origins().stream()
+                .allMatch(table -> table.getDigest().equals(build.rows().digest()));
+    return isMonotonic ? conditions : List.of(OperatorIds.computeDigest(conditions.toString()));
+  }
+
+  /** The rows and columns do not depend on the other calls, which an edit may add or remove. */
+  private static Derivation describeBoundedAggregate(AggregateNode aggregate, Derivation input) {
+    List<Term> keys = aggregate.getKeyColumnsList().stream().map(input.columns()::get).toList();
+    Term rows = Term.createTerm("groups", Nodes.concatenate(List.of(input.rows()), keys));
+    List<Term> columns = new ArrayList<>(keys);
+    for (AggregateCall call : aggregate.getCallsList()) {
+      List<Term> operands = new ArrayList<>(List.of(rows));
+      call.getArgumentColumnsList().forEach(column -> operands.add(input.columns().get(column)));
+      call.getOrderList().forEach(key -> operands.add(input.columns().get(key.getColumnIndex())));
+      if (call.hasFilterColumn()) {
+        operands.add(input.columns().get(call.getFilterColumn()));
+      }
+      AggregateCall.Builder function = call.toBuilder().clearArgumentColumns().clearFilterColumn();
+      function.getOrderBuilderList().forEach(SortKey.Builder::clearColumnIndex);
+      columns.add(Term.createTerm(OperatorIds.formatMessage(function.build()), operands));
     }
-    return conditions;
+    return Derivation.combineInputs(rows, columns, List.of(input));
   }
 
   private Derivation addOperator(StreamNode node, List<Derivation> inputs) {
