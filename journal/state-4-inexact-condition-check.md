@@ -4,8 +4,9 @@
 
 **Symptom.** An edit inside a bounded subquery, or a `HAVING` on a group key, is accepted and leaves a stale sink row. Reading another aggregate of a joined table is refused.
 
-**Cause.** `StateDescriber` derives every column of a batch operator from the whole node. It omits the build keys from a condition to limit the resulting refusals.
+**Cause.** `StateDescriber` derived every column of a batch operator from the whole node. It omitted the build keys from a condition to limit the resulting refusals.
 
-**Fix.** None yet. It needs a digest per aggregate call, after which a condition can cover the whole build side.
+**Fix.** Each call of a bounded aggregate has its own digest, and a condition covers the whole build side. A removed filter is accepted only where that cannot remove rows.
+A `HAVING` on a group key remains accepted: its plan equals that of a filter on the input, which must stay editable.
 
-**Test.** `system-tests/known-issues/run state-4 state-6`, which are expected to fail.
+**Test.** `ResumedStreamTest.comparesConditionsOnBoundedTables`, and `system-tests/known-issues/run state-4`, which is expected to fail.
