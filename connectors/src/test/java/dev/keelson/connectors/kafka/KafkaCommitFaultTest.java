@@ -3,9 +3,12 @@ package dev.keelson.connectors.kafka;
 import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -43,10 +47,12 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -316,6 +322,82 @@ class KafkaCommitFaultTest {
   }
 
   @Test
+  void ignoresAFormerLeaderThatLacksTheCommitMarker() throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    first.createTopic(new NewTopic(topic, Map.of(0, List.of(2, 1))));
+    waitForLeaderCount(1);
+    CountDownLatch replicationLatch = new CountDownLatch(1);
+    injectBeforeCommit(() -> true);
+    try (SinkCommitter committer = createCommitter()) {
+      committer.publishCommit(stageCommit(1, true, 0));
+      injectBeforeCommit(
+          () -> {
+            restartSecondBrokerAsLaggingFollower(replicationLatch);
+            return true;
+          });
+
+      committer.publishCommit(stageCommit(2, true, ROW_COUNT));
+    } finally {
+      replicationLatch.countDown();
+    }
+
+    assertThat(readIds().size()).isEqualTo(2 * ROW_COUNT);
+    assertThat(findFiles("/hanging/")).isEmpty();
+  }
+
+  @Test
+  void doesNotCommitHangingRecordsThatItsSessionHasMissed() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingAbort(commit);
+    // An attempt that fails while it sends its records has no intent.
+    for (Path file : findFiles("/kafka-intents-v1/")) {
+      Files.delete(file);
+    }
+    // A deposed coordinator does not report the transaction as ended.
+    proxy.replaceInResponses("Empty".getBytes(UTF_8), "Stale".getBytes(UTF_8));
+    clearReplacementsBeforeRecords();
+
+    publishCommit(commit);
+
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void doesNotResendRecordsAboveAStaleHighWatermark() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    resetStreamMarker();
+    TopicPartition partition = new TopicPartition(topic, 0);
+    long endOffset =
+        admin
+            .listOffsets(Map.of(partition, OffsetSpec.latest()))
+            .partitionResult(partition)
+            .get()
+            .offset();
+    byte[] timestamp = Longs.toByteArray(-1);
+    proxy.replaceInResponses(
+        Bytes.concat(timestamp, Longs.toByteArray(endOffset)),
+        Bytes.concat(timestamp, Longs.toByteArray(0)));
+    clearReplacementsBeforeRecords();
+
+    publishCommit(commit);
+
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void doesNotResendACommitThatPrecedesTheHighestIntent() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+    resetStreamMarker();
+
+    assertAttemptFails(commit);
+
+    assertThat(readIds().size()).isEqualTo(2 * ROW_COUNT);
+  }
+
+  @Test
   void doesNotAbortHangingRecordsOfEarlierRelease() throws Exception {
     SinkCommit commit = stageCommit(1, false, 0);
     leaveHangingCommit(commit);
@@ -330,14 +412,7 @@ class KafkaCommitFaultTest {
   void doesNotCommitRecordsThatGotNoAbortMarker() throws Exception {
     table = table.toBuilder().addPrimaryKey("id").build();
     SinkCommit commit = stageCommit(1, false, 0);
-    injectBeforeCommit(
-        () -> {
-          stopSecondBroker();
-          abortTransaction();
-          restartSecondBroker();
-          return true;
-        });
-    assertAttemptFails(commit);
+    leaveHangingAbort(commit);
 
     publishCommit(commit);
 
@@ -552,6 +627,56 @@ class KafkaCommitFaultTest {
     Map<String, Object> configuration = new HashMap<>(properties);
     configuration.put("bootstrap.servers", first.getBootstrapServers());
     return new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
+  }
+
+  private void restartSecondBrokerAsLaggingFollower(CountDownLatch replicationLatch)
+      throws Exception {
+    second.stop();
+    while (admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+        .anyMatch(description -> description.partitions().getFirst().isr().size() > 1)) {
+      Thread.sleep(10);
+    }
+    second.kill();
+    CountDownLatch fetchLatch = new CountDownLatch(1);
+    proxy.injectFault(
+        ApiKeys.FETCH,
+        () -> {
+          fetchLatch.countDown();
+          replicationLatch.await();
+          return true;
+        });
+    second.restart();
+    fetchLatch.await();
+  }
+
+  private static void clearReplacementsBeforeRecords() {
+    proxy.injectFault(
+        ApiKeys.PRODUCE,
+        () -> {
+          proxy.clearReplacements();
+          return true;
+        });
+  }
+
+  /** Stores the marker that a group coordinator reports if it was deposed before commit 1. */
+  private void resetStreamMarker() throws Exception {
+    admin
+        .alterConsumerGroupOffsets(
+            "keelson-v1-" + topic + "-stream",
+            Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0, "0 job")))
+        .all()
+        .get();
+  }
+
+  private void leaveHangingAbort(SinkCommit commit) {
+    injectBeforeCommit(
+        () -> {
+          stopSecondBroker();
+          abortTransaction();
+          restartSecondBroker();
+          return true;
+        });
+    assertAttemptFails(commit);
   }
 
   private void leaveHangingCommit(SinkCommit commit) throws Exception {

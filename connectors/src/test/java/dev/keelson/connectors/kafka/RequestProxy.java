@@ -1,5 +1,7 @@
 package dev.keelson.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class RequestProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final Map<ApiKeys, Callable<Boolean>> faults = new ConcurrentHashMap<>();
+  private final Map<String, String> responseReplacements = new ConcurrentHashMap<>();
 
   RequestProxy() throws IOException {}
 
@@ -29,6 +32,15 @@ final class RequestProxy implements AutoCloseable {
   /** Calls {@code fault} before the next such request, and drops that if it returns false. */
   void injectFault(ApiKeys request, Callable<Boolean> fault) {
     faults.put(request, fault);
+  }
+
+  /** Replaces {@code target} in all responses until {@link #clearReplacements}. */
+  void replaceInResponses(byte[] target, byte[] replacement) {
+    responseReplacements.put(new String(target, ISO_8859_1), new String(replacement, ISO_8859_1));
+  }
+
+  void clearReplacements() {
+    responseReplacements.clear();
   }
 
   @Override
@@ -62,9 +74,21 @@ final class RequestProxy implements AutoCloseable {
     }
   }
 
-  private static void forwardResponses(Socket broker, Socket client) {
+  private void forwardResponses(Socket broker, Socket client) {
     try (client) {
-      broker.getInputStream().transferTo(client.getOutputStream());
+      DataInputStream responses = new DataInputStream(broker.getInputStream());
+      while (true) {
+        byte[] frame = new byte[responses.readInt()];
+        responses.readFully(frame);
+        String response = new String(frame, ISO_8859_1);
+        for (Map.Entry<String, String> entry : responseReplacements.entrySet()) {
+          response = response.replace(entry.getKey(), entry.getValue());
+        }
+        client
+            .getOutputStream()
+            .write(
+                Bytes.concat(Ints.toByteArray(response.length()), response.getBytes(ISO_8859_1)));
+      }
     } catch (IOException _) {
       // One side of the connection has closed.
     }

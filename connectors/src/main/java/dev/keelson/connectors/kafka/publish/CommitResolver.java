@@ -41,6 +41,7 @@ record CommitResolver(
   Progress resolveProgress(Optional<CommitMarker> marker) {
     long highestIntent = intents.getHighestSequenceNumber();
     if (marker.isPresent() && !isInDoubt(marker.get().sequenceNumber(), highestIntent)) {
+      checkMarkerIsCurrent(marker.get());
       return createProgress(marker.get());
     }
     // A copy below the highest intent was made while its job kept running.
@@ -98,6 +99,22 @@ record CommitResolver(
             ? predecessor
             : requireStatement(
                 "no longer has the last records of job %s, nor a marker that shows their outcome"));
+  }
+
+  /**
+   * A deposed group coordinator can show a replaced publisher its old token and marker. The records
+   * of a later intent contradict that marker, unless the topic was restored too.
+   */
+  private void checkMarkerIsCurrent(CommitMarker marker) {
+    long sequenceNumber = intents.getHighestSequenceNumberWithRecords();
+    if (marker.sequenceNumber() == commit.sequenceNumber() - 1
+        && sequenceNumber >= commit.sequenceNumber()
+        && !readEvidence(sequenceNumber, List.of()).hasLostRecords()) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "%s: group %s reports commit %d, but the topic has received commit %d. If the group was reset or restored, delete it"
+              .formatted(probe.table(), markerGroup, marker.sequenceNumber(), sequenceNumber));
+    }
   }
 
   /** Returns whether the commit of the highest intent may disagree with the marker, and matters. */

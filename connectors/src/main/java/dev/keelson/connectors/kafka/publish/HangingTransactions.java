@@ -1,12 +1,16 @@
 package dev.keelson.connectors.kafka.publish;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.TopicLayout;
 import dev.keelson.protocol.connector.KafkaHangingTransaction;
 import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.protocol.connector.KafkaRecordIdentity;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -85,18 +88,39 @@ record HangingTransactions(
         });
   }
 
+  /**
+   * Throws unless the open transaction starts with the records of {@code intent} in each partition,
+   * because its commit would include any hanging records before them. Returns the partitions in
+   * which another producer's transaction is open too.
+   */
+  List<TopicPartition> checkStartOffsets(KafkaIntent intent) {
+    Table<Integer, Long, Long> startOffsets = readStartOffsets(intent);
+    List<TopicPartition> sharedPartitions = new ArrayList<>();
+    for (KafkaRecordIdentity record : intent.getFirstRecordsList()) {
+      Collection<Long> offsets = startOffsets.row(record.getPartition()).values();
+      // Brokers before Kafka 3.0 report neither the producer id nor its transactions.
+      if (intent.hasProducerId() && !offsets.contains(record.getOffset())) {
+        throw createOutageError(
+            "the open transactions of partition %d start at the offsets %s; expected one at %d"
+                .formatted(record.getPartition(), offsets, record.getOffset()));
+      }
+      if (offsets.size() > 1) {
+        sharedPartitions.add(new TopicPartition(table.getTopic(), record.getPartition()));
+      }
+    }
+    return sharedPartitions;
+  }
+
   /** Throws unless each partition of the committed transaction of {@code intent} got its marker. */
   void checkCommitted(KafkaIntent intent) {
-    Map<Integer, Long> firstOffsets =
-        intent.getFirstRecordsList().stream()
-            .collect(
-                Collectors.toMap(
-                    KafkaRecordIdentity::getPartition, KafkaRecordIdentity::getOffset));
-    Map<Integer, Long> openOffsets =
-        findOpenOffsets(
-            (index, producer) ->
-                producer.currentTransactionStartOffset().getAsLong()
-                    == firstOffsets.getOrDefault(index, -1L));
+    readAvailableLayout();
+    Table<Integer, Long, Long> startOffsets = readStartOffsets(intent);
+    Map<Integer, Long> openOffsets = new TreeMap<>();
+    for (KafkaRecordIdentity record : intent.getFirstRecordsList()) {
+      if (startOffsets.row(record.getPartition()).containsValue(record.getOffset())) {
+        openOffsets.put(record.getPartition(), record.getOffset());
+      }
+    }
     // Another publisher may have aborted the records already. It has stored that before.
     for (KafkaHangingTransaction transaction : files.listHangingTransactions()) {
       selectRecords(intent, transaction.getFirstOffsetsMap())
@@ -144,8 +168,17 @@ record HangingTransactions(
   KafkaHangingTransaction.Builder findOpenParts(
       LongPredicate matchesProducerId, Collection<String> groups) {
     KafkaHangingTransaction.Builder transaction = KafkaHangingTransaction.newBuilder();
-    transaction.putAllFirstOffsets(
-        findOpenOffsets((_, producer) -> matchesProducerId.test(producer.producerId())));
+    List<TopicPartition> partitions = readAvailableLayout().partitions();
+    // This request updates the client's cache of leaders; see describeProducers.
+    OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
+    describeProducers(partitions)
+        .columnMap()
+        .forEach(
+            (producerId, startOffsets) -> {
+              if (matchesProducerId.test(producerId)) {
+                transaction.putAllFirstOffsets(new TreeMap<>(startOffsets));
+              }
+            });
     GroupOffsets offsets = new GroupOffsets(table, admin);
     for (String group : groups) {
       if (offsets.isPending(group)) {
@@ -201,19 +234,49 @@ record HangingTransactions(
     return layout;
   }
 
-  /** Returns the first offsets of the matching open transactions, by partition index. */
-  private Map<Integer, Long> findOpenOffsets(BiPredicate<Integer, ProducerState> isMatch) {
-    Map<Integer, Long> offsets = new TreeMap<>();
-    awaitResult(admin.describeProducers(readAvailableLayout().partitions()).all())
+  /** Calls {@link #describeProducers} on replicas that have the records of {@code intent}. */
+  private Table<Integer, Long, Long> readStartOffsets(KafkaIntent intent) {
+    Map<TopicPartition, Long> firstOffsets =
+        intent.getFirstRecordsList().stream()
+            .collect(
+                Collectors.toMap(
+                    record -> new TopicPartition(table.getTopic(), record.getPartition()),
+                    KafkaRecordIdentity::getOffset));
+    if (firstOffsets.isEmpty()) {
+      return HashBasedTable.create();
+    }
+    List<TopicPartition> partitions = List.copyOf(firstOffsets.keySet());
+    Map<TopicPartition, Long> endOffsets =
+        OffsetSelector.selectHighWatermark().resolveOffsets(table, admin, partitions);
+    firstOffsets.forEach(
+        (partition, offset) -> {
+          if (endOffsets.getOrDefault(partition, 0L) <= offset) {
+            throw createOutageError(
+                "the leader of partition %d lacks the acknowledged offset %d"
+                    .formatted(partition.partition(), offset));
+          }
+        });
+    return describeProducers(partitions);
+  }
+
+  /**
+   * Returns the start offsets of the open transactions, by partition index and producer id.
+   *
+   * <p>The client sends this request to the leader that it has cached, which also answers as a
+   * lagging follower. Callers must first list offsets, which a follower refuses.
+   */
+  private Table<Integer, Long, Long> describeProducers(List<TopicPartition> partitions) {
+    Table<Integer, Long, Long> offsets = HashBasedTable.create();
+    awaitResult(admin.describeProducers(partitions).all())
         .orElse(Map.of())
         .forEach(
             (partition, state) -> {
               for (ProducerState producer : state.activeProducers()) {
-                if (producer.currentTransactionStartOffset().isPresent()
-                    && isMatch.test(partition.partition(), producer)) {
-                  offsets.put(
-                      partition.partition(), producer.currentTransactionStartOffset().getAsLong());
-                }
+                producer
+                    .currentTransactionStartOffset()
+                    .ifPresent(
+                        offset ->
+                            offsets.put(partition.partition(), producer.producerId(), offset));
               }
             });
     return offsets;

@@ -210,11 +210,19 @@ public final class KafkaCommitter implements SinkCommitter {
     recordCopier.accept(
         new StagedRecords(context, table, partitionCount, marker.digest()), records);
     KafkaIntent intent = current.addProducer(records.flushRecords(table));
+    current.prepareCommit(intent);
+    // A deposed leader reports committed records as lost. The offsets of the new records show that.
+    if (intents.getHighestSequenceNumberWithRecords() >= commit.sequenceNumber()
+        && !progress.equals(resolveProgress(current, commit, intents, storedMarker, intent))) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "%s: a broker reported a stale outcome of commit %d"
+              .formatted(table, commit.sequenceNumber()));
+    }
     if (!commit.isStream() && commit.sequenceNumber() > 1) {
       // The absence of the copy makes other sessions look for a hanging marker of this owner.
       current.getFiles().locateMarkerCopy(commit).deleteMarker();
     }
-    current.recordHiddenOffsets(intent);
     // The marker follows the intent, so that the records of every hanging marker can be found.
     intents.writeIntent(marker, intent);
     commit.writeTracker().beginWrite();
@@ -348,12 +356,21 @@ public final class KafkaCommitter implements SinkCommitter {
       SinkCommit commit,
       CommitIntents intents,
       Optional<CommitMarker> marker) {
+    return resolveProgress(current, commit, intents, marker, KafkaIntent.getDefaultInstance());
+  }
+
+  private Progress resolveProgress(
+      TopicSession current,
+      SinkCommit commit,
+      CommitIntents intents,
+      Optional<CommitMarker> marker,
+      KafkaIntent openIntent) {
     return new CommitResolver(
             commit,
             getMarkerGroup(commit),
             intents,
             current.getFiles(),
-            new RecordProbe(table, getAdmin()),
+            new RecordProbe(table, getAdmin(), openIntent),
             lastAppliedCommit)
         .resolveProgress(marker);
   }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TransactionDescription;
@@ -106,22 +105,12 @@ final class TopicSession implements AutoCloseable {
   }
 
   /**
-   * A transaction that can hide the records of {@code intent} is open by the time that they are
-   * sent.
+   * Throws if the open transaction includes earlier records than those of {@code intent}, and
+   * stores the offsets that other transactions can hide. Those are open by the time that the
+   * records are sent.
    */
-  void recordHiddenOffsets(KafkaIntent intent) {
-    if (intent.getFirstRecordsCount() == 0) {
-      return;
-    }
-    Map<Integer, Long> openOffsets =
-        transactions
-            .findOpenParts(id -> id != intent.getProducerId(), List.of())
-            .getFirstOffsetsMap();
-    List<TopicPartition> partitions =
-        intent.getFirstRecordsList().stream()
-            .filter(record -> openOffsets.containsKey(record.getPartition()))
-            .map(record -> new TopicPartition(table.getTopic(), record.getPartition()))
-            .toList();
+  void prepareCommit(KafkaIntent intent) {
+    List<TopicPartition> partitions = transactions.checkStartOffsets(intent);
     if (!partitions.isEmpty()) {
       HiddenCommits.locateFile(getFiles().context(), table.getTopic(), getFiles().topicId())
           .addEndOffsets(

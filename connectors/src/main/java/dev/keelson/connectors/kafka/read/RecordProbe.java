@@ -21,8 +21,13 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out what has become of transactional records that a broker has acknowledged. */
-public record RecordProbe(KafkaTable table, Admin admin) {
+/**
+ * Finds out what has become of transactional records that a broker has acknowledged.
+ *
+ * @param openIntent the records of the caller's open transaction, if any. Unlike a high watermark,
+ *     their offsets cannot be stale, so they count as the ends of their partitions.
+ */
+public record RecordProbe(KafkaTable table, Admin admin, KafkaIntent openIntent) {
   /** What a partition shows at the offset of a record. */
   public enum RecordState {
     COMMITTED,
@@ -54,6 +59,10 @@ public record RecordProbe(KafkaTable table, Admin admin) {
         OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
     Map<TopicPartition, Long> endOffsets =
         OffsetSelector.selectHighWatermark().resolveOffsets(table, admin, partitions);
+    for (KafkaRecordIdentity record : openIntent.getFirstRecordsList()) {
+      endOffsets.put(
+          new TopicPartition(table.getTopic(), record.getPartition()), record.getOffset());
+    }
     Map<Integer, RecordState> states = new HashMap<>();
     Map<Integer, KafkaRecordIdentity> unreadRecords = new TreeMap<>();
     for (KafkaRecordIdentity record : intent.getFirstRecordsList()) {
