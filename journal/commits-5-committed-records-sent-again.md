@@ -1,11 +1,22 @@
-# Committed Kafka records that were reported as hanging were sent again
+# Stale Kafka brokers caused duplicate records
 
 Found by a model's run of a fault load on three replicated brokers, on an overloaded machine. After 20 faults, a topic had 150
-unexpected records. The run kept no logs, so the cause below comes from reading the code, and is not confirmed for that run.
+unexpected records. That run kept no logs. A model's review of every path that resends records found four causes, and a test on
+real brokers reproduces each. The first needs only a leader change and a lagging follower, so it is the probable cause of that run.
 
-**Cause.** A stored report of a hanging transaction overruled the records themselves. A replica that lacks the transaction marker,
-such as a deposed leader, can produce such a report for a committed transaction.
+| Cause | Fix | Test in `KafkaCommitFaultTest` |
+|---|---|---|
+| The admin client sends `DescribeProducers` to its cached leader, which also answers as a follower. Without the commit marker, it showed a committed transaction as hanging, and that report overruled the records. | A `ListOffsets` request, which followers refuse, updates the cache first. A record that a `read_committed` fetch returns counts as committed. | `ignoresAFormerLeaderThatLacksTheCommitMarker`, `doesNotResendCommittedRecordsThatAStaleReplicaReportedAsHanging` |
+| A stale response hid hanging records that had no intent, and the next commit marker committed them. | Before its commit, a transaction must start at its own first record in each partition. | `doesNotCommitHangingRecordsThatItsSessionHasMissed` |
+| A deposed broker's high watermark and marker showed committed records as lost. | Before a resend commits, the earlier attempts are read again, with the new records' offsets as the partitions' ends. | `doesNotResendRecordsAboveAStaleHighWatermark` |
+| A deposed group coordinator showed a replaced publisher its old token and marker. | A marker that precedes the records of a later intent is not used. | `doesNotResendACommitThatPrecedesTheHighestIntent` |
 
-**Fix.** A record that a `read_committed` fetch returns counts as committed, whatever the report says.
+Only the first test has a real lagging replica. The others inject the stale report, response or marker.
 
-**Test.** `KafkaCommitFaultTest.doesNotResendCommittedRecordsThatAStaleReplicaReportedAsHanging`, which writes the report itself.
+**Cost.** Two more `ListOffsets` requests per commit; the latency was not measured.
+
+**Runs.** With only the rule that committed records overrule a report, two runs of 17 faults each, one with the original seed,
+had no violation and no hanging records. They neither confirm nor refute the cause.
+
+**Limits, from reading the code.** A deposed leader's high watermark can still fail a job with a false report of a truncated topic.
+A false hanging report of such a leader still counts if retention or compaction removes the record before the next attempt reads it.

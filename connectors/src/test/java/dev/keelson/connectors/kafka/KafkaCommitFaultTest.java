@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.keelson.columnar.DataType;
@@ -33,6 +34,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +48,7 @@ import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -55,6 +59,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
@@ -97,6 +102,7 @@ class KafkaCommitFaultTest {
         controller.quorum.voters=1@127.0.0.1:%d
         broker.heartbeat.interval.ms=200
         log.cleaner.backoff.ms=100
+        replica.lag.time.max.ms=3000
         """
             .formatted(controllerPort);
     proxy = new RequestProxy();
@@ -264,6 +270,21 @@ class KafkaCommitFaultTest {
   }
 
   @Test
+  void usesAllPartitionsBesideAKeyThatLibrdkafkaHasAssigned() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(12))).all().get();
+    waitForLeaderCount(12);
+    int partitionIndex = (int) (Hashing.crc32().hashString("test0", UTF_8).padToLong() % 12);
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, partitionIndex, "test0", "-1")).get();
+    }
+
+    publishCommit(stageCommit(1, false, 0));
+
+    assertThat(readRecords().stream().map(ConsumerRecord::partition).distinct()).hasSize(12);
+  }
+
+  @Test
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
     TableDefinition boundedTable =
         table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();
@@ -330,9 +351,10 @@ class KafkaCommitFaultTest {
     injectBeforeCommit(() -> true);
     try (SinkCommitter committer = createCommitter()) {
       committer.publishCommit(stageCommit(1, true, 0));
+      moveLeaderToFirstBroker();
       injectBeforeCommit(
           () -> {
-            restartSecondBrokerAsLaggingFollower(replicationLatch);
+            blockReplication(replicationLatch);
             return true;
           });
 
@@ -629,14 +651,21 @@ class KafkaCommitFaultTest {
     return new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
   }
 
-  private void restartSecondBrokerAsLaggingFollower(CountDownLatch replicationLatch)
-      throws Exception {
-    second.stop();
+  private void moveLeaderToFirstBroker() throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    admin
+        .alterPartitionReassignments(
+            Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(1, 2)))))
+        .all()
+        .get();
     while (admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
-        .anyMatch(description -> description.partitions().getFirst().isr().size() > 1)) {
-      Thread.sleep(10);
+        .anyMatch(description -> description.partitions().getFirst().leader().id() != 1)) {
+      admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions().get();
     }
-    second.kill();
+  }
+
+  private static void blockReplication(CountDownLatch replicationLatch)
+      throws InterruptedException {
     CountDownLatch fetchLatch = new CountDownLatch(1);
     proxy.injectFault(
         ApiKeys.FETCH,
@@ -645,7 +674,6 @@ class KafkaCommitFaultTest {
           replicationLatch.await();
           return true;
         });
-    second.restart();
     fetchLatch.await();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.publish;
 
+import com.google.common.hash.Hashing;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,23 +52,28 @@ record KeyPartitionCount(KafkaTable table, Admin admin, TopicFiles files, String
 
   /**
    * Returns the highest count that explains the partitions of the first keys, or else the current
-   * one.
+   * one. A few keys of librdkafka, whose default hash is CRC32, can match a lower count by chance.
    */
   private int inferCount(List<TopicPartition> partitions) {
     TreeSet<Integer> counts =
         IntStream.rangeClosed(1, partitions.size())
             .boxed()
             .collect(Collectors.toCollection(TreeSet::new));
+    AtomicBoolean matchesCrc32 = new AtomicBoolean(true);
     readFirstRecords(
         partitions,
         record -> {
           if (record.key() != null) {
+            if (Hashing.crc32().hashBytes(record.key()).padToLong() % partitions.size()
+                != record.partition()) {
+              matchesCrc32.set(false);
+            }
             counts.removeIf(
                 count ->
                     BuiltInPartitioner.partitionForKey(record.key(), count) != record.partition());
           }
         });
-    return counts.isEmpty() ? partitions.size() : counts.last();
+    return counts.isEmpty() || matchesCrc32.get() ? partitions.size() : counts.last();
   }
 
   private void readFirstRecords(
