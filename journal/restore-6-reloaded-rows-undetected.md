@@ -11,7 +11,7 @@ that changes the sample. A full checksum would forbid all outside changes; the s
 
 Consumers may delete and update appended rows, so their absence proves nothing. An append stores the hashes of 32 of its rows and of
 the table's first 32 rows. The table counts as restored if all rows are rewritten, the former are gone, and one of the latter is
-back unchanged, which neither a deletion nor an update does.
+back unchanged. An update can do that too, so this check also needs a `TRUNCATE` or other DDL; see delivery-1.
 
 **Still open.** That misses a dump that has rows equal to the sampled ones, or none of the first rows, and it cannot sample a view
 or rows that a trigger changes. An exact check has to count all rows, and so would forbid consumers to delete any.

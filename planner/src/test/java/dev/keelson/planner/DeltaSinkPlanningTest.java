@@ -258,6 +258,20 @@ class DeltaSinkPlanningTest {
   }
 
   @Test
+  void recordsOmittedColumnsOfATableWithAKey() {
+    String script =
+        "CREATE TABLE t (id BIGINT, email VARCHAR, region VARCHAR, PRIMARY KEY (id, region) NOT ENFORCED)"
+            + OPTIONS;
+
+    assertThat(
+            planSink(script + "INSERT OVERWRITE t (id, region) VALUES (1, 'a')")
+                .getDefaultedColumnsList())
+        .containsExactly(1);
+    assertThat(planSink(script + "INSERT INTO t (id) VALUES (1)").getPartlyOmittedColumnsList())
+        .containsExactly(2);
+  }
+
+  @Test
   void recordsColumnsThatUpsertOmits() {
     String script =
         "CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, email VARCHAR, region VARCHAR)"

@@ -63,7 +63,9 @@ public final class JdbcConnector implements Connector {
             hasNullableKey,
             sink.getMode(),
             sink.getReadSet(),
-            keyIndexes.isEmpty() ? sink.getDefaultedColumnsList() : sink.getOmittedColumnsList(),
+            sink.getOmittedColumnsCount() == 0
+                ? sink.getDefaultedColumnsList()
+                : sink.getOmittedColumnsList(),
             sink.getPartlyOmittedColumnsList(),
             options.lastAppliedCommit));
   }

@@ -4,6 +4,7 @@ import static dev.keelson.connectors.TestTables.TOKEN;
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.DataType;
@@ -25,6 +26,7 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRow;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.publish.WriteTracker;
@@ -44,6 +46,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -459,6 +462,96 @@ class PostgresCommitTest {
     execute("CREATE TABLE current_rows AS TABLE target;" + change);
 
     assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, isAccepted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", RESTORE_MARKERS})
+  void appendsContinueAfterRepeatedUpdatesOfAllRows(String markerRestore) throws SQLException {
+    for (int sequenceNumber = 1; sequenceNumber <= 2; sequenceNumber++) {
+      publish(
+          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber));
+      execute("UPDATE target SET name = 'billed'");
+    }
+    if (!markerRestore.isEmpty()) {
+      execute(markerRestore);
+      execute(
+          "CREATE TABLE current_rows AS TABLE target; TRUNCATE target; INSERT INTO target TABLE current_rows");
+    }
+
+    GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 3, 3);
+    assertThatCode(() -> member.committer().verifySubmission(member.commit()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void upsertsContinueAfterRetractingTheFirstRowsBesideAnotherWriter() throws SQLException {
+    TableDefinition table = defineTable("target").toBuilder().addPrimaryKey("id").build();
+    publish(stageUpserts(defineTable("target"), 1, LongStream.range(0, 100).toArray()));
+    try (Connection connection = postgres.getServer().openConnection()) {
+      connection.setAutoCommit(false);
+      new SqlSession(connection).execute("LOCK target IN ROW EXCLUSIVE MODE");
+      publish(
+          stageRows(
+              table,
+              Mode.UPSERT,
+              2,
+              LongStream.range(0, 50).mapToObj(id -> createRow(id, null, true)).toList()));
+      connection.commit();
+    }
+    execute("UPDATE target SET name = name");
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, true);
+  }
+
+  @Test
+  void failsAtTheFirstRejectedRowIfTheHandlerAllowsNone() throws SQLException {
+    execute("CREATE TABLE target (id bigint CHECK (id < 0), name text)");
+    GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1);
+    RejectedRowHandler handler =
+        new RejectedRowHandler() {
+          @Override
+          public boolean allowsRejectedRows() {
+            return false;
+          }
+
+          @Override
+          public void recordRejectedRows(List<RejectedRow> rows) {}
+        };
+
+    assertFailure(
+        ErrorCode.ROW_REJECTED,
+        () -> member.committer().publishAcceptedRows(member.commit(), handler),
+        "check");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE DOMAIN label AS text DEFAULT 'open'; CREATE TABLE target (id bigint, name label)|true",
+        "CREATE TABLE base (id bigint, name text DEFAULT 'open'); CREATE VIEW target AS TABLE base|true",
+        "CREATE TABLE base (id bigint, state text DEFAULT 'open'); CREATE VIEW target (id, name) AS TABLE base|true",
+        "CREATE TABLE base (id bigint DEFAULT 1, name text); CREATE VIEW target AS TABLE base|false",
+        "CREATE TABLE base (id bigint DEFAULT 1, state text); CREATE VIEW target (id, name) AS TABLE base|false",
+        "CREATE TABLE target (id bigint DEFAULT 1, name text)|false"
+      })
+  void refusesAPartlyOmittedColumnOnlyIfItHasADefault(String schema, boolean hasDefault)
+      throws SQLException {
+    execute(schema);
+    SinkDefinition sink =
+        SinkDefinition.newBuilder()
+            .setTable(defineTable("target"))
+            .addPartlyOmittedColumns(1)
+            .build();
+    SinkCommit commit = new SinkCommit("job", 1, false, List.of());
+
+    try (SinkCommitter committer = tables.createSink(sink).createCommitter(TOKEN)) {
+      if (hasDefault) {
+        assertFailure(ErrorCode.UNSUPPORTED, () -> committer.verifySubmission(commit), "DEFAULT");
+      } else {
+        assertThatCode(() -> committer.verifySubmission(commit)).doesNotThrowAnyException();
+      }
+    }
   }
 
   static Stream<Arguments> listTypeChanges() {

@@ -282,6 +282,7 @@ final class CommitManager {
       record.getJobEndBuilder().setSummaryJson(streamJobs.getSummary(record.getJobId()).encode());
     }
     // Not in sequence with the job's checkpoints, whose decision may be waiting for storage.
-    executor.executeConcurrently(record.getJobId(), () -> context.log().appendRecord(record));
+    // A publication's progress has no effect if it follows the job's end.
+    executor.appendSequentially(record);
   }
 }

@@ -6,6 +6,7 @@ import dev.keelson.master.state.DecisionLog;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.LogRecord;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ final class JobExecutor {
 
   private final DecisionLog log;
   private final Map<String, CompletableFuture<Void>> lastTaskByJobId = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> lastAppendByJobId = new ConcurrentHashMap<>();
   private final Executor threads;
   private final LeaderEnvironment.StepPlanner planner;
   private volatile boolean isStopped;
@@ -42,14 +44,26 @@ final class JobExecutor {
    * Runs {@code task} after the job's earlier sequential tasks, which keeps its records in order.
    */
   void executeSequentially(String jobId, JobTask task) {
+    executeAfterLastTask(lastTaskByJobId, jobId, task);
+  }
+
+  /**
+   * Appends a job's records in the order of the calls, without waiting for its sequential tasks.
+   */
+  void appendSequentially(LogRecord.Builder record) {
+    executeAfterLastTask(lastAppendByJobId, record.getJobId(), () -> log.appendRecord(record));
+  }
+
+  private void executeAfterLastTask(
+      Map<String, CompletableFuture<Void>> lastTasks, String jobId, JobTask task) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    CompletableFuture<Void> previous = lastTaskByJobId.put(jobId, completion);
+    CompletableFuture<Void> previous = lastTasks.put(jobId, completion);
     var _ =
         (previous != null ? previous : CompletableFuture.completedFuture(null))
             .thenRunAsync(
                 () -> {
                   runTask(jobId, task);
-                  var _ = lastTaskByJobId.remove(jobId, completion);
+                  var _ = lastTasks.remove(jobId, completion);
                   completion.complete(null);
                 },
                 threads);

@@ -133,7 +133,7 @@ final class StreamAdmission {
     }
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
     if (resumed.getUnpublishedCommitsCount() > 0) {
-      checkSinkColumns(resumed, submission);
+      checkSinkColumns(resumed, submission, predecessor.isScriptUnchanged());
     }
     for (Commit commit : resumed.getUnpublishedCommitsList()) {
       submission.addUnpublishedCommits(
@@ -154,13 +154,23 @@ final class StreamAdmission {
   }
 
   /** The new job's committers read the rows that the resumed job has staged. */
-  private static void checkSinkColumns(JobRecord resumed, Submission.Builder submission) {
+  private static void checkSinkColumns(
+      JobRecord resumed, Submission.Builder submission, boolean isScriptUnchanged) {
     for (int sinkIndex = 0; sinkIndex < resumed.getSubmission().getSinksCount(); sinkIndex++) {
       SinkDefinition sink = submission.getSinks(sinkIndex);
       if (!removeOptions(sink).equals(removeOptions(resumed.getSubmission().getSinks(sinkIndex)))) {
         throw new RequestRefusedException(
             Reason.INVALID_REQUEST,
             "Job %s has unpublished rows for table %s; resume it with that table's columns and keys unchanged, and change them afterwards"
+                .formatted(resumed.getJobId(), sink.getTable().getName()));
+      }
+      // Earlier releases did not record the omitted columns of the same script.
+      if (!isScriptUnchanged
+          && !ResumeCompatibility.hasSameOmittedColumns(
+              sink, resumed.getSubmission().getSinks(sinkIndex))) {
+        throw new RequestRefusedException(
+            Reason.INVALID_REQUEST,
+            "Job %s has unpublished rows for table %s; resume it with the same INSERT column list, or with all columns if an earlier release ran it, and change the list afterwards"
                 .formatted(resumed.getJobId(), sink.getTable().getName()));
       }
     }

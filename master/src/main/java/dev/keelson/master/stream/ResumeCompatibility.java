@@ -5,6 +5,7 @@ import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
@@ -60,6 +61,13 @@ public final class ResumeCompatibility {
         && oldTable.getName().equals(submission.getSinks(sinkIndex).getTable().getName())
         && sinkIndex < predecessor.checkpoint().getSinksCount()
         && predecessor.checkpoint().getSinks(sinkIndex).getSequenceNumber() > unpublishedCount;
+  }
+
+  /** A staged row does not show which columns its INSERT statement has omitted. */
+  public static boolean hasSameOmittedColumns(SinkDefinition sink, SinkDefinition previous) {
+    return sink.getOmittedColumnsList().equals(previous.getOmittedColumnsList())
+        && (!sink.getTable().getOptionsOrDefault("connector", "").equals("jdbc")
+            || sink.getDefaultedColumnsList().equals(previous.getDefaultedColumnsList()));
   }
 
   static boolean isCompatible(StreamPlan plan, Predecessor predecessor) {

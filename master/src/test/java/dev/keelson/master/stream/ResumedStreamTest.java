@@ -645,6 +645,20 @@ final class ResumedStreamTest {
         "{\"k\":%d,\"rate\":1}".formatted(key));
   }
 
+  @ParameterizedTest
+  @CsvSource({"jdbc, 1, true", "jdbc, 2, false", "kafka, 2, true"})
+  void comparesOmittedColumnsOfSinksWithDefaults(
+      String connector, int columnIndex, boolean isSame) {
+    SinkDefinition.Builder sink = SinkDefinition.newBuilder().addDefaultedColumns(1);
+    sink.getTableBuilder().putOptions("connector", connector);
+    SinkDefinition previous = sink.build();
+
+    assertThat(
+            ResumeCompatibility.hasSameOmittedColumns(
+                sink.setDefaultedColumns(0, columnIndex).build(), previous))
+        .isEqualTo(isSame);
+  }
+
   private static String computeScanDigest(StreamPlan plan) {
     StateDescription.Scan scan = StateDescriber.describePlan(plan).getScans(0);
     return BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex());

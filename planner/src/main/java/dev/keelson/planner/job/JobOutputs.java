@@ -104,9 +104,19 @@ final class JobOutputs {
     SinkDefinition definition =
         declaration.toBuilder()
             .addAllDefaultedColumns(
-                table.getPrimaryKeyCount() == 0
+                table.getPrimaryKeyCount() == 0 || mode != Mode.APPEND
                     ? listUnnamedColumns(table, allNames, columnNames)
                     : List.of())
+            .addAllPartlyOmittedColumns(
+                table.getPrimaryKeyList().stream()
+                    .filter(
+                        key ->
+                            !columnNames.isEmpty()
+                                && columnNames.stream()
+                                    .map(Token::value)
+                                    .noneMatch(key::equalsIgnoreCase))
+                    .map(key -> findColumn(name, allNames, key))
+                    .toList())
             .setTable(
                 name.reportErrors(() -> declaredSink.resolveColumnNames(declaration.getTable())))
             .build();
@@ -153,7 +163,8 @@ final class JobOutputs {
     Set<Integer> indexes = new TreeSet<>(statement.getDefaultedColumnsList());
     sink.clearDefaultedColumns()
         .addAllDefaultedColumns(Sets.intersection(earlierIndexes, indexes))
-        .addAllPartlyOmittedColumns(Sets.symmetricDifference(earlierIndexes, indexes));
+        .addAllPartlyOmittedColumns(Sets.symmetricDifference(earlierIndexes, indexes))
+        .addAllPartlyOmittedColumns(statement.getPartlyOmittedColumnsList());
   }
 
   /** Returns the indexes of the non-key columns that the column list of an upsert omits. */

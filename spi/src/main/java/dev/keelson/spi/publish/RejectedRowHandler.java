@@ -12,4 +12,11 @@ public interface RejectedRowHandler {
    * for a commit that the table holds already.
    */
   void recordRejectedRows(List<RejectedRow> rows);
+
+  /**
+   * If false, {@link #recordRejectedRows} throws for any row, so a committer may fail at the first.
+   */
+  default boolean allowsRejectedRows() {
+    return true;
+  }
 }

@@ -256,11 +256,19 @@ final class Publisher implements AutoCloseable {
     // supersedes.
     RejectedRowHandler handler = rejectedRowStore.createHandler(request, writes.getSinkIndex());
     return Optional.of(
-        rows -> {
-          if (!omitsRows && !rows.isEmpty()) {
-            throw new KeelsonException(ErrorCode.ROW_REJECTED, rows.getFirst().reason());
+        new RejectedRowHandler() {
+          @Override
+          public boolean allowsRejectedRows() {
+            return omitsRows;
           }
-          handler.recordRejectedRows(rows);
+
+          @Override
+          public void recordRejectedRows(List<RejectedRow> rows) {
+            if (!omitsRows && !rows.isEmpty()) {
+              throw new KeelsonException(ErrorCode.ROW_REJECTED, rows.getFirst().reason());
+            }
+            handler.recordRejectedRows(rows);
+          }
         });
   }
 

@@ -95,9 +95,13 @@ final class DeletionDetector {
     }
     // The job itself may have retracted all earlier keys.
     if (nextBaseline.isPresent() && target.hasRows(createCondition(nextBaseline.get()))) {
+      // It may also have retracted all selected keys, and an UPDATE renews the xmin of the others.
+      Set<Long> keyHashes = new HashSet<>(nextBaseline.get().keyHashes());
+      keyHashes.addAll(
+          sampler.listKeyHashes(new KeyFilter(createCondition(nextBaseline.get()), List.of())));
       commits.writeEntry(
           Kind.BASELINE,
-          RowSample.formatNumbers(nextBaseline.get().keyHashes()),
+          RowSample.formatNumbers(keyHashes),
           nextBaseline.get().transactionId(),
           0,
           false);

@@ -69,7 +69,7 @@ final class RowSampler {
     if (statements.isUpsert()) {
       return !compareChecksums(sample).entriesDiffering().isEmpty();
     }
-    // A consumer may delete and update rows, but only a reload writes an earlier row unchanged.
+    // A consumer may truncate the table, but only a reload brings an earlier row back.
     return !target.hasRows(createHashCondition(sample.rowHashes()))
         && target.hasRows(createCondition(createWholeRowHash(), sample.earlierRowHashes()));
   }

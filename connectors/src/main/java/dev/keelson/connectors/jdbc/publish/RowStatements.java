@@ -12,6 +12,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
@@ -27,6 +28,23 @@ import java.util.stream.Stream;
 
 /** Inserts, upserts and deletes batches of rows. Rows travel as one text array per column. */
 final class RowStatements {
+  /**
+   * A DEFAULT can belong to the column, to its domain or to a view's base table. A column that a
+   * view renames is compared with every base column whose name the view lacks.
+   */
+  private static final String HAS_DEFAULT =
+      TableName.WITH_RELATED_TABLES
+          + """
+          , attributes AS (
+            SELECT attname, attrelid = CAST(? AS regclass) AS is_target, relkind = 'v' AS is_view,
+              attname = (parse_ident(?))[1] AS has_name, atthasdef OR attidentity <> '' OR typdefault IS NOT NULL AS has_default
+            FROM related JOIN pg_class c USING (oid) JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
+            WHERE attnum > 0)
+          SELECT EXISTS (SELECT FROM attributes WHERE has_default AND (has_name
+            OR (attname NOT IN (SELECT attname FROM attributes WHERE is_target)
+              AND NOT EXISTS (SELECT FROM attributes WHERE has_name AND NOT is_view))))
+          """;
+
   private final SqlSession session;
   private final PostgresSinkDefinition sink;
   private final String qualifiedName;
@@ -76,14 +94,16 @@ final class RowStatements {
   void checkDefaults() throws SQLException {
     for (TargetColumn column : columns) {
       if (sink.partlyOmittedIndexes().contains(column.index())
-          && session.queryBoolean(
-              "SELECT atthasdef FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attname = (parse_ident(?))[1]",
-              qualifiedName,
-              column.name())) {
+          && session.queryBoolean(HAS_DEFAULT, qualifiedName, qualifiedName, column.name())) {
         throw new KeelsonException(
             ErrorCode.UNSUPPORTED,
-            "Column %s of %s has a DEFAULT, and only some INSERT statements omit it; name it in all of them or in none"
-                .formatted(column.name(), sink.getTableIdentity()));
+            "Column %s of %s has a DEFAULT, %s"
+                .formatted(
+                    column.name(),
+                    sink.getTableIdentity(),
+                    keys.contains(column)
+                        ? "which cannot supply a primary key; name it in the INSERT statement"
+                        : "and only some INSERT statements omit it; name it in all of them or in none"));
       }
     }
   }

@@ -112,6 +112,15 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     if (!target.isRewrittenAfter(entry.transactionId())) {
       return false;
     }
+    // A consumer's UPDATE also rewrites appended rows, and a complete restore preserves its result.
+    if (sampler.getEntryKind() == Kind.APPEND
+        && (!target.isAlteredAfter(entry.transactionId())
+            || !commits
+                .findEntry(Kind.ORIGIN, "")
+                .map(Entry::digest)
+                .equals(Optional.of(commits.readOrigin())))) {
+      return false;
+    }
     Optional<Entry> sample = commits.findEntry(sampler.getEntryKind(), "");
     return sample.isPresent() && sampler.contradictsSample(RowSample.parseEntry(sample.get()));
   }

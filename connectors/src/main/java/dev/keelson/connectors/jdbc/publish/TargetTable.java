@@ -141,6 +141,15 @@ record TargetTable(SqlSession session, TableName name) {
             .isEmpty();
   }
 
+  /** Returns whether a later transaction has truncated or altered the table or a partition. */
+  boolean isAlteredAfter(String transactionId) throws SQLException {
+    return session.queryBoolean(
+        TableName.WITH_RELATED_TABLES
+            + "SELECT EXISTS (SELECT FROM pg_class WHERE oid IN (TABLE related) AND age(xmin) < age(CAST(? AS xid)))",
+        getQualifiedName(),
+        transactionId);
+  }
+
   private boolean testCatalog(String condition) throws SQLException {
     return session.queryBoolean(
         "SELECT EXISTS (SELECT FROM pg_class c WHERE oid = to_regclass(?) AND (%s))"

@@ -12,6 +12,7 @@ import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.formats.json.JsonEncoder;
+import dev.keelson.spi.publish.RejectedRowHandler;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
@@ -264,7 +265,11 @@ final class TransactionRows {
   }
 
   private void rejectRow(Rejection rejection) {
-    if (rejection.table.findRejectedRowHandler().isEmpty()) {
+    if (rejection
+        .table
+        .findRejectedRowHandler()
+        .filter(RejectedRowHandler::allowsRejectedRows)
+        .isEmpty()) {
       throw rejection.error;
     }
     ByteWriter json = new ByteWriter(0);
