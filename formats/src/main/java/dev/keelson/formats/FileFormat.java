@@ -6,6 +6,7 @@ import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Reads and writes the files of a table. Implementations are thread-safe. */
 public interface FileFormat {
@@ -21,10 +22,12 @@ public interface FileFormat {
   }
 
   /**
-   * Throws if {@code sampledFiles} together show that the declared columns do not describe the
-   * table's records.
+   * Throws if sampled files together show that the declared columns do not describe the table's
+   * records.
+   *
+   * @param sampler returns at most the given number of the table's files
    */
-  default void validateDeclaration(List<ObjectMetadata> sampledFiles) {}
+  default void validateDeclaration(IntFunction<List<ObjectMetadata>> sampler) {}
 
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);

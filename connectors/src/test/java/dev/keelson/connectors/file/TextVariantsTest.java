@@ -16,6 +16,7 @@ import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import io.airlift.compress.v3.bzip2.BZip2HadoopStreams;
@@ -387,6 +388,75 @@ class TextVariantsTest {
         () -> readText("1.csv", text, List.of(), HEADER),
         "needs a column list");
     assertThat(readText("2.csv", "id,depot\n1,HH\n", List.of(), HEADER)).isEqualTo("[[1, HH]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ",Sales,,Cost\ndepot,2026,2027,total\nHH,1,2,3\n",
+        "Sender,,Receiver,\nname,city,company,town\nAnn,Hamburg,Acme,Berlin\n",
+        ",Sales,Cost\ndepot,net,gross\nHH,1,2\n"
+      })
+  void refusesGroupLabelsAsInferredHeader(String text) {
+    assertRefusal("csv.skip-lines", "1.csv", text, List.of(), HEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ",weight\nHH,NA\nB,2\n",
+        ",rate\nHH,1e-05\nB,0.5\n",
+        ",city,postcode\nHH,London,SW1A 1AA\nB,Berlin,10115\n"
+      })
+  void infersHeaderWithUnnamedTextIndex(String text) {
+    assertThat(readText("1.csv", text, List.of(), HEADER)).startsWith("[[HH,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-01T10:00:00Z", "a@example.org"})
+  void readsRowWithColumnNameBesideTimestampOrAddress(String value) {
+    String text = "depot,location,detail\nHH,DEPOT,%s\n".formatted(value);
+    assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH]]");
+  }
+
+  @Test
+  void omitsUnnamedFieldOfNullLiterals() {
+    assertThat(
+            readText(
+                "1.csv",
+                "a,b,\n1,2,NULL\n",
+                List.of(),
+                "csv.header",
+                "true",
+                "csv.null-literal",
+                "NULL"))
+        .isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void readsJsonColumnAfterFirstMebibyteOfNestedNames() {
+    String text = "{'items':[" + "{'id':1},".repeat(200_000) + "{}],'id':5}\n";
+    assertThat(readText("1.json", text, List.of(ID, DEPOT))).isEqualTo("[[5, null]]");
+  }
+
+  @Test
+  void readsJsonColumnOfFileOutsideFirstSample() throws IOException {
+    for (int index = 100; index < 200; index++) {
+      Files.writeString(directory.resolve(index + ".json"), "{\"op\":1,\"changed\":[\"id\"]}\n");
+    }
+    assertThat(readText("101.json", "{'id':5}", List.of(ID, DEPOT))).contains("[5, null]");
+  }
+
+  @Test
+  void plansJsonScanAfterSampledFileHasGrown() throws IOException {
+    Path file = Files.writeString(directory.resolve("1.json"), "{\"id\":1}\n");
+    TableSource.Bounded source =
+        (TableSource.Bounded)
+            new TestTables(directory)
+                .createSource(TestTables.defineFiles(List.of(ID), directory, "json"));
+    assertThat(source.listSplits(new int[] {0}, List.of())).hasSize(1);
+    Files.writeString(file, "{\"id\":2}\n", StandardOpenOption.APPEND);
+    assertThat(source.listSplits(new int[] {0}, List.of())).hasSize(1);
   }
 
   @Test

@@ -168,12 +168,14 @@ record PreambleReader(
   List<Integer> listPaddingFields(ObjectMetadata file, CsvPreamble preamble) {
     List<String> names = preamble.fieldNames();
     List<List<String>> records = names.contains("") ? readNextRecords(file, preamble) : List.of();
+    List<String> nullTexts = List.of("", dialect.nullLiteral().toStringUtf8());
     return IntStream.range(0, names.size())
         .filter(
             index ->
                 names.get(index).isEmpty()
                     && records.stream()
-                        .allMatch(texts -> index >= texts.size() || texts.get(index).isEmpty()))
+                        .allMatch(
+                            texts -> index >= texts.size() || nullTexts.contains(texts.get(index))))
         .boxed()
         .toList();
   }

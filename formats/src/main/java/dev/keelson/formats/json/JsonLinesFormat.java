@@ -13,6 +13,7 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.spi.TableOptions;
@@ -22,6 +23,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -33,6 +35,12 @@ public final class JsonLinesFormat implements FileFormat {
 
   private static final int HEAD_BYTES = 1024;
   private static final int MAX_SAMPLED_BYTES = 1 << 20;
+  private static final int MAX_SAMPLED_FILE_COUNT = 32;
+
+  /** Limits the search for a column, in all files together, before a table is refused. */
+  private static final int MAX_SEARCHED_BYTES = 256 << 20;
+
+  private static final int MAX_SEARCHED_FILE_COUNT = 1024;
 
   /**
    * An array, or an object whose first line ends before a member or a value, or whose second line
@@ -90,19 +98,12 @@ public final class JsonLinesFormat implements FileFormat {
   }
 
   @Override
-  public void validateDeclaration(List<ObjectMetadata> sampledFiles) {
+  public void validateDeclaration(IntFunction<List<ObjectMetadata>> sampler) {
     KeelsonException failure = null;
-    for (ObjectMetadata file : sampledFiles) {
+    for (ObjectMetadata file : sampler.apply(MAX_SAMPLED_FILE_COUNT)) {
       EnvelopeDetector detector = new EnvelopeDetector(tableColumns);
-      try (TextInput input = files.openFile(file, 0, 1)) {
-        if (detector.findColumn(input.openRemainingText(), MAX_SAMPLED_BYTES)) {
-          return;
-        }
-      } catch (KeelsonException e) {
-        if (e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
-          throw e;
-        }
-        // Only a query that reads the malformed file fails, and it names the line.
+      if (findColumn(file, detector, MAX_SAMPLED_BYTES)) {
+        return;
       }
       if (failure == null) {
         failure =
@@ -112,8 +113,27 @@ public final class JsonLinesFormat implements FileFormat {
                 .orElse(null);
       }
     }
-    if (failure != null) {
+    if (failure != null && !findColumnInAnyFile(sampler.apply(MAX_SEARCHED_FILE_COUNT))) {
       throw failure;
+    }
+  }
+
+  private boolean findColumnInAnyFile(List<ObjectMetadata> searchedFiles) {
+    int maxBytes = MAX_SEARCHED_BYTES / searchedFiles.size();
+    return ParallelRequests.mapInParallel(
+            searchedFiles, file -> findColumn(file, new EnvelopeDetector(tableColumns), maxBytes))
+        .contains(true);
+  }
+
+  private boolean findColumn(ObjectMetadata file, EnvelopeDetector detector, int maxBytes) {
+    try (TextInput input = files.openFile(file, 0, 1)) {
+      return detector.findColumn(input.openRemainingText(), maxBytes);
+    } catch (KeelsonException e) {
+      if (e.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
+        throw e;
+      }
+      // A malformed, changed, deleted or inaccessible file fails only a query that reads it.
+      return false;
     }
   }
 

@@ -2,15 +2,20 @@ package dev.keelson.connectors.file.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Multiset;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.connectors.file.read.ContentChecksums.Comparison;
 import dev.keelson.connectors.file.read.ContentChecksums.Prefix;
+import dev.keelson.connectors.file.read.FilePositions.TextFingerprint;
 import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUris;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -20,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +88,10 @@ final class CopyDetector {
             || hasSameTime(file, position)
             || (isRenamed && hasSameIdentity(file, position))
             || (copy != null && copy.key.equals(key) && copy.wasOriginalPresent)
-            || (isRenamed && mayBeMoving(position) && getCopyTimeout(name, head, key).isPositive())
+            || (isRenamed
+                && mayBeMoving(position)
+                && getCopyTimeout(name, file, head, key, () -> positions.countTexts(head))
+                    .isPositive())
             || (isRenamed && hasSameStem && position.getOffset() >= FileHead.MAX_LENGTH);
     if (!hasEvidence && !hasSameStem) {
       return false;
@@ -100,9 +109,11 @@ final class CopyDetector {
   Optional<FilePosition> findStartPosition(
       String name, ObjectMetadata file, FileHead head, long listingTimeMillis) {
     List<String> keys = positions.findKeys(head);
+    Supplier<Multiset<TextFingerprint>> texts = Suppliers.memoize(() -> positions.countTexts(head));
     Map<String, Duration> timeoutsByKey = new HashMap<>();
     Function<String, Duration> timeouts =
-        key -> timeoutsByKey.computeIfAbsent(key, _ -> getCopyTimeout(name, head, key));
+        key ->
+            timeoutsByKey.computeIfAbsent(key, _ -> getCopyTimeout(name, file, head, key, texts));
     List<String> candidates =
         Stream.concat(keys.stream(), positions.findLongerKeys(head).stream())
             .filter(
@@ -260,14 +271,24 @@ final class CopyDetector {
   }
 
   /** Returns for how long a file waits as a possible copy of the position {@code key}. */
-  private Duration getCopyTimeout(String name, FileHead head, String key) {
+  private Duration getCopyTimeout(
+      String name,
+      ObjectMetadata file,
+      FileHead head,
+      String key,
+      Supplier<Multiset<TextFingerprint>> texts) {
     FilePosition original = positions.getPosition(key);
     RepeatedTextPolicy policy = directory.repeatedTextPolicy();
-    if (policy == RepeatedTextPolicy.SKIP || !isShortAndUnrelated(name, original)) {
+    if (policy == RepeatedTextPolicy.SKIP
+        || !isShortAndUnrelated(name, original)
+        || hasMetadataOfOriginal(file, original)) {
       return COPY_TIMEOUT;
     }
-    if (isRecurringText(name, head, key)) {
+    if (isRecurringText(name, head, key, texts.get())) {
       return Duration.ZERO;
+    }
+    if (FileNames.hasSameFileName(name, original.getName())) {
+      return COPY_TIMEOUT;
     }
     return policy == RepeatedTextPolicy.READ || FileNames.isSameSeries(name, original.getName())
         ? SHORT_COPY_TIMEOUT
@@ -290,16 +311,13 @@ final class CopyDetector {
    * Returns whether a third file has the text of the position {@code key} too. A move makes only
    * one copy, so a producer repeats that text.
    */
-  private boolean isRecurringText(String name, FileHead head, String key) {
+  private boolean isRecurringText(
+      String name, FileHead head, String key, Multiset<TextFingerprint> texts) {
     FilePosition original = positions.getPosition(key);
     boolean isSingleLine =
         original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset());
-    return positions.hasOtherWithFirstLine(
-            key,
-            other ->
-                isSingleLine
-                    || (other.getOffset() == original.getOffset()
-                        && other.getHeadChecksum() == original.getHeadChecksum()))
+    int positionCount = isSingleLine ? texts.size() : texts.count(new TextFingerprint(original));
+    return (original.hasFirstLineChecksum() && positionCount > 1)
         || copiesByName.entrySet().stream()
             .anyMatch(
                 entry ->
@@ -318,6 +336,23 @@ final class CopyDetector {
 
   private static boolean mayBeMoving(FilePosition position) {
     return !position.hasMissingSinceMillis() || position.getRemainingMoveListingCount() > 0;
+  }
+
+  /**
+   * Returns whether {@code file} is a hard link to the original, or a copy with its modification
+   * time. Two writes within one clock tick share that time too, but it does not precede their
+   * creation.
+   */
+  private static boolean hasMetadataOfOriginal(ObjectMetadata file, FilePosition original) {
+    if (!hasSameTime(file, original)) {
+      return false;
+    }
+    Map<String, Object> times =
+        LocalFiles.readUnixAttributes(file.uri(), "creationTime,lastModifiedTime");
+    return (times.get("creationTime") instanceof FileTime creationTime
+            && times.get("lastModifiedTime") instanceof FileTime modificationTime
+            && modificationTime.compareTo(creationTime) < 0)
+        || hasSameIdentity(file, original);
   }
 
   private static boolean hasSameIdentity(ObjectMetadata file, FilePosition position) {

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.file.read;
 
 import dev.keelson.storage.ObjectUris;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What the relative paths of two monitored files show about their relation. */
@@ -11,6 +12,12 @@ final class FileNames {
   private static final Pattern NUMBER =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{8,}|\\d+");
 
+  /** The value in a directory name such as {@code depot=HH}. */
+  private static final Pattern PARTITION_VALUE = Pattern.compile("=[^/]*/");
+
+  /** A name part that only looks like an extension, such as that of {@code scans.mon.json}. */
+  private static final Pattern LABEL = Pattern.compile("\\.([a-zA-Z]+)\\.(nd)?json");
+
   private FileNames() {}
 
   /** Returns whether {@code name} is {@code originalName} with other or further extensions. */
@@ -19,12 +26,19 @@ final class FileNames {
   }
 
   /**
-   * Returns whether two paths differ only in their numbers, as the successive files of a producer
-   * do.
+   * Returns whether two paths differ only in their numbers and partition values, as the successive
+   * files of a producer do.
    */
   static boolean isSameSeries(String name, String otherName) {
-    return !name.equals(otherName)
-        && NUMBER.matcher(name).replaceAll("0").equals(NUMBER.matcher(otherName).replaceAll("0"));
+    return !name.equals(otherName) && getSeriesName(name).equals(getSeriesName(otherName));
+  }
+
+  private static String getSeriesName(String name) {
+    return NUMBER.matcher(PARTITION_VALUE.matcher(name).replaceAll("=/")).replaceAll("0");
+  }
+
+  static boolean hasSameFileName(String name, String otherName) {
+    return ObjectUris.getFileName(name).equals(ObjectUris.getFileName(otherName));
   }
 
   /**
@@ -32,7 +46,16 @@ final class FileNames {
    * {@code originalName}.
    */
   static boolean isDerivedFrom(String name, String originalName) {
-    return hasSameStem(ObjectUris.getFileName(name), ObjectUris.getFileName(originalName))
+    String fileName = ObjectUris.getFileName(name);
+    String originalFileName = ObjectUris.getFileName(originalName);
+    return hasSameStem(fileName, originalFileName)
+        && !hasDifferentLabel(fileName, originalFileName)
         && !isSameSeries(name, originalName);
+  }
+
+  private static boolean hasDifferentLabel(String fileName, String otherFileName) {
+    Matcher label = LABEL.matcher(fileName);
+    Matcher otherLabel = LABEL.matcher(otherFileName);
+    return label.find() && otherLabel.find() && !label.group(1).equals(otherLabel.group(1));
   }
 }

@@ -2,7 +2,9 @@ package dev.keelson.connectors.file.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.encoding.Messages;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,13 @@ final class FilePositions {
    * own key, that record could overwrite the progress of an owner that has just found the file.
    */
   private static final String MISSING_KEY_PREFIX = "/missing/";
+
+  /** Identifies the text before a position that is within its file's head. */
+  record TextFingerprint(long length, int checksum) {
+    TextFingerprint(FilePosition position) {
+      this(position.getOffset(), position.getHeadChecksum());
+    }
+  }
 
   private final int readerIndex;
   private final int readerCount;
@@ -138,14 +146,11 @@ final class FilePositions {
         .toList();
   }
 
-  /**
-   * Returns whether another position with the first line of {@code key} meets {@code condition}.
-   */
-  boolean hasOtherWithFirstLine(String key, Predicate<FilePosition> condition) {
-    FilePosition position = getPosition(key);
-    return position.hasFirstLineChecksum()
-        && keysByFirstLine.get(position.getFirstLineChecksum()).stream()
-            .anyMatch(otherKey -> !otherKey.equals(key) && condition.test(getPosition(otherKey)));
+  /** Counts the positions with the first line of {@code head} by the text that they have read. */
+  Multiset<TextFingerprint> countTexts(FileHead head) {
+    return keysByFirstLine.get(head.getFirstLineChecksum()).stream()
+        .map(key -> new TextFingerprint(getPosition(key)))
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   /** Skips this version of the file in later listings. */

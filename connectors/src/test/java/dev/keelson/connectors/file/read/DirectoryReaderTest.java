@@ -30,6 +30,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -455,7 +456,10 @@ final class DirectoryReaderTest {
   @ParameterizedTest
   @CsvSource({
     "00009.json,00010.json,2001",
-    "day=2027-01-08/part-0.json,day=2027-01-09/part-0.json,2001",
+    "day=2027-01-08/part-0.json,day=2027-01-09/part-0.json,60001",
+    "day=2027-01-08/part-0.json,day=2027-01-09/part-1.json,2001",
+    "depot=HH/1.json,depot=B/1.json,60001",
+    "scans.mon.json,scans.tue.json,60001",
     "3f2b8c1e-abcd-4e0f-9a7b-5d6c7e8f9a0b.json,7c9e6679-7425-40de-beef-e07fc1f90ae7.json,2001",
     "monday.json,tuesday.json,60001"
   })
@@ -474,6 +478,41 @@ final class DirectoryReaderTest {
     writeAtomically("third.json", "{\"id\":1}\n{\"id\":2}\n");
     waitForScans();
     assertThat(ids).containsExactly(1L, 2L, 1L, 2L, 1L, 2L);
+  }
+
+  @Test
+  void continuesShortFileMovedBetweenNumberedDirectories() throws IOException {
+    writeAtomically("2027-01-08/scans.json", "{\"id\":1}\n{\"id\":2}\n");
+    startReaders(1);
+    writeAtomically("2027-01-09/scans.json", "{\"id\":1}\n{\"id\":2}\n");
+    waitForScans();
+    nowMillis.addAndGet(6000);
+    waitForScans();
+    Files.delete(directory.resolve("2027-01-08/scans.json"));
+    advanceClock();
+    assertThat(ids).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesLinkOrCopyWithTimeOfRecurringText(boolean isLink) throws IOException {
+    writeAtomically("1.json", "{\"id\":1}\n{\"id\":2}\n");
+    writeAtomically("2.json", "{\"id\":1}\n{\"id\":2}\n");
+    Path file = Files.setLastModifiedTime(directory.resolve("2.json"), FileTime.fromMillis(5000));
+    startReaders(1);
+    advanceClock();
+    Path copy = outsideDirectory.resolve("copy");
+    Files.move(
+        isLink
+            ? Files.createLink(copy, file)
+            : Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES),
+        directory.resolve("done-2.json"));
+    waitForScans();
+    nowMillis.addAndGet(6000);
+    waitForScans();
+    Files.delete(file);
+    advanceClock();
+    assertThat(ids).containsExactly(1L, 2L, 1L, 2L);
   }
 
   @Test
