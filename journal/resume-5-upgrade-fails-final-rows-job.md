@@ -1,8 +1,18 @@
-# resume-5: the upgrade fails a running TUMBLE job with 2,000 keys
+# The upgrade stops a job that may hold emitted rows
 
-**Found by** an independent model tester of the fixes to stream state and commits. **Not fixed.** The script is in `system-tests/known-issues/resume/`.
+**Found by.** An independent model tester of the fixes to stream state and commits.
 
-- Class: availability. Regression from 272d3c3b: a documented cost of the fix of stream-1; 272d3c3b duplicated rows instead. Promise: UPG1.
-- Actual: `FAILED INVALID_OPTION` until an operator queries the sink and resumes with `stream.resume.last-final-time`. That procedure gives exactly the expected 62,000 rows.
-- Cause: `execution/stream/FinalizeOperator.discardEmittedRows`.
-- Script: `upgrade_fails_final_rows_job.py`. 3 of 5 runs showed it; the control passed.
+**Symptom.** A running `TUMBLE` job with 2,000 keys failed at the upgrade, until it was resumed with `stream.resume.last-final-time`. Its rows were then exact.
+
+**Cause.** The [repair of lost tombstones](stream-1-final-rows-appended-again.md) cannot decide whether a suspect row was emitted.
+
+**Fix.** None. The job stops because either guess can be silently wrong. These sources of evidence were rejected by reasoning:
+
+| Evidence | Why it does not decide |
+|---|---|
+| The stored watermark | It had not yet taken effect. The applied one was never stored. |
+| The preceding checkpoint | The master's state drops it once it is published. |
+| A newer run whose key range has a time that its entries lack | A dropping merge causes that, but so does a merge after a change of parallelism. Discarding the row would then lose a window. |
+| The sink | Its columns need not include the window, and Kafka may have deleted the records. |
+
+**Test.** `UpgradeTest.continuesKafkaSourceAfterPartlyPublishedCommitAndLostTombstones` expects the stop on checkpoints of both releases, and checks the rows after the resume.

@@ -77,6 +77,11 @@ public final class KafkaServer implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
+  /** Returns the directory of the broker's data, which may be replaced after {@link #kill}. */
+  public Path getDataDirectory() {
+    return process.getDirectory().resolve("data");
+  }
+
   public Admin createAdmin() {
     return Admin.create(Map.of("bootstrap.servers", getBootstrapServers()));
   }

@@ -71,15 +71,19 @@ record UpgradeFixture(Map<String, byte[]> files) {
     files.put(JOB_ID_PREFIX + requestId, jobId.getBytes(UTF_8));
   }
 
-  /** Writes the cluster directory, with free ports in place of those that the release used. */
-  void extractCluster(Path directory) throws IOException {
+  void extractFiles(String prefix, Path directory) throws IOException {
     for (Map.Entry<String, byte[]> file : files.entrySet()) {
-      if (file.getKey().startsWith(CLUSTER_PREFIX)) {
-        Path path = directory.resolve(file.getKey().substring(CLUSTER_PREFIX.length()));
+      if (file.getKey().startsWith(prefix)) {
+        Path path = directory.resolve(file.getKey().substring(prefix.length()));
         Files.createDirectories(requireNonNull(path.getParent()));
         Files.write(path, file.getValue());
       }
     }
+  }
+
+  /** Writes the cluster directory, with free ports in place of those that the release used. */
+  void extractCluster(Path directory) throws IOException {
+    extractFiles(CLUSTER_PREFIX, directory);
     Path definition = directory.resolve("cluster.json");
     Files.writeString(
         definition,

@@ -14,6 +14,9 @@ import dev.keelson.systemtests.harness.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,12 +38,14 @@ final class UpgradeFixtureGenerator {
 
   @Test
   void generateFixture(@TempDir Path directory) throws Exception {
-    try (UpgradeServices services = new UpgradeServices()) {
+    try (UpgradeServices services = new UpgradeServices(Map.of());
+        Connection connection = services.openConnection();
+        Statement locks = connection.createStatement()) {
       services.writeEvents(0);
       startRelease(directory, services);
       LocalCluster cluster = LocalCluster.open(directory);
       try (KeelsonClient client = cluster.createClient(Duration.ofMinutes(1))) {
-        runJobs(cluster, client, services);
+        runJobs(cluster, client, services, locks);
       } finally {
         cluster.kill();
       }
@@ -86,8 +91,9 @@ final class UpgradeFixtureGenerator {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  private void runJobs(LocalCluster cluster, KeelsonClient client, UpgradeServices services)
-      throws InterruptedException {
+  private void runJobs(
+      LocalCluster cluster, KeelsonClient client, UpgradeServices services, Statement locks)
+      throws InterruptedException, SQLException {
     String inputs = UpgradeJob.declareInputs("");
     new JobRunner(client)
         .runJob(
@@ -124,6 +130,7 @@ final class UpgradeFixtureGenerator {
     for (int index = 0; index < SNAPSHOT_INTERVAL_ENTRIES; index++) {
       new JobRunner(client).runQuery("SELECT 1");
     }
+    jobIdsByRequestId.putAll(InterruptedJobs.runJobs(client, services, locks));
     NodeProcess.killAll(
         cluster.getDefinition().listWorkers().stream()
             .map(worker -> cluster.getProcess(worker.id()))

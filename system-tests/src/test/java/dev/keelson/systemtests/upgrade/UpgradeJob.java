@@ -267,7 +267,7 @@ enum UpgradeJob {
     return "WITH ('connector' = 'delta', 'path' = '%s/tables/%s')".formatted(ROOT_URI, tableName);
   }
 
-  private static String formatPostgresOptions(String tableName) {
+  static String formatPostgresOptions(String tableName) {
     return "WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = '%s', 'password' = '%s')"
         .formatted(
             UpgradeServices.POSTGRES_PORT,

@@ -54,8 +54,15 @@ final class UpgradeServices implements AutoCloseable {
   private final KafkaServer kafka = KafkaServer.start();
   private final ObjectStores store = new ObjectStores(minio.getClientEnvironment());
   private final List<TcpProxy> proxies = new ArrayList<>();
+  private final SourceTopic sourceTopic;
 
-  UpgradeServices() throws IOException, InterruptedException, SQLException {
+  /** {@code fixtureFiles} is empty for a new fixture. */
+  UpgradeServices(Map<String, byte[]> fixtureFiles)
+      throws IOException, InterruptedException, SQLException {
+    sourceTopic = new SourceTopic(kafka, fixtureFiles);
+    for (String table : InterruptedJobs.PARTIAL_JOBS) {
+      executeSql("CREATE TABLE %s (k int)".formatted(table));
+    }
     startProxy(POSTGRES_PORT, postgres.getJdbcUrl().substring("jdbc:".length()));
     startProxy(KAFKA_PORT, "kafka://" + kafka.getBootstrapServers());
     executeSql(
@@ -78,6 +85,20 @@ final class UpgradeServices implements AutoCloseable {
             return false;
           }
         });
+  }
+
+  SourceTopic getSourceTopic() {
+    return sourceTopic;
+  }
+
+  Connection openConnection() throws SQLException {
+    return postgres.openConnection();
+  }
+
+  boolean hasDeltaLog(String tableName) {
+    return !store
+        .listObjects("%s/tables/%s/_delta_log".formatted(UpgradeJob.ROOT_URI, tableName))
+        .isEmpty();
   }
 
   Map<String, String> getNodeEnvironment() {
@@ -119,8 +140,9 @@ final class UpgradeServices implements AutoCloseable {
   }
 
   /** Returns the objects, the sinks' rows and commit markers, as file contents by name. */
-  Map<String, byte[]> exportFiles() throws SQLException, ExecutionException, InterruptedException {
-    Map<String, byte[]> files = new TreeMap<>();
+  Map<String, byte[]> exportFiles()
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    Map<String, byte[]> files = new TreeMap<>(sourceTopic.exportBrokerFiles());
     for (ObjectMetadata object : store.listObjects(UpgradeJob.ROOT_URI)) {
       files.put(
           OBJECT_PREFIX + object.uri().substring(UpgradeJob.ROOT_URI.length() + 1),
@@ -143,7 +165,11 @@ final class UpgradeServices implements AutoCloseable {
                 FROM pg_attribute WHERE attrelid = '%1$s'::regclass AND attnum > 0"""
                     .formatted(markerTable)));
     for (String table :
-        List.of(markerTable, getSinkTable(JobState.RUNNING), getSinkTable(JobState.STOPPED))) {
+        List.of(
+            markerTable,
+            getSinkTable(JobState.RUNNING),
+            getSinkTable(JobState.STOPPED),
+            InterruptedJobs.PARTIAL_STREAM)) {
       script.append(
           "\nINSERT INTO %1$s SELECT * FROM json_populate_recordset(NULL::%1$s, '%2$s');"
               .formatted(table, queryText("SELECT json_agg(t) FROM %s t".formatted(table))));
@@ -228,7 +254,7 @@ final class UpgradeServices implements AutoCloseable {
     }
   }
 
-  private String queryText(String sql) throws SQLException {
+  String queryText(String sql) throws SQLException {
     try (Connection connection = postgres.openConnection();
         Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {

@@ -2,6 +2,8 @@ package dev.keelson.systemtests.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
@@ -47,8 +49,9 @@ final class UpgradeTest {
   @BeforeParameterizedClassInvocation(injectArguments = false)
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     fixture = UpgradeFixture.readArchive(UpgradeFixture.getArchivePath(releaseName));
-    services = new UpgradeServices();
+    services = new UpgradeServices(fixture.files());
     services.importFiles(fixture.files());
+
     fixture.extractCluster(directory);
     cluster =
         new ProcessCluster(
@@ -128,6 +131,57 @@ final class UpgradeTest {
     }
   }
 
+  @Test
+  void completesPartlyPublishedBatchCommit() {
+    JobStatus job = client.waitForJob(fixture.getJobId(InterruptedJobs.PARTIAL_BATCH), _ -> {});
+
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);
+    for (String table : List.of("lake", "ledger")) {
+      assertThat(
+              runQuery(
+                  InterruptedJobs.declareSinks(InterruptedJobs.PARTIAL_BATCH)
+                      + "SELECT k FROM "
+                      + table))
+          .containsExactlyInAnyOrder(List.of("1"), List.of("2"));
+    }
+  }
+
+  @Test
+  void continuesKafkaSourceAfterPartlyPublishedCommitAndLostTombstones() throws Exception {
+    String jobId = fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS);
+    Conditions.waitUntil(
+        "the job fails; if it continues with the right rows, remove known issue resume-5 from README.md",
+        () -> client.getJob(jobId).state() == JobState.FAILED);
+    assertThat(client.getJob(jobId).error()).asString().contains("stream.resume.last-final-time");
+    client.submitJob(
+        SubmitJobRequest.forScript(InterruptedJobs.WINDOW_SCRIPT)
+            .withOptions(Map.of("stream.resume.last-final-time", "2020-01-01 00:01:00"))
+            .withResumeJobId(jobId));
+    services.getSourceTopic().sendRecords(InterruptedJobs.listEvents(InterruptedJobs.GROUP_COUNT));
+
+    waitForSourceRows(
+        InterruptedJobs.WINDOW_DECLARATION + "SELECT * FROM minutes",
+        InterruptedJobs.WINDOW_QUERY + " HAVING window_end < TIMESTAMP '2020-01-01 00:30:00'");
+    for (String table : List.of("lake", "ledger")) {
+      waitForSourceRows(
+          InterruptedJobs.declareSinks(InterruptedJobs.PARTIAL_STREAM) + "SELECT k FROM " + table,
+          "SELECT k FROM scans");
+    }
+  }
+
+  private void waitForSourceRows(String sinkScript, String sourceQuery)
+      throws InterruptedException {
+    Multiset<List<String>> expectedRows =
+        HashMultiset.create(
+            runQuery(
+                InterruptedJobs.declareSource(", 'scan.bounded.mode' = 'latest-offset'")
+                    + sourceQuery));
+    assertThat(expectedRows).isNotEmpty();
+    Conditions.waitUntil(
+        "the sink has the rows of " + sourceQuery,
+        () -> HashMultiset.create(runQuery(sinkScript)).equals(expectedRows));
+  }
+
   private void resumeJob(UpgradeJob job, JobState state, Map<String, String> options) {
     client.submitJob(
         SubmitJobRequest.forScript(job.formatScript(state))
@@ -146,7 +200,11 @@ final class UpgradeTest {
           "table %s has the rows of the batch query"
               .formatted(job.getTableName(state, output.name())),
           () -> {
-            assertThat(client.listJobs()).extracting(JobStatus::error).containsOnlyNulls();
+            assertThat(client.listJobs())
+                .filteredOn(
+                    status -> !status.id().equals(fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS)))
+                .extracting(JobStatus::error)
+                .containsOnlyNulls();
             return listSortedRows(script).equals(expectedRows);
           });
     }
