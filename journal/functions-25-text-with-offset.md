@@ -7,3 +7,5 @@
 - **Fix:** Functions of a date, and `TO_DATE` with a pattern, read the written date. A conversion from a zone other than UTC fails for an offset, as
   `AT TIME ZONE` does. SQL version 0 keeps its results.
 - **Test:** `FunctionTest` and `InitialSqlVersionTest`.
+
+A second model tester found that `WEEKDAY` still read the date in UTC. It now agrees with `DAYNAME` (`QueryStructureTest`).

@@ -5,3 +5,5 @@
 - **Cause:** A view holds the compiled nodes of its inputs.
 - **Fix:** Reading such a view is refused until it is defined again. Recompiling it was rejected, because a view may read its own earlier definition.
 - **Test:** `QueryStructureTest`.
+
+The same holds for a table that a view replaces, which a second model tester found.

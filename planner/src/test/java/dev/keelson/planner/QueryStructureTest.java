@@ -70,10 +70,16 @@ class QueryStructureTest {
         .isEqualTo(expectedRows);
   }
 
-  @Test
-  void refusesViewThatReadsReplacedView() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW a AS SELECT 1 x",
+        "CREATE TABLE a WITH ('connector' = 'range', 'end' = '1')"
+      })
+  void refusesViewThatReadsReplacedView(String definition) {
     String script =
-        "CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT * FROM a; CREATE VIEW c AS SELECT * FROM b; CREATE OR REPLACE VIEW A AS SELECT 2 x; SELECT * FROM c";
+        definition
+            + "; CREATE VIEW b AS SELECT * FROM a; CREATE VIEW c AS SELECT * FROM b; CREATE OR REPLACE VIEW A AS SELECT 2 x; SELECT * FROM c";
 
     assertThatThrownBy(() -> LocalJobRunner.runScript(script, directory))
         .hasMessageContaining("The view c reads the earlier definition of A");

@@ -139,7 +139,8 @@ final class ExpressionBinder {
 
   private SqlNode bindCall(SqlCall call) {
     SqlParserPos position = call.getParserPosition();
-    Optional<SqlNode> definition = FunctionAliases.expandCall(call);
+    Optional<SqlNode> definition =
+        FunctionAliases.expandCall(call, scope.context().environment().getSqlVersion());
     if (definition.isPresent()) {
       return bindLeaves(definition.get());
     }

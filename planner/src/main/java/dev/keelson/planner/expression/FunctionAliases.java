@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.parser.query.QueryParser;
+import dev.keelson.spi.function.SqlVersions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -47,7 +48,11 @@ public final class FunctionAliases {
 
   /** The parameters are null if the alias only renames the function. */
   private record Alias(
-      String name, @Nullable List<String> parameters, boolean isWindow, String definition) {
+      String name,
+      @Nullable List<String> parameters,
+      boolean isWindow,
+      boolean isInitial,
+      String definition) {
     boolean matchesArguments(List<SqlNode> arguments) {
       List<String> expected = parameters;
       return expected == null
@@ -62,7 +67,8 @@ public final class FunctionAliases {
     }
   }
 
-  private static final Pattern LINE = Pattern.compile("(\\w+)(?:\\((.*?)\\))?( OVER)? => (.*)");
+  private static final Pattern LINE =
+      Pattern.compile("(\\w+)(?:\\((.*?)\\))?( OVER)?( INITIAL)? => (.*)");
   private static final String AGGREGATE_MACRO = "$aggregate";
   private static final Map<String, List<Alias>> ALIASES = readAliases();
 
@@ -95,7 +101,8 @@ public final class FunctionAliases {
                           ? null
                           : Splitter.on(", ").omitEmptyStrings().splitToList(line.group(2)),
                       line.group(3) != null,
-                      line.group(4)))
+                      line.group(4) != null,
+                      line.group(5)))
           .collect(Collectors.groupingBy(Alias::name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -109,11 +116,12 @@ public final class FunctionAliases {
   /**
    * Returns the definition of {@code call}, which may have clauses, if its function is an alias.
    */
-  public static Optional<SqlNode> expandCall(SqlCall call) {
+  public static Optional<SqlNode> expandCall(SqlCall call, int sqlVersion) {
     SqlCall function = removeClauses(call);
     return ALIASES
         .getOrDefault(function.getOperator().getName().toLowerCase(Locale.ROOT), List.of())
         .stream()
+        .filter(alias -> !alias.isInitial() || sqlVersion <= SqlVersions.INITIAL)
         .filter(alias -> !alias.isWindow() || call.getKind() == SqlKind.OVER)
         .filter(alias -> alias.matchesArguments(function.getOperandList()))
         .findFirst()

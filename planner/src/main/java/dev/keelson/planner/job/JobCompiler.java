@@ -225,13 +225,12 @@ public final class JobCompiler {
     if (acceptName(name, statement.conflictPolicy())) {
       catalog.getViewDependencies().startView();
       // A resumed job keeps the meaning that its script had.
-      boolean replacesView =
-          catalog.findRelation(name.value()).orElse(null) instanceof View
-              && !request.resumesUnchangedScript();
+      boolean replacesRelation =
+          catalog.findRelation(name.value()).isPresent() && !request.resumesUnchangedScript();
       View query = compileQuery(statement.query(), name.value());
       catalog.putRelation(
           name.value(), JobOutputs.nameColumns(name, statement.columnNames(), query));
-      catalog.getViewDependencies().finishView(name.value(), replacesView);
+      catalog.getViewDependencies().finishView(name.value(), replacesRelation);
     }
   }
 
