@@ -7,6 +7,6 @@ restore, the job failed with `SINK_CONFLICT`.
 
 **Fix.** An appended table is compared with its sample only if its `pg_class` row is newer than the marker, as after `TRUNCATE`,
 and if the markers were not restored too. The check therefore misses a reload by `DELETE` and `INSERT`. It still misjudges a table
-that is rewritten by DDL after a consumer has changed the last commit's rows. Both limits are listed under restore-6.
+that gets DDL, a `GRANT` or `VACUUM FULL` after a consumer has changed the last commit's rows. Both limits are open as followup-6.
 
 **Test.** `PostgresCommitTest.appendsContinueAfterRepeatedUpdatesOfAllRows`.

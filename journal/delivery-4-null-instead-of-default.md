@@ -5,7 +5,8 @@ Found by an independent model tester of commits and sinks.
 **Cause.** The plan recorded no omitted columns for an overwrite of a table with a key, and no omitted key columns. The check of
 columns that only some statements omit missed the DEFAULT of a domain or of a view's base table.
 
-**Fix.** The overwrite stores the DEFAULT. The other three forms are refused. A view's column is matched to its base column by name.
+**Fix.** The overwrite stores the DEFAULT. The other three forms are refused. A view's stored query names the base column;
+a first fix matched it by name, and refused renamed columns without a DEFAULT (followup-8).
 An omitted column that the script declares `NOT NULL` still fails a batch job; declare it nullable.
 
 **Test.** `PostgresCommitTest.refusesAPartlyOmittedColumnOnlyIfItHasADefault` and `DeltaSinkPlanningTest.recordsOmittedColumnsOfATableWithAKey`.

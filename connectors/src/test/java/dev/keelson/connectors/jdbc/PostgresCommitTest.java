@@ -533,6 +533,7 @@ class PostgresCommitTest {
         "CREATE TABLE base (id bigint, state text DEFAULT 'open'); CREATE VIEW target (id, name) AS TABLE base|true",
         "CREATE TABLE base (id bigint DEFAULT 1, name text); CREATE VIEW target AS TABLE base|false",
         "CREATE TABLE base (id bigint DEFAULT 1, state text); CREATE VIEW target (id, name) AS TABLE base|false",
+        "CREATE TABLE base (serial_id serial, id bigint, state text); CREATE VIEW target AS SELECT id, state AS name FROM base|false",
         "CREATE TABLE target (id bigint DEFAULT 1, name text)|false"
       })
   void refusesAPartlyOmittedColumnOnlyIfItHasADefault(String schema, boolean hasDefault)

@@ -285,6 +285,18 @@ class KafkaCommitFaultTest {
   }
 
   @Test
+  void keepsAJsonKeyThatMatchesCrc32InItsPartition() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 0, "{\"id\":6}", "6")).get();
+    }
+
+    publishCommit(stageCommit(1, false, 0));
+
+    assertThat(readRecords().stream().map(ConsumerRecord::partition).distinct()).containsExactly(0);
+  }
+
+  @Test
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
     TableDefinition boundedTable =
         table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();

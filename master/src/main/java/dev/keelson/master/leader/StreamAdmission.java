@@ -154,7 +154,7 @@ final class StreamAdmission {
   }
 
   /** The new job's committers read the rows that the resumed job has staged. */
-  private static void checkSinkColumns(
+  private void checkSinkColumns(
       JobRecord resumed, Submission.Builder submission, boolean isScriptUnchanged) {
     for (int sinkIndex = 0; sinkIndex < resumed.getSubmission().getSinksCount(); sinkIndex++) {
       SinkDefinition sink = submission.getSinks(sinkIndex);
@@ -167,7 +167,8 @@ final class StreamAdmission {
       // Earlier releases did not record the omitted columns of the same script.
       if (!isScriptUnchanged
           && !ResumeCompatibility.hasSameOmittedColumns(
-              sink, resumed.getSubmission().getSinks(sinkIndex))) {
+              context.blobs().readSink(submission.build(), sinkIndex),
+              resumed.getSubmission().getSinks(sinkIndex))) {
         throw new RequestRefusedException(
             Reason.INVALID_REQUEST,
             "Job %s has unpublished rows for table %s; resume it with the same INSERT column list, or with all columns if an earlier release ran it, and change the list afterwards"

@@ -12,7 +12,6 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
-import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
@@ -29,21 +28,21 @@ import java.util.stream.Stream;
 /** Inserts, upserts and deletes batches of rows. Rows travel as one text array per column. */
 final class RowStatements {
   /**
-   * A DEFAULT can belong to the column, to its domain or to a view's base table. A column that a
-   * view renames is compared with every base column whose name the view lacks.
+   * A DEFAULT can belong to the column, to its domain or to a view's base column. Only the target
+   * list of the view's stored query names that column.
    */
   private static final String HAS_DEFAULT =
-      TableName.WITH_RELATED_TABLES
-          + """
-          , attributes AS (
-            SELECT attname, attrelid = CAST(? AS regclass) AS is_target, relkind = 'v' AS is_view,
-              attname = (parse_ident(?))[1] AS has_name, atthasdef OR attidentity <> '' OR typdefault IS NOT NULL AS has_default
-            FROM related JOIN pg_class c USING (oid) JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
-            WHERE attnum > 0)
-          SELECT EXISTS (SELECT FROM attributes WHERE has_default AND (has_name
-            OR (attname NOT IN (SELECT attname FROM attributes WHERE is_target)
-              AND NOT EXISTS (SELECT FROM attributes WHERE has_name AND NOT is_view))))
-          """;
+      """
+      WITH RECURSIVE origins (table_id, column_number) AS (
+        SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attname = (parse_ident(?))[1]
+        UNION
+        SELECT CAST(fields[1] AS oid), CAST(fields[2] AS smallint)
+        FROM origins JOIN pg_rewrite ON ev_class = table_id AND ev_type = '1', regexp_matches(CAST(ev_action AS text),
+          '^.*:resno ' || column_number || ' :resname [^:]*:ressortgroupref [0-9]+ :resorigtbl ([0-9]+) :resorigcol ([0-9]+)') fields)
+      SELECT EXISTS (
+        SELECT FROM origins JOIN pg_attribute ON (attrelid, attnum) = (table_id, column_number) JOIN pg_type t ON t.oid = atttypid
+        WHERE atthasdef OR attidentity <> '' OR typdefault IS NOT NULL)
+      """;
 
   private final SqlSession session;
   private final PostgresSinkDefinition sink;
@@ -94,7 +93,7 @@ final class RowStatements {
   void checkDefaults() throws SQLException {
     for (TargetColumn column : columns) {
       if (sink.partlyOmittedIndexes().contains(column.index())
-          && session.queryBoolean(HAS_DEFAULT, qualifiedName, qualifiedName, column.name())) {
+          && session.queryBoolean(HAS_DEFAULT, qualifiedName, column.name())) {
         throw new KeelsonException(
             ErrorCode.UNSUPPORTED,
             "Column %s of %s has a DEFAULT, %s"

@@ -1,6 +1,7 @@
 package dev.keelson.connectors.kafka.publish;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -64,8 +65,10 @@ record KeyPartitionCount(KafkaTable table, Admin admin, TopicFiles files, String
         partitions,
         record -> {
           if (record.key() != null) {
-            if (Hashing.crc32().hashBytes(record.key()).padToLong() % partitions.size()
-                != record.partition()) {
+            // This sink's keys are JSON objects, and must stay even if they match CRC32 by chance.
+            if (Bytes.indexOf(record.key(), (byte) '{') == 0
+                || Hashing.crc32().hashBytes(record.key()).padToLong() % partitions.size()
+                    != record.partition()) {
               matchesCrc32.set(false);
             }
             counts.removeIf(
