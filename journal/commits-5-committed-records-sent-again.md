@@ -17,6 +17,7 @@ Only the first test has a real lagging replica. The others inject the stale repo
 
 **Runs.** With only the rule that committed records overrule a report, two runs of 17 faults each, one with the original seed,
 had no violation and no hanging records. They neither confirm nor refute the cause.
+With all fixes, a run of 15 broker faults had no violation and no hanging report. Its seed had produced such a report before.
 
 **Limits, from reading the code.** A deposed leader's high watermark can still fail a job with a false report of a truncated topic.
 A false hanging report of such a leader still counts if retention or compaction removes the record before the next attempt reads it.
