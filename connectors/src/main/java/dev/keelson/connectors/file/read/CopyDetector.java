@@ -281,7 +281,8 @@ final class CopyDetector {
     RepeatedTextPolicy policy = directory.repeatedTextPolicy();
     if (policy == RepeatedTextPolicy.SKIP
         || !isShortAndUnrelated(name, original)
-        || hasMetadataOfOriginal(file, original)) {
+        || hasMetadataOfOriginal(name, file, original)
+        || FileNames.isInOtherNamedDirectory(name, original.getName())) {
       return COPY_TIMEOUT;
     }
     if (isRecurringText(name, head, key, texts.get())) {
@@ -343,9 +344,15 @@ final class CopyDetector {
    * time. Two writes within one clock tick share that time too, but it does not precede their
    * creation.
    */
-  private static boolean hasMetadataOfOriginal(ObjectMetadata file, FilePosition original) {
+  private static boolean hasMetadataOfOriginal(
+      String name, ObjectMetadata file, FilePosition original) {
     if (!hasSameTime(file, original)) {
       return false;
+    }
+    // An archive can give one time to the successive files of a producer.
+    if (FileNames.isSameSeries(name, original.getName())
+        && !FileNames.hasSameFileName(name, original.getName())) {
+      return hasSameIdentity(file, original);
     }
     Map<String, Object> times =
         LocalFiles.readUnixAttributes(file.uri(), "creationTime,lastModifiedTime");

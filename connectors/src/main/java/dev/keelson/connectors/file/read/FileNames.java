@@ -42,6 +42,14 @@ final class FileNames {
   }
 
   /**
+   * Returns whether two paths have one file name, in directories that differ in more than numbers.
+   */
+  static boolean isInOtherNamedDirectory(String name, String otherName) {
+    return hasSameFileName(name, otherName)
+        && !NUMBER.matcher(name).replaceAll("0").equals(NUMBER.matcher(otherName).replaceAll("0"));
+  }
+
+  /**
    * Returns whether {@code name} is what archiving, compressing, rotating or restoring makes of
    * {@code originalName}.
    */

@@ -481,6 +481,33 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void readsNumberedEqualFilesWithOnePreservedTime() throws IOException {
+    startReaders(1);
+    for (String name : List.of("1.json", "2.json", "3.json")) {
+      Path file = Files.writeString(outsideDirectory.resolve(name), "{\"id\":1}\n{\"id\":2}\n");
+      Files.move(
+          Files.setLastModifiedTime(file, FileTime.fromMillis(5000)), directory.resolve(name));
+      waitForScans();
+      nowMillis.addAndGet(3000);
+      waitForScans();
+    }
+    assertThat(ids).containsExactly(1L, 2L, 1L, 2L, 1L, 2L);
+  }
+
+  @Test
+  void continuesRecurringTextMovedBetweenPartitions() throws IOException {
+    writeAtomically("state=new/1.json", "{\"id\":1}\n{\"id\":2}\n");
+    writeAtomically("state=new/2.json", "{\"id\":1}\n{\"id\":2}\n");
+    startReaders(1);
+    advanceClock();
+    writeAtomically("state=done/2.json", "{\"id\":1}\n{\"id\":2}\n");
+    waitForScans();
+    Files.delete(directory.resolve("state=new/2.json"));
+    advanceClock();
+    assertThat(ids).containsExactly(1L, 2L, 1L, 2L);
+  }
+
+  @Test
   void continuesShortFileMovedBetweenNumberedDirectories() throws IOException {
     writeAtomically("2027-01-08/scans.json", "{\"id\":1}\n{\"id\":2}\n");
     startReaders(1);
