@@ -179,6 +179,7 @@ class DeltaSinkPlanningTest {
         "SELECT id, email, REPLACE(region, 'b', 'c') FROM t WHERE email <> 'erased'",
         "SELECT id, email, CASE WHEN id = 2 THEN 'archive' ELSE region END FROM t",
         "SELECT * FROM t WHERE region LIKE '_' AND id = 1",
+        "SELECT s.id, t.email, s.region FROM (SELECT MAX(id) id, region FROM t WHERE id = 1 GROUP BY region) s JOIN t ON t.id = s.id",
         "WITH v AS (SELECT * FROM t WHERE id = 1) SELECT id, e, region FROM v JOIN (SELECT region, MAX(email) e FROM v GROUP BY region) USING (region)",
         "SELECT t.* FROM t JOIN u ON r = region WHERE id < k",
         "SELECT id / 9, 'x', (ARRAY_AGG(region ORDER BY id))[1] FROM t GROUP BY id / 9",

@@ -172,6 +172,20 @@ class QueryStructureTest {
         .hasMessageContaining("random value in a correlated subquery");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/* a /* old */ isn't needed */ WHERE x < 2 /* we don't bill the others */",
+        "WHERE x < 3 /* /* disabled */ AND x > 1 -- too strict */\n"
+      })
+  void refusesNestedCommentWithAmbiguousEnd(String suffix) {
+    assertThatThrownBy(
+            () ->
+                LocalJobRunner.runScript(
+                    "SELECT COUNT(*) FROM VALUES (1), (2) t(x) " + suffix, directory))
+        .hasMessageContaining("ambiguous");
+  }
+
   /** Returns a unique id with a prefix. */
   public static final class UniqueId implements ScalarFunction {
     public String evaluate(String prefix) {

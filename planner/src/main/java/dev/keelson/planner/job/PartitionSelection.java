@@ -356,14 +356,19 @@ record PartitionSelection(
     if (isPartitionLevel(values)) {
       return true;
     }
-    Set<Integer> equalColumns = findEqualColumns(node, inputIndex).keySet();
+    Map<Integer, Integer> equalColumns = findEqualColumns(node, inputIndex);
     List<Expression> ownOutputs = new ArrayList<>();
     boolean emitsOtherValues = false;
+    boolean emitsOwnPartition = false;
     for (int column : join.getOutputColumnsList()) {
       if (getInputIndex(node, column) == inputIndex) {
         ownOutputs.add(values.get(column - inputIndex * node.getInput(0).getColumnCount()));
+        emitsOwnPartition |=
+            !equalColumns.containsValue(column)
+                && Expressions.findColumns(ownOutputs.getLast()).stream()
+                    .anyMatch(scan::isPartitionColumn);
       } else {
-        emitsOtherValues |= !equalColumns.contains(column);
+        emitsOtherValues |= !equalColumns.containsKey(column);
       }
     }
     boolean isLookup =
@@ -374,7 +379,7 @@ record PartitionSelection(
         && (isLookup
             || values.stream().allMatch(scan::isForeign)
             || isPartitionLevel(ownOutputs)
-            || scan.suppliesRows(node.getInput(1 - inputIndex)));
+            || (!emitsOwnPartition && scan.suppliesRows(node.getInput(1 - inputIndex))));
   }
 
   /** Maps columns of the other input of an inner join to equal columns of {@code inputIndex}. */

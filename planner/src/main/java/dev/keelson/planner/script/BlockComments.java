@@ -6,8 +6,11 @@ import java.util.regex.Pattern;
 
 /** Finds the end of a block comment, which may contain other block comments. */
 public final class BlockComments {
-  /** A slash and an asterisk directly after other text are part of a glob, and open no comment. */
-  private static final Pattern DELIMITER = Pattern.compile("(?<=[\\s(),;])/\\*|\\*/");
+  /**
+   * A slash and an asterisk directly after other text or before a dot are part of a glob, and open
+   * no comment.
+   */
+  private static final Pattern DELIMITER = Pattern.compile("(?<=[\\s(),;])/\\*(?!\\.\\w)|\\*/");
 
   /**
    * The text after a closing delimiter is read as SQL, so that a script that is valid without
@@ -16,6 +19,8 @@ public final class BlockComments {
   private static final Pattern SQL_TOKEN =
       Pattern.compile("/\\*|\\*/(?!\\*)|'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--[^\r\n]*+");
 
+  private static final Pattern ANY_DELIMITER = Pattern.compile("/\\*|\\*/");
+
   private BlockComments() {}
 
   /**
@@ -23,6 +28,19 @@ public final class BlockComments {
    * closed.
    */
   public static OptionalInt findEnd(String text, int start) {
+    return scanToEnd(text, start, SQL_TOKEN);
+  }
+
+  /**
+   * Returns whether the comment has another end if quotes and line comments do not hide delimiters,
+   * as in standard SQL.
+   */
+  static boolean hasAmbiguousEnd(String text, int start) {
+    OptionalInt standardEnd = scanToEnd(text, start, ANY_DELIMITER);
+    return standardEnd.isPresent() && !standardEnd.equals(findEnd(text, start));
+  }
+
+  private static OptionalInt scanToEnd(String text, int start, Pattern patternAfterInnerComment) {
     Matcher delimiter = DELIMITER.matcher(text).region(start + 2, text.length());
     int depth = 1;
     while (delimiter.find()) {
@@ -34,7 +52,7 @@ public final class BlockComments {
         if (depth == 0) {
           return OptionalInt.of(delimiter.end());
         }
-        delimiter.usePattern(SQL_TOKEN);
+        delimiter.usePattern(patternAfterInnerComment);
       }
     }
     return OptionalInt.empty();

@@ -77,6 +77,11 @@ final class Lexer {
       if (script.startsWith("/*+", offset)) {
         validateHints(script.substring(offset, end));
       }
+      if (!hasUnbalancedComment && BlockComments.hasAmbiguousEnd(script, offset)) {
+        throw createError(
+            ErrorCode.SYNTAX_ERROR,
+            "The end of this comment is ambiguous, because a quote or -- follows its inner comment; remove the inner /*");
+      }
       // Earlier releases ended each comment at its first closing delimiter.
       OptionalInt nestedEnd =
           hasUnbalancedComment ? OptionalInt.empty() : BlockComments.findEnd(script, offset);

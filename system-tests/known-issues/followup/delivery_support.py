@@ -1,0 +1,1 @@
+../delivery/delivery_support.py

@@ -1,0 +1,1 @@
+../state/stream_fixture.py

@@ -1,0 +1,1 @@
+../delivery/node_support.py

@@ -1,0 +1,1 @@
+../followup/query_support.py

@@ -1,0 +1,1 @@
+../history/minio_support.py
