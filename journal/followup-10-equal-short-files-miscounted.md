@@ -6,6 +6,7 @@
 
 **Cause.** The fix of readers-8 took any preserved modification time as evidence of a copy. That of readers-7 took any two partitions as one producer's series.
 
-**Fix.** A shared time is no evidence between numbered files. An equal file name in a partition that differs in more than numbers always waits. The cases that cannot be decided remain as K5.
+**Fix.** A shared time is no evidence between numbered files, or with `source.on-repeated-text` = `read`. An equal file name in a partition that differs in more than numbers always waits. By default, equal files with other names are still lost if
+they are deleted within 60 s (K5).
 
-**Test.** `DirectoryReaderTest.readsNumberedEqualFilesWithOnePreservedTime` and `continuesRecurringTextMovedBetweenPartitions`; both fail without the fix.
+**Test.** `DirectoryReaderTest.readsEqualFilesWithOnePreservedTime` and `continuesRecurringTextMovedBetweenPartitions`; both fail without the fix.

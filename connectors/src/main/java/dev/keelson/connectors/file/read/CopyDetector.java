@@ -344,13 +344,13 @@ final class CopyDetector {
    * time. Two writes within one clock tick share that time too, but it does not precede their
    * creation.
    */
-  private static boolean hasMetadataOfOriginal(
-      String name, ObjectMetadata file, FilePosition original) {
+  private boolean hasMetadataOfOriginal(String name, ObjectMetadata file, FilePosition original) {
     if (!hasSameTime(file, original)) {
       return false;
     }
     // An archive can give one time to the successive files of a producer.
-    if (FileNames.isSameSeries(name, original.getName())
+    if ((directory.repeatedTextPolicy() == RepeatedTextPolicy.READ
+            || FileNames.isSameSeries(name, original.getName()))
         && !FileNames.hasSameFileName(name, original.getName())) {
       return hasSameIdentity(file, original);
     }

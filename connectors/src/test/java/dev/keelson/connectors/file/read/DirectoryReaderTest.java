@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.DataType;
@@ -480,10 +481,13 @@ final class DirectoryReaderTest {
     assertThat(ids).containsExactly(1L, 2L, 1L, 2L, 1L, 2L);
   }
 
-  @Test
-  void readsNumberedEqualFilesWithOnePreservedTime() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"FAIL,1.json 2.json 3.json", "READ,north.json south.json west.json"})
+  void readsEqualFilesWithOnePreservedTime(RepeatedTextPolicy policy, String names)
+      throws IOException {
+    repeatedTextPolicy = policy;
     startReaders(1);
-    for (String name : List.of("1.json", "2.json", "3.json")) {
+    for (String name : Splitter.on(' ').split(names)) {
       Path file = Files.writeString(outsideDirectory.resolve(name), "{\"id\":1}\n{\"id\":2}\n");
       Files.move(
           Files.setLastModifiedTime(file, FileTime.fromMillis(5000)), directory.resolve(name));
