@@ -58,8 +58,7 @@ final class KafkaReader extends SinkReader {
   void readTable() throws IOException, InterruptedException {
     long startMicros = history.getTimeMicros();
     try {
-      long stableOffset =
-          Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      long stableOffset = readStableOffset();
       while (consumer.position(partition) < stableOffset) {
         consumer.poll(Duration.ofMillis(50)).forEach(fetchedRecords::add);
       }
@@ -85,6 +84,22 @@ final class KafkaReader extends SinkReader {
       if (!(e.getCause() instanceof RetriableException)) {
         throw new IOException("Cannot read the fencing token of " + table.location(), e);
       }
+    }
+  }
+
+  /**
+   * A broker does not read the first unstable offset and the high watermark atomically, so a
+   * response that races with a transaction's first append can be inside that transaction. The next
+   * response cannot be equal to it.
+   */
+  private long readStableOffset() {
+    long previousOffset = -1;
+    while (true) {
+      long offset = Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+      if (offset == previousOffset) {
+        return offset;
+      }
+      previousOffset = offset;
     }
   }
 
