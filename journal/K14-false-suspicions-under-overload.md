@@ -35,4 +35,8 @@ returned, by which time another was suspect. The longer timeout ends that cycle.
 
 Raising the longest suspect timeout to 31.5 s did not speed up a simulated job with pauses of up to 29 s, and was not kept. The run on 60 machines was not repeated.
 
+**The night run.** 407a589b ran it with 600 workers of 176m on 32 cores, 100M scans and 2,000 partitions. The batch took 171 s cold, 155 s beside the
+stream, and 175 s with the fault schedule, with no failed attempt. Its digests, a sample against DuckDB and the billing totals were exact. 688ddae also
+finished on one machine, so this run alone does not show the fix.
+
 **Test.** `MembershipTest`, `OverloadSimulationTest` and `FetchPlanTest.retriesOnlyTheAnnouncedSourcesInALargeCluster`.

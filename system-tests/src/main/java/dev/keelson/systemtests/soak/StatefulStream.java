@@ -15,10 +15,11 @@ import java.util.Optional;
 
 /**
  * A second job on the billing topic. The billing stream's state is small, so this one rewrites a
- * large state of constant size, and upserts into a Delta table with the default retention.
+ * large state of constant size, and upserts into a Delta table. Its data files have the default
+ * retention. Its log gets the same one, because the default of a day outlasts a run.
  */
 final class StatefulStream {
-  /** The default retention of a stream job's table, and five minutes for its cleanup. */
+  /** The retention of the table's data and log files, and five minutes for their cleanup. */
   static final Duration MAX_FILE_AGE = Duration.ofMinutes(20);
 
   /** Small enough for several full merges of the state in each quarter of an hour. */
@@ -27,7 +28,7 @@ final class StatefulStream {
   private static final String SINK =
       """
       CREATE TABLE totals (group_id BIGINT, key_count BIGINT, scan_count BIGINT, PRIMARY KEY (group_id) NOT ENFORCED)
-      WITH ('connector' = 'delta', 'path' = '${path}');
+      WITH ('connector' = 'delta', 'path' = '${path}', 'log.retention' = '15 min');
       """;
   private static final String JOB =
       """
