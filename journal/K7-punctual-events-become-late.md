@@ -7,19 +7,32 @@ that followed it.
 
 **Cause.** The wrong time precedes both the worker's clock and the record's Kafka timestamp, so neither limits it.
 
-**Fix.** `EventTimeOutliers` requires corroboration: a time counts once the next event of its partition is not far behind it. In a backlog or a busy
-partition, a last event that jumps ahead waits up to 5 s for that event. A contradicted time is discarded if events keep arriving. It counts after 5 s if the input ends,
-because a small unordered file must still close its windows. The cost is those 5 s for the last windows of such inputs.
+**Fix.** After a jump in event time, `EventTimeOutliers` follows the median of the partition's next 1,000 events or 5 s. The times that remain far ahead are
+discarded if events keep arriving, and the status names the partition. They count after 5 s if the input ends, because an unordered file must still close its windows.
+A checkpoint records the evidence, so a restart does not trust its first event. The cost is up to 5 s for the windows before a real gap in a backlog or a busy partition.
 
-**What remains.** Two wrong events within 5 s, a wrong event in the last 5 s before a pause, and the wrong last event of a quiet partition. In the last case
-the input is an event at 12:00 and one at 12:30, both appended at 13:00. The same input comes from a right clock and half an hour without events, and then the window
-of 12:00 must close within the checkpoint interval. Any timeout breaks that promise for every sparse input, and still fails if the next punctual event comes after it.
+**Failed attempts.** Letting the next event refute a time [kept windows open](state-1-late-events-block-watermark.md) beside a clock in 1970. Letting two refuted times
+confirm each other [trusted two wrong events](followup-1-distant-outliers-confirm-each-other.md) among 100,000. Clustering the sample by value was rejected by reasoning:
+a replay soon reaches the wrong times, which joins both clusters.
+
+**What no rule can decide.** A rule sees only a partition's events so far and when they were read. Each row has two sources that produce the same such prefix.
+
+| Prefix, read at 13:00 | With right clocks | With a fast clock |
+|---|---|---|
+| 12:00, 12:30, and a pause | Half an hour had no events. | The next event has 12:00:02. |
+| 12:00, 12:30, 12:00:01, and a pause | An unordered file has ended. | The same. |
+| Most events have 12:30, the others 12:00 | A few events are late. | Most producers are wrong. |
+| 12:00, 12:00:50 | 50 s had no events. | The next event has 12:00:02. |
+
+With the first source, the window of 12:00 must close after some finite time, or an input that ends never gets its results. The second source can pause for longer
+than that time. The rule has then appended the window's final row, and the punctual event can only be late or cause a second row. A timeout or a tolerance therefore moves the limit but cannot remove
+it, and each delays the windows of every sparse input. The tester's `replay` and `west` cases are the first row. Its `reset` case expects an appended window to get a further row, although each final row is appended once.
+
 The late events are dead-lettered or fail the job, so none is lost silently. A negative `stream.watermark.max-clock-skew` gives the missing information for
 local times, and a keyed sink without a retention has no late events.
 
 Two related cases are fixed: [records that a failed follower hides](billing-1-unwritable-partition-idle.md), and a stored watermark in the
 future that stopped one partition from holding the others back.
 
-**Test.** `system-tests/known-issues/run K7`, which is expected to fail, `WatermarkTrackerTest.ignoresFastClockInReplay`,
-`ignoresFastClockAmongLiveEventsWestOfUtc`, and
-`WatermarksTest.discardsStoredPartitionWatermarkInTheFuture`.
+**Test.** `system-tests/known-issues/run K7`, which is expected to fail; `WatermarkTrackerTest.ignoresFastClockInReplay`, `ignoresFastClockAmongLiveEventsWestOfUtc`,
+`neverPassesRightTimesOfSeededReplays` and `reachesLatestTimeOfSeededPunctualInputs`; `WatermarksTest.discardsStoredPartitionWatermarkInTheFuture`.

@@ -1,12 +1,11 @@
-# followup-1: two distant wrong event times confirm each other
+# followup-1: two distant wrong event times confirmed each other
 
 **Found by** an independent model tester of the fixes to streams.
 
-**Symptom.** In a replay, two times that are a day ahead, with 50,000 punctual events between them, make the following events late, as in 272d3c3b.
+**Symptom.** In a replay, two times that were a day ahead, with 50,000 punctual events between them, made the following events late, as in 272d3c3b. So did one such time that only out-of-order events followed.
 
-**Cause.** `EventTimeOutliers` lets any two outliers confirm each other.
+**Cause.** `EventTimeOutliers` let any two outliers confirm each other, and ignored events that no watermark had made late yet.
 
-**Failed attempt.** The first rule for K7 withheld both. It then never closed a window beside a producer whose clock is in 1970 (state-1), whose input has the same form. The fix of state-1
-therefore removed the pair from `WatermarkTrackerTest.ignoresFastClockInReplay`. Weighing both sides by their event counts has not been tried.
+**Fix.** The [median of a sample](K7-punctual-events-become-late.md) replaces both rules. Only an event before the partition's reported watermark is left out of it.
 
-**Test.** The expected failure `followup-1`.
+**Test.** `WatermarkTrackerTest.ignoresFastClockInReplay`, which has its pair of wrong times again, and `ignoresFastClockThatOnlyOutOfOrderEventsFollow`.

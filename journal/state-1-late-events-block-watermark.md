@@ -6,6 +6,6 @@
 
 **Cause.** Any next event could make a time an outlier.
 
-**Fix.** A late event is ignored, and two outliers confirm each other. A fast clock that sends repeatedly is therefore trusted again.
+**Fix.** A late event is ignored. Among the others, the [median](K7-punctual-events-become-late.md) decides, and a tie gives the later time.
 
 **Test.** `WatermarkTrackerTest.followsEventsThatAlternateWithLateOnes`.

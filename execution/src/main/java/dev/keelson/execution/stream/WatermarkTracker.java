@@ -12,6 +12,7 @@ import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -66,7 +67,13 @@ public final class WatermarkTracker {
       this.activeTimeMillis = activeTimeMillis;
     }
 
-    void addEventTimes(LongColumn times, int start, int end, long clockMicros, long delayMicros) {
+    void addEventTimes(
+        LongColumn times,
+        int start,
+        int end,
+        long clockMicros,
+        long delayMicros,
+        long monotonicMillis) {
       long firstDeferredMicros = NO_TIME;
       long maxDeferredMicros = NO_TIME;
       boolean hasPlausibleTime = false;
@@ -77,7 +84,10 @@ public final class WatermarkTracker {
         long timeMicros = times.getLong(rowIndex);
         lastTimeMicros = timeMicros;
         if (timeMicros <= clockMicros) {
-          outliers.addTime(timeMicros);
+          // A late event is no evidence against another one.
+          if (timeMicros >= sampledWatermarkMicros) {
+            outliers.addTime(timeMicros, monotonicMillis);
+          }
           hasPlausibleTime = true;
           maxDeferredMicros = NO_TIME;
         } else if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
@@ -105,7 +115,7 @@ public final class WatermarkTracker {
   private final InstantSource clock;
   private final LongSupplier monotonicNanos;
   private final Map<String, Partition> partitions = new TreeMap<>();
-  private Map<String, PendingEventTimes> restoredTimes = Map.of();
+  private PartitionWatermarks restoredWatermarks = PartitionWatermarks.getDefaultInstance();
   private boolean isIdlenessOutdated;
   private long clockOffsetMillis;
   private int tablePartitionCount;
@@ -149,7 +159,7 @@ public final class WatermarkTracker {
 
   /** Takes over the pending times of the restored checkpoint, before any event or status. */
   public void restorePendingTimes(PartitionWatermarks watermarks) {
-    restoredTimes = watermarks.getPendingTimesMap();
+    restoredWatermarks = watermarks;
   }
 
   /** Returns the latest event time that is plausible now. */
@@ -168,9 +178,13 @@ public final class WatermarkTracker {
       }
       Partition partition = getPartition(name);
       partition.activeTimeMillis = nowMillis;
-      partition.outliers.recordRead(getMonotonicMillis());
       partition.addEventTimes(
-          times, start, end, toEventTimeMicros(nowMillis), source.getWatermarkDelayMicros());
+          times,
+          start,
+          end,
+          toEventTimeMicros(nowMillis),
+          source.getWatermarkDelayMicros(),
+          getMonotonicMillis());
     }
   }
 
@@ -282,6 +296,9 @@ public final class WatermarkTracker {
               .outliers
               .findWithheldTime()
               .ifPresent(micros -> entry.getPendingTimesBuilder().setOutlierMicros(micros));
+          if (partition.outliers.isBusy()) {
+            entry.getPendingTimesBuilder().setIsBusy(true);
+          }
           partition
               .deferredTimes
               .findLatestTime()
@@ -290,7 +307,7 @@ public final class WatermarkTracker {
     return progress.build();
   }
 
-  /** Names a partition whose latest events are all well ahead of the clock. */
+  /** Names a partition whose latest events are well ahead of the clock or of most of its events. */
   Optional<String> findWaitCause() {
     long clockMicros = getClockMicros();
     for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
@@ -300,6 +317,13 @@ public final class WatermarkTracker {
             "the latest events of partition %s are %d s ahead of the worker's UTC clock and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
                 .formatted(
                     entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(timeMicros - clockMicros)));
+      }
+      OptionalLong leadMicros = entry.getValue().outliers.findOutlierLeadMicros();
+      if (leadMicros.isPresent()) {
+        return Optional.of(
+            "some events of partition %s are up to %d s ahead of the others and do not advance the watermark; check the producers' clocks and the WATERMARK delay"
+                .formatted(
+                    entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(leadMicros.getAsLong())));
       }
     }
     return Optional.empty();
@@ -315,14 +339,24 @@ public final class WatermarkTracker {
             clock.millis(),
             new EventTimeOutliers(source.getWatermarkDelayMicros(), getMonotonicMillis()));
     PendingEventTimes times =
-        restoredTimes.getOrDefault(name, PendingEventTimes.getDefaultInstance());
+        restoredWatermarks.getPendingTimesOrDefault(name, PendingEventTimes.getDefaultInstance());
     long clockMicros = getClockMicros();
+    long watermarkMicros = restoredWatermarks.getWatermarksOrDefault(name, NO_TIME);
+    long maxTimeMicros = LongMath.saturatedAdd(watermarkMicros, source.getWatermarkDelayMicros());
     // A resume can lower the clock skew.
+    if (watermarkMicros != NO_TIME && maxTimeMicros <= clockMicros) {
+      partition.watermarkMicros = watermarkMicros;
+      partition.sampledWatermarkMicros = watermarkMicros;
+      partition.outliers.confirmTime(maxTimeMicros);
+    }
     if (times.hasUnconfirmedMicros() && times.getUnconfirmedMicros() <= clockMicros) {
       partition.outliers.confirmTime(times.getUnconfirmedMicros());
     }
     if (times.hasOutlierMicros() && times.getOutlierMicros() <= clockMicros) {
-      partition.outliers.restoreOutlier(times.getOutlierMicros());
+      partition.outliers.restoreWithheldTime(times.getOutlierMicros());
+    }
+    if (times.getIsBusy()) {
+      partition.outliers.restoreBusyState();
     }
     if (times.hasDeferredMicros()) {
       partition.deferredTimes.addTime(times.getDeferredMicros(), clockMicros);

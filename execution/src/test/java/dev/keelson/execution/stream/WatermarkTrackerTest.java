@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,10 +83,12 @@ final class WatermarkTrackerTest {
     assertThat(getWatermarkSeconds()).isEqualTo(1014);
   }
 
-  @Test
-  void ignoresFastClockInReplay() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"100 1900 101 1901", "100 101 1900", "1900 100 101", "100 101 1900 1901 1902"})
+  void ignoresFastClockInReplay(String times) {
     nowSeconds = 10_000;
-    addEvents(100, 101, 1900);
+    addEvents(Arrays.stream(times.split(" ")).mapToLong(Long::parseLong).toArray());
     recordStatus(PartitionState.BEHIND);
     assertThat(getWatermarkSeconds()).isEqualTo(99);
 
@@ -93,6 +96,96 @@ final class WatermarkTrackerTest {
     nowSeconds += 600;
     recordStatus(PartitionState.CAUGHT_UP);
     assertThat(getWatermarkSeconds()).isEqualTo(108);
+  }
+
+  @Test
+  void ignoresFastClockThatOnlyOutOfOrderEventsFollow() {
+    nowSeconds = 100_000;
+    addLiveEvents(0, 0);
+    addEvents(980, 981, 86_400, 940, 941, 942);
+    recordStatus(PartitionState.CAUGHT_UP);
+    addLiveEvents(1000, 1010);
+    nowSeconds += 600;
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(1008);
+  }
+
+  /** The model is the latest right time. Up to a quarter of the events come from a fast clock. */
+  @Test
+  void neverPassesRightTimesOfSeededReplays() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      nowSeconds = 100_000_000;
+      tracker = createTracker(0);
+      long errorSeconds = random.nextLong(80, 1L << random.nextInt(7, 20));
+      double wrongFraction = random.nextDouble(0.25);
+      long timeSeconds = 0;
+      addLiveEvents(0, 0);
+      for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
+        long[] times = new long[random.nextInt(50, 1500)];
+        for (int index = 0; index < times.length; index++) {
+          boolean isWrong = random.nextDouble() < wrongFraction;
+          timeSeconds += isWrong ? 0 : random.nextInt(3);
+          times[index] = timeSeconds + (isWrong ? errorSeconds : 0);
+        }
+        nowSeconds += random.nextInt(2);
+        addEvents(times);
+        recordStatus(PartitionState.BEHIND);
+        assertThat(getWatermarkSeconds()).as("seed %d", seed).isEqualTo(timeSeconds - 2);
+        if (random.nextInt(10) == 0) {
+          restartTracker();
+        }
+      }
+      addLiveEvents(timeSeconds, timeSeconds + 20);
+      nowSeconds += 600;
+      recordStatus(PartitionState.CAUGHT_UP);
+      assertThat(getWatermarkSeconds()).as("seed %d", seed).isEqualTo(timeSeconds + 18);
+    }
+  }
+
+  /** The events have gaps, and are out of order by at most the delay. */
+  @Test
+  void reachesLatestTimeOfSeededPunctualInputs() {
+    for (int seed = 0; seed < 1000; seed++) {
+      Random random = new Random(seed);
+      nowSeconds = 1_000_000_000;
+      tracker = createTracker(0);
+      int eventsPerGap = 1 << random.nextInt(10);
+      int maxBatchSize = 1 << random.nextInt(11);
+      long timeSeconds = 10;
+      long maxSeconds = 0;
+      for (int batchCount = random.nextInt(1, 80); batchCount > 0; batchCount--) {
+        long[] times = new long[1 + random.nextInt(maxBatchSize)];
+        for (int index = 0; index < times.length; index++) {
+          timeSeconds += random.nextInt(random.nextInt(eventsPerGap) == 0 ? 2000 : 2);
+          times[index] = timeSeconds - random.nextInt(3);
+          maxSeconds = Math.max(maxSeconds, times[index]);
+        }
+        nowSeconds += random.nextInt(4);
+        addEvents(times);
+        recordStatus(PartitionState.values()[random.nextInt(PartitionState.values().length)]);
+        if (random.nextInt(20) == 0) {
+          restartTracker();
+        }
+      }
+      recordStatus(PartitionState.CAUGHT_UP);
+      nowSeconds += 5;
+      recordStatus(PartitionState.CAUGHT_UP);
+      assertThat(getWatermarkSeconds()).as("seed %d", seed).isEqualTo(maxSeconds - 2);
+    }
+  }
+
+  @Test
+  void reportsMinorityThatStaysFarAhead() {
+    for (long timeSeconds = 0; timeSeconds < 30; timeSeconds++) {
+      nowSeconds++;
+      addEvents(timeSeconds, timeSeconds + 900, timeSeconds);
+      recordStatus(PartitionState.CAUGHT_UP);
+    }
+
+    assertThat(getWatermarkSeconds()).isEqualTo(27);
+    assertThat(tracker.findWaitCause().orElseThrow()).contains("900 s ahead of the others");
   }
 
   @Test
@@ -121,10 +214,14 @@ final class WatermarkTrackerTest {
     assertThat(getWatermarkSeconds()).isEqualTo(108);
   }
 
-  @Test
-  void ignoresFastClockAmongLiveEventsWestOfUtc() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresFastClockAmongLiveEventsWestOfUtc(boolean isRestarted) {
     nowSeconds = 18_000;
     addLiveEvents(0, 60);
+    if (isRestarted) {
+      restartTracker();
+    }
     addEvents(3660);
     recordStatus(PartitionState.CAUGHT_UP);
     addLiveEvents(61, 62);
@@ -133,7 +230,7 @@ final class WatermarkTrackerTest {
   }
 
   @Test
-  void followsGapAtOnceInQuietPartitionOrWithSecondEvent() {
+  void followsGapAtOnceInQuietPartitionOrWithMajority() {
     nowSeconds = 18_000;
     addEvents(0, 1000);
     recordStatus(PartitionState.CAUGHT_UP);
@@ -142,6 +239,8 @@ final class WatermarkTrackerTest {
     addLiveEvents(1000, 1060);
     addEvents(5000, 4990);
     recordStatus(PartitionState.BEHIND);
+    assertThat(getWatermarkSeconds()).isEqualTo(1058);
+    addLiveEvents(4991, 4995);
     assertThat(getWatermarkSeconds()).isEqualTo(4998);
   }
 
@@ -276,6 +375,17 @@ final class WatermarkTrackerTest {
             .build(),
         () -> Instant.ofEpochSecond(nowSeconds),
         () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
+  }
+
+  private void restartTracker() {
+    PartitionProgress progress = tracker.getProgress().getPartitions(0);
+    PartitionWatermarks.Builder watermarks =
+        PartitionWatermarks.newBuilder().putPendingTimes(PARTITION, progress.getPendingTimes());
+    if (progress.hasWatermarkMicros()) {
+      watermarks.putWatermarks(PARTITION, progress.getWatermarkMicros());
+    }
+    tracker = createTracker(0);
+    tracker.restorePendingTimes(watermarks.build());
   }
 
   /** Adds one event per second of the clock. */
