@@ -13,4 +13,7 @@ An edited `HAVING` had the same effect: the deletion of a sink row failed the ne
 stateful operator is now refused. Sending every deletion past the condition was rejected by reasoning: the condition may be what makes the key unique, and
 another group's deletion would then remove a valid row. A condition that fails the job must remain correctable, so `stream.resume.allow-stale-rows` leaves that decision to the user.
 
-**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`, `refusesConditionThatWouldLeaveStaleSinkRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.
+An earlier release's checkpoint has no copy of a file. Its resume keeps the earlier files, and is refused if one has changed. 272d3c3b deleted its copy of such a PostgreSQL table when the job ended, and f316c2a
+its plan. Nothing stored then differs between a changed table and an unchanged one, so the job reads the table again and the client warns. A refusal would stop every such job, and could only offer the same reload.
+
+**Test.** `ResumedStreamTest.keyedSinkRetainsTableThatDecidesItsRows`, `refusesChangedFileOfCheckpointWithoutCopy`, `knownIssueReadsTableAgainWhoseEarlierRowsAreUnknown`, `refusesConditionThatWouldLeaveStaleSinkRows` and `refusesChangedSourceOperatorSinkKeyOrEventTime`.

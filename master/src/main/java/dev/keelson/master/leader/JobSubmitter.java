@@ -225,7 +225,7 @@ public final class JobSubmitter {
     if (request.resumeJobId() != null) {
       ResumedStream resumed =
           streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
-      plan = plan.toBuilder().setStream(resumed.plan()).build();
+      plan = plan.toBuilder().setStream(resumed.plan()).addAllWarnings(resumed.warnings()).build();
       checkpoint = resumed.checkpoint();
     }
     jobs.getCommits().verifySinks(jobId, submission.build(), checkpoint);

@@ -72,7 +72,7 @@ final class OperatorMatcher {
                         .anyMatch(origin -> !findOwnFilters(operator, origin).isEmpty()));
   }
 
-  private static String formatOperator(StreamPlan plan, Operator operator) {
+  static String formatOperator(StreamPlan plan, Operator operator) {
     return StatefulOperator.listOperators(plan).stream()
         .filter(each -> each.getId().equals(operator.getOperatorId()))
         .findFirst()

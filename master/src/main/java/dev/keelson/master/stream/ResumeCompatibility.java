@@ -1,7 +1,6 @@
 package dev.keelson.master.stream;
 
 import com.google.common.collect.Sets;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
@@ -72,7 +71,7 @@ public final class ResumeCompatibility {
 
   static boolean isCompatible(StreamPlan plan, Predecessor predecessor) {
     try {
-      matchState(plan, predecessor);
+      EditedConditions.checkConditions(plan, predecessor, matchState(plan, predecessor));
       return true;
     } catch (IncompatibleResumeException _) {
       return false;
@@ -116,38 +115,6 @@ public final class ResumeCompatibility {
       }
     }
     return newIdsByOldId;
-  }
-
-  /**
-   * The deletion of a sink row must pass every condition that follows the last stateful operator.
-   */
-  static void checkSinkConditions(StreamPlan plan, Predecessor predecessor)
-      throws IncompatibleResumeException {
-    if (predecessor.checkpoint().getCheckpointId() == 0 || predecessor.isScriptUnchanged()) {
-      return;
-    }
-    StateDescription current = StateDescriber.describePlan(plan);
-    for (Map.Entry<Integer, StateDescription.Conditions> previous :
-        predecessor.findDescription().orElse(current).getSinkConditionsMap().entrySet()) {
-      if (!previous
-          .getValue()
-          .getDigestsList()
-          .containsAll(
-              current
-                  .getSinkConditionsOrDefault(previous.getKey(), previous.getValue())
-                  .getDigestsList())) {
-        throw new IncompatibleResumeException(
-            "it adds or changes a condition on the updated rows of table %s, so a row in that table that fails the condition would keep its last value. Restore the condition, or set '%s' to 'true'"
-                .formatted(
-                    predecessor
-                        .job()
-                        .getSubmission()
-                        .getSinks(previous.getKey())
-                        .getTable()
-                        .getName(),
-                    JobOptions.ALLOW_STALE_ROWS));
-      }
-    }
   }
 
   private static void checkSources(

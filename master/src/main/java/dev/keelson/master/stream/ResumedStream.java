@@ -12,12 +12,16 @@ import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.time.LocalDate;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** The plan of a job that resumes another, and the checkpoint that it starts from. */
-public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
+/**
+ * The plan of a job that resumes another, the checkpoint that it starts from, and the warnings for
+ * its client.
+ */
+public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<String> warnings) {
   /**
    * Adapts the new plan {@code job} and the predecessor's checkpoint to each other.
    *
@@ -55,12 +59,16 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
       checkpoint.addOperators(
           store.toBuilder().setOperatorId(newId + store.getOperatorId().substring(oldId.length())));
     }
-    if (!job.getSettings().getOptionsOrDefault(JobOptions.ALLOW_STALE_ROWS, "").equals("true")) {
-      ResumeCompatibility.checkSinkConditions(plan, predecessor);
+    if (!predecessor.isScriptUnchanged()
+        && !job.getSettings().getOptionsOrDefault(JobOptions.ALLOW_STALE_ROWS, "").equals("true")) {
+      EditedConditions.checkConditions(plan, predecessor, newIdsByOldId);
     }
     StreamPlan retained =
         RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job), checkpoint);
-    return new ResumedStream(retained, checkpoint.build());
+    return new ResumedStream(
+        retained,
+        checkpoint.build(),
+        RetainedTables.listWarnings(plan, tableOwner, getReloadMode(job)));
   }
 
   /** Earlier releases stored the watermark of a DATE without a delay as a day number. */
@@ -119,8 +127,9 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint) {
   }
 
   /**
-   * An unchanged script keeps its previous plan if this version plans its state differently, or if
-   * it uses the time of submission. Only that plan retracts exactly the rows that it inserted.
+   * An unchanged script keeps its previous plan if this version plans its state or its conditions
+   * differently, or if it uses the time of submission. Only that plan retracts exactly the rows
+   * that it inserted.
    */
   private static Optional<JobPlan> findKeptPlan(StreamPlan plan, Predecessor predecessor) {
     return predecessor

@@ -1,9 +1,12 @@
 package dev.keelson.master.stream;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.BoundedScans;
-import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Decides which rows of its bounded tables a resumed job reads. */
@@ -71,17 +75,23 @@ final class RetainedTables {
               "table %s has another path, but the job retains the rows that it has read. To read the new path, set '%s' to 'true'"
                   .formatted(name, JobOptions.RELOAD_TABLES));
         }
-        setSplits(result, scan, oldSplits.get());
         if (filtersSink
             && getOption(plan, scan, "connector").equals("filesystem")
-            && checkpoint.getScanCopiesCount() == 0) {
-          // An earlier release kept no copy, and the files may have been replaced.
-          setSplits(result, scan, scan.getSplitsList());
+            && checkpoint.getScanCopiesCount() == 0
+            && !listFiles(scan.getSplitsList()).containsAll(listFiles(oldSplits.get()))
+            && findScan(previous, scan)
+                .orElseThrow()
+                .getFilterDigest()
+                .equals(scan.getFilterDigest())) {
+          throw new IncompatibleResumeException(
+              "the files of table %s have changed, and the earlier release kept no copy of their rows. A sink row that no longer matches the table would keep its last value. To accept that, set '%s' to 'true'"
+                  .formatted(name, JobOptions.RELOAD_TABLES));
         }
+        setSplits(result, scan, oldSplits.get());
       } else if (filtersSink
           && reloadMode.equals("false")
-          && hasChangedRows(previous, scan)
-          && JobRecords.hasRetainedTables(predecessor.job())) {
+          && hasChangedRows(previous, scan, getOption(plan, scan, "connector"))
+          && !predecessor.hasLostCopy(name)) {
         throw new IncompatibleResumeException(
             "the script reads table %s with other columns or filters, which needs its current rows, and a sink row that no longer matches them would keep its last value. To accept that, set '%s' to 'true'"
                 .formatted(name, JobOptions.RELOAD_TABLES));
@@ -112,6 +122,24 @@ final class RetainedTables {
     return result.build();
   }
 
+  /** Names the tables that {@code plan} reads again without any evidence of their earlier rows. */
+  static List<String> listWarnings(StreamPlan plan, Predecessor predecessor, String reloadMode) {
+    if (predecessor.checkpoint().getCheckpointId() == 0 || !reloadMode.equals("false")) {
+      return List.of();
+    }
+    boolean hasDescription = predecessor.findDescription().isPresent();
+    StateDescription current = StateDescriber.describePlan(plan);
+    return Stream.concat(
+            current.getFilteringTableNamesList().stream(),
+            current.getRetractionTableNamesList().stream())
+        .distinct()
+        .filter(name -> !hasDescription || predecessor.hasLostCopy(name))
+        .map(
+            "The job reads table %s again, because the earlier release did not keep its rows. If a row of it has changed or been deleted since, the sinks can keep outdated rows; compare them with a batch run"
+                ::formatted)
+        .toList();
+  }
+
   private static String getOption(StreamPlan plan, Scan scan, String key) {
     return plan.getStages(scan.getStageId())
         .getFragment()
@@ -122,13 +150,40 @@ final class RetainedTables {
   }
 
   /** Returns whether the table of {@code scan} has filtered a sink, and now has other splits. */
-  private static boolean hasChangedRows(StateDescription previous, Scan scan) {
+  private static boolean hasChangedRows(StateDescription previous, Scan scan, String connector) {
+    // File splits also differ between releases, and between scans with other filters.
+    Function<List<ScanSplit>, Object> identifyRows =
+        Set.of("filesystem", "delta").contains(connector)
+            ? RetainedTables::listFiles
+            : splits -> splits;
     return previous.getFilteringTableNamesList().contains(scan.getTableName())
         && previous.getScansList().stream()
             .anyMatch(
                 other ->
                     other.getTableName().equals(scan.getTableName())
-                        && !other.getSplitsList().equals(scan.getSplitsList()));
+                        && !identifyRows
+                            .apply(other.getSplitsList())
+                            .equals(identifyRows.apply(scan.getSplitsList())));
+  }
+
+  /** Returns the fields of {@code splits} that identify the content of their files. */
+  private static Set<FileSplit> listFiles(List<ScanSplit> splits) {
+    Set<FileSplit> files = new HashSet<>();
+    for (ScanSplit split : splits) {
+      try {
+        FileSplit file = FileSplit.parseFrom(split.getSplit());
+        files.add(
+            FileSplit.newBuilder()
+                .setUri(file.getUri())
+                .setLength(file.getLength())
+                .setVersion(file.getVersion())
+                .setDeletionVector(file.getDeletionVector())
+                .build());
+      } catch (InvalidProtocolBufferException e) {
+        throw new KeelsonException(ErrorCode.CORRUPT_DATA, "A stored file split is invalid", e);
+      }
+    }
+    return files;
   }
 
   /** Gives the scans of {@code target} the splits of {@code source}, a plan of the same script. */

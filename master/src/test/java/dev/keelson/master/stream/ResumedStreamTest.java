@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Resumes the plans of real scripts. Each store has one file, whose URI is its first operator id.
@@ -254,7 +255,35 @@ final class ResumedStreamTest {
     addRate(2);
 
     assertThat(countRateFiles(resumeJob(PRICED, inner))).isEqualTo(1);
-    assertThat(countRateFiles(resumeJob(keyedByStream, filtered))).isEqualTo(2);
+    assertThat(countRateFiles(resumeJob(keyedByStream, filtered))).isEqualTo(1);
+  }
+
+  @Test
+  void refusesChangedFileOfCheckpointWithoutCopy() throws Exception {
+    Predecessor predecessor = createPredecessor(FILTERED, true);
+    Predecessor edited = createPredecessor(FILTERED.replace("n * rate", "n"), false);
+    addRate(2);
+    Files.delete(directory.resolve("rates/rate-1"));
+
+    assertRefusal(FILTERED, predecessor, "kept no copy");
+    assertRefusal(FILTERED, edited, "needs its current rows");
+    assertThat(
+            resumeJob("SET 'stream.resume.reload-tables' = 'true';" + FILTERED, predecessor)
+                .plan()
+                .toString())
+        .contains("rate-2");
+  }
+
+  /** This is the expected failure of known issue stream-5: the table may have changed. */
+  @Test
+  void knownIssueReadsTableAgainWhoseEarlierRowsAreUnknown() throws Exception {
+    Predecessor predecessor = createFirstReleasePredecessor(FILTERED);
+    addRate(2);
+
+    ResumedStream resumed = resumeJob(FILTERED, predecessor);
+
+    assertThat(countRateFiles(resumed)).isEqualTo(2);
+    assertThat(resumed.warnings()).singleElement().asString().contains("reads table rates again");
   }
 
   @Test
@@ -299,6 +328,21 @@ final class ResumedStreamTest {
           n FROM charges c WHERE NOT EXISTS (SELECT 1 FROM rates WHERE k = c.k AND %s) | rate > 1 | TRUE | false
           %s FROM charges LEFT JOIN (SELECT k, MAX(rate) AS a, MIN(rate) AS b FROM rates GROUP BY k) USING (k) WHERE n * a > 0 | a | a + b | true
           n FROM charges c WHERE EXISTS (SELECT 1 FROM rates WHERE k = c.k AND n > rate AND %s) | n < 9 * rate | TRUE | true
+          n FROM charges c WHERE NOT EXISTS (SELECT 1 FROM rates WHERE k = c.k AND n > rate AND %s) | n < 9 * rate | TRUE | false
+          n FROM charges WHERE k IN (SELECT k FROM rates WHERE rate > 1 %s rate < 5) | ) AND k IN (SELECT k FROM rates WHERE | AND | false
+          n FROM charges WHERE k IN (SELECT k FROM rates WHERE rate > 1) AND n IN (SELECT rate FROM rates WHERE %s) | TRUE | rate > 1 | false
+          %s FROM charges JOIN (SELECT *, -rate AS fee FROM rates QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY rate / 2) = 1) USING (k) | n | n + fee | true
+          %s FROM charges JOIN (SELECT * FROM prices ORDER BY k LIMIT 3) USING (k) | n | n + rate | true
+          %s FROM charges JOIN (SELECT *, RANK() OVER (ORDER BY rate) AS r FROM prices) USING (k) | n | n + r | true
+          %s FROM charges JOIN (SELECT * FROM (SELECT -rate AS fee, k FROM prices) ORDER BY k / 9 LIMIT 3) USING (k) | n | n + fee | false
+          %s FROM charges JOIN (SELECT k, MAX(rate) AS a FROM (SELECT * FROM rates UNION ALL VALUES (7, 8)) GROUP BY k) USING (k) | n | n + a | true
+          n FROM charges JOIN (SELECT k FROM rates WHERE %s GROUP BY k) USING (k) | rate > 1 | TRUE | true
+          n FROM charges JOIN (SELECT k FROM rates WHERE %s GROUP BY k HAVING COUNT(*) = 1) USING (k) | rate > 1 | TRUE | false
+          n FROM charges JOIN (SELECT k FROM rates GROUP BY k HAVING %s) USING (k) | COUNT(*) = 1 | TRUE | true
+          n FROM charges WHERE k IN (SELECT k FROM rates WHERE %s ORDER BY k LIMIT 3) | rate > 1 | TRUE | false
+          n FROM charges WHERE k IN (SELECT k FROM rates WHERE %s QUALIFY COUNT(*) OVER () < 3) | rate > 1 | TRUE | false
+          n FROM charges WHERE k IN (SELECT k FROM prices LEFT JOIN (SELECT * FROM rates WHERE %s) r USING (k) WHERE r.rate IS NULL) | rate > 1 | TRUE | false
+          n FROM charges JOIN prices p USING (k) WHERE p.rate IN (SELECT rate FROM rates) AND %s | n > 1 | TRUE | true
           """)
   void comparesConditionsOnBoundedTables(
       String query, String original, String edited, boolean isAccepted) throws Exception {
@@ -311,6 +355,71 @@ final class ResumedStreamTest {
     } else {
       assertRefusal(script.formatted(edited), predecessor, "stream.resume.allow-stale-rows");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(v) FROM events WHERE %s GROUP BY k HAVING %s",
+        "COUNT(DISTINCT v) + SUM(w) FROM events WHERE %s GROUP BY k HAVING %s",
+        "n FROM (SELECT id / 9 AS k, SUM(v) AS n FROM events WHERE %s GROUP BY id / 9) WHERE %s",
+        "SUM(v) FROM (SELECT * FROM events UNION ALL SELECT * FROM events) WHERE %s GROUP BY k HAVING %s",
+        "SUM(v) FROM (SELECT a.k, a.w, b.v FROM events a JOIN events b USING (id)) WHERE %s GROUP BY k HAVING %s",
+        "SUM(v) FROM (SELECT rate AS k, v, w FROM events JOIN rates USING (k)) WHERE %s GROUP BY k HAVING %s",
+        "v FROM events WHERE %s QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1 AND (%s)",
+        "COUNT(*) FROM (SELECT SUM(v) AS k FROM events e WHERE %s GROUP BY e.k HAVING e.%s) GROUP BY k",
+        "SUM(v) FROM events WHERE %s GROUP BY k, CAST(t AS DATE) HAVING %s"
+      })
+  void refusesEditedConditionOnKeys(String query) throws Exception {
+    String template = (query.contains("DATE") ? APPEND_TABLES : TABLES) + "SELECT k, " + query;
+    JobPlan plan = planScript(template.formatted("w > 0", "k > 1"));
+
+    for (JobPlan stored : List.of(plan, removeKeyConditions(plan))) {
+      Predecessor predecessor = createPredecessor(stored, false);
+      for (String condition : List.of("k > 2", "k > 0", "k > 1 OR TRUE")) {
+        assertRefusal(template.formatted("w > 0", condition), predecessor, "on the keys of");
+      }
+      assertThat(resumeJob(template.formatted("w > 1", "k > 1"), predecessor).checkpoint())
+          .isEqualTo(predecessor.checkpoint());
+    }
+  }
+
+  @Test
+  void distinguishesWhereFromHavingOnKeys() throws Exception {
+    String having = SUMS + " HAVING k > 1";
+    String where = SUMS.replace("FROM events GROUP", "FROM events WHERE k > 1 GROUP");
+    String allowing = "SET 'stream.resume.allow-stale-rows' = 'true';";
+    Predecessor upgraded = createPredecessor(removeKeyConditions(planScript(SUMS)), false);
+
+    assertRefusal(having, createPredecessor(SUMS, false), "such as a HAVING");
+    assertRefusal(having, upgraded, "such as a HAVING");
+    assertRefusal(SUMS, createPredecessor(having, false), "such as a HAVING");
+    assertThat(resumeJob(where, upgraded).checkpoint()).isEqualTo(upgraded.checkpoint());
+    List<String> scripts = List.of(SUMS, where, having, where, SUMS, allowing + having);
+    for (int index = 1; index < scripts.size(); index++) {
+      Predecessor predecessor = createPredecessor(scripts.get(index - 1), false);
+      assertThat(resumeJob(scripts.get(index), predecessor).checkpoint())
+          .isEqualTo(predecessor.checkpoint());
+    }
+  }
+
+  /** The edited text stands for the plan that another release derives from the same script. */
+  @Test
+  void unchangedScriptKeepsPlanWithOtherCondition() throws Exception {
+    Predecessor predecessor = createPredecessor(SUMS + " HAVING SUM(v) > 1", true);
+
+    assertThat(resumeJob(SUMS + " HAVING SUM(v) > 2", predecessor).plan())
+        .isEqualTo(predecessor.plan().orElseThrow().getStream());
+  }
+
+  /** Returns {@code plan} as 272d3c3b stored it. */
+  private static JobPlan removeKeyConditions(JobPlan plan) {
+    JobPlan.Builder result = plan.toBuilder();
+    result.getStreamBuilder().getStagesBuilderList().stream()
+        .flatMap(stage -> stage.getFragmentBuilder().getNodesBuilderList().stream())
+        .filter(PlanNode.Builder::hasStream)
+        .forEach(node -> node.getStreamBuilder().clearKeyConditions());
+    return result.build();
   }
 
   @Test
@@ -397,7 +506,7 @@ final class ResumedStreamTest {
 
     assertThat(rotated.plan()).isEmpty();
     assertThat(resumeJob(PRICED, rotated))
-        .isEqualTo(new ResumedStream(plan.getStream(), stopped.checkpoint()));
+        .isEqualTo(new ResumedStream(plan.getStream(), stopped.checkpoint(), List.of()));
   }
 
   @Test

@@ -76,6 +76,21 @@ final class StreamCoordinatorTest {
     assertThat(cluster.maxLagMillis).isLessThan(INTERVAL_MILLIS);
   }
 
+  /** This is the expected failure of known issue K21. The time is simulated. */
+  @Test
+  void knownIssueOneSaturatedWorkerRaisesLagAboveInterval() {
+    cluster.findBusyWorker().snapshotDelayMillis = INTERVAL_MILLIS * 3 / 4;
+    cluster.runFor(5000);
+    cluster.maxLagMillis = 0;
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getStatus().restartCount()).isZero();
+    assertThat(cluster.maxLagMillis)
+        .as("known issue K21; remove it from README.md if the lag is below one interval")
+        .isBetween(INTERVAL_MILLIS, 3 * INTERVAL_MILLIS);
+  }
+
   @Test
   void deletesStagedRowsOfPublishedCheckpoints() {
     cluster.runFor(60_000);

@@ -17,6 +17,7 @@ public final class LogicalNode {
   private PlanNode operator;
   private List<LogicalNode> inputs;
   private String name = "";
+  private List<Expression> keyConditions = List.of();
 
   /** Creates a node. {@code operator} has its output types and no {@code input_nodes}. */
   public LogicalNode(PlanNode operator, List<LogicalNode> inputs) {
@@ -79,6 +80,18 @@ public final class LogicalNode {
   public LogicalNode setName(String name) {
     this.name = name;
     return this;
+  }
+
+  /**
+   * Returns the conjuncts on the output of this aggregation, window or top-rank node that the
+   * optimizer has moved to its input. Their column indexes are indexes into the node's keys.
+   */
+  public List<Expression> getKeyConditions() {
+    return keyConditions;
+  }
+
+  public void addKeyCondition(Expression conjunct) {
+    keyConditions = Nodes.concatenate(keyConditions, List.of(conjunct));
   }
 
   public void setOperator(PlanNode.Builder operator) {

@@ -254,6 +254,7 @@ final class FilterPushdown {
         pushed.add(
             Expressions.remapColumns(
                 conjunct, column -> inputKeys.get(outputKeys.indexOf(column))));
+        node.addKeyCondition(Expressions.remapColumns(conjunct, outputKeys::indexOf));
       } else {
         remaining.add(conjunct);
       }

@@ -51,7 +51,7 @@ final class AggregatePlanner {
       StreamRelation keys =
           input.addProject(List.of(), keyColumns.stream().map(input.node()::getColumn).toList());
       return StreamRelation.createOutput(
-          operator.setDistinct(DistinctNode.getDefaultInstance()),
+          operator.clearKeyConditions().setDistinct(DistinctNode.getDefaultInstance()),
           node.getTypes(),
           false,
           outputKeyColumns,

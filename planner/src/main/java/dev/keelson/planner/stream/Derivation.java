@@ -1,9 +1,11 @@
 package dev.keelson.planner.stream;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -12,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -22,8 +25,7 @@ import java.util.stream.Collectors;
  *     not editable, because a deletion must pass the same ones as its insertion did.
  * @param joinedTableNames the bounded tables that changing rows were joined with since that
  *     operator
- * @param conditions the digests of the filters and joins that the rows have passed since that
- *     operator
+ * @param conditions the filters and joins that the rows have passed since that operator
  */
 record Derivation(
     Term rows,
@@ -31,19 +33,57 @@ record Derivation(
     List<StateDescription.Origin> origins,
     boolean isDerivedFromState,
     Set<String> joinedTableNames,
-    Set<String> conditions) {
+    Set<StateDescription.Condition> conditions) {
   /**
    * A digest of a derivation.
    *
    * @param tableNames the bounded tables that the derivation joins with changing rows
+   * @param filteredInputs the digests of the relations, with their editable filters, in which a
+   *     further row can change a value or remove a row of the derivation
+   * @param sourceDigests {@code digest}, and those of the terms whose values this one repeats
    */
-  record Term(String digest, Set<String> tableNames) {
+  record Term(
+      String digest,
+      Set<String> tableNames,
+      Set<String> filteredInputs,
+      Set<String> sourceDigests) {
     static Term createTerm(String operation, List<Term> operands) {
-      Set<String> tableNames = new TreeSet<>();
-      operands.forEach(operand -> tableNames.addAll(operand.tableNames()));
+      String digest =
+          OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList());
       return new Term(
-          OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList()),
-          tableNames);
+          digest,
+          uniteSets(operands, Term::tableNames),
+          uniteSets(operands, Term::filteredInputs),
+          Set.of(digest));
+    }
+
+    /** Returns a column that repeats values of {@code operands}. */
+    static Term createCopy(String operation, List<Term> operands) {
+      Term term = createTerm(operation, operands);
+      return new Term(
+          term.digest,
+          term.tableNames,
+          term.filteredInputs,
+          uniteSets(Nodes.concatenate(operands, List.of(term)), Term::sourceDigests));
+    }
+
+    /** Returns this term with the tables and filtered inputs of {@code terms} only. */
+    Term withDependencies(List<Term> terms) {
+      return new Term(
+          digest,
+          uniteSets(terms, Term::tableNames),
+          uniteSets(terms, Term::filteredInputs),
+          sourceDigests);
+    }
+
+    Term withTableNames(Set<String> names) {
+      return new Term(digest, names, filteredInputs, sourceDigests);
+    }
+
+    private static Set<String> uniteSets(List<Term> terms, Function<Term, Set<String>> getSet) {
+      Set<String> union = new TreeSet<>();
+      terms.forEach(term -> union.addAll(getSet.apply(term)));
+      return union;
     }
   }
 
@@ -73,7 +113,29 @@ record Derivation(
         inputs.stream()
             .flatMap(input -> input.joinedTableNames().stream())
             .collect(Collectors.toSet()),
-        inputs.stream().flatMap(input -> input.conditions().stream()).collect(Collectors.toSet()));
+        inputs.stream()
+            .flatMap(input -> input.conditions().stream())
+            .collect(ImmutableSet.toImmutableSet()));
+  }
+
+  /** Apart from a projection, every term covers the whole of {@code node} and of its inputs. */
+  static Derivation describeWholeNode(PlanNode node, List<Derivation> inputs) {
+    if (node.hasExchangeWrite() || node.hasResult()) {
+      return inputs.getFirst();
+    }
+    if (node.hasProject()) {
+      return inputs.getFirst().applyProjection(node.getProject());
+    }
+    Term rows =
+        Term.createTerm(
+            OperatorIds.formatMessage(node.toBuilder().clearInputNodes().build()),
+            inputs.stream().map(Derivation::combineTerms).toList());
+    return combineInputs(
+        rows,
+        Nodes.listRange(0, node.getOutputTypesCount()).stream()
+            .map(column -> Term.createTerm("column " + column, List.of(rows)))
+            .toList(),
+        inputs);
   }
 
   Derivation addJoinedTables(Set<String> tableNames) {
@@ -86,14 +148,30 @@ record Derivation(
         conditions);
   }
 
-  Derivation addConditions(List<String> digests) {
+  Derivation addConditions(List<StateDescription.Condition> added) {
     return new Derivation(
         rows,
         columns,
         origins,
         isDerivedFromState,
         joinedTableNames,
-        Sets.union(conditions, Set.copyOf(digests)));
+        Sets.union(conditions, ImmutableSet.copyOf(added)).immutableCopy());
+  }
+
+  List<Term> selectColumns(List<Integer> columnIndexes) {
+    return columnIndexes.stream().map(columns::get).toList();
+  }
+
+  /** Returns {@link #rows} as the input of an operation that is not monotonic, such as a limit. */
+  Term describeFilteredRows() {
+    String digest =
+        OperatorIds.computeDigest(
+            rows.digest() + origins.stream().map(StateDescription.Origin::getFiltersList).toList());
+    return new Term(
+        rows.digest(),
+        rows.tableNames(),
+        Sets.union(rows.filteredInputs(), Set.of(digest)),
+        rows.sourceDigests());
   }
 
   /** Returns one term for the rows and all columns in order. */
@@ -101,7 +179,7 @@ record Derivation(
     return Term.createTerm("relation", Nodes.concatenate(List.of(rows), columns));
   }
 
-  Derivation applyProjection(ProjectNode project) {
+  private Derivation applyProjection(ProjectNode project) {
     List<Term> outputs =
         project.getProjectionsList().stream()
             .map(output -> describeExpression(output, columns))
@@ -123,10 +201,17 @@ record Derivation(
               true,
               joinedTableNames,
               conditions)
-          .addConditions(conjuncts.stream().map(Term::digest).toList());
+          .addConditions(
+              conjuncts.stream()
+                  .map(
+                      conjunct ->
+                          StateDescription.Condition.newBuilder()
+                              .addDigests(conjunct.digest())
+                              .build())
+                  .toList());
     }
     return new Derivation(
-        rows,
+        rows.withDependencies(Nodes.concatenate(List.of(rows), conjuncts)),
         outputs,
         origins.stream().map(origin -> addFilters(origin, conjuncts)).toList(),
         false,

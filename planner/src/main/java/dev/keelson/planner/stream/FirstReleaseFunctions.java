@@ -70,6 +70,16 @@ public final class FirstReleaseFunctions {
         IncrementalNode.Builder incremental = node.getStreamBuilder().getIncrementalBuilder();
         incremental.setBody(
             rewriteFragment(Bodies.decodeBody(incremental.getBody())).toByteString());
+        if (node.getStream().hasKeyConditions()) {
+          node.getStreamBuilder()
+              .getKeyConditionsBuilder()
+              .getConjunctsBuilderList()
+              .forEach(
+                  conjunct -> {
+                    Expression rewritten = rewriteExpression(conjunct.build());
+                    conjunct.clear().mergeFrom(rewritten);
+                  });
+        }
       }
     }
     return result.build();

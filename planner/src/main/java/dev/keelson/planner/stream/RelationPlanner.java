@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FinalizeNode;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.KeyConditions;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanNode;
@@ -210,6 +211,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private StreamRelation planAggregate(LogicalNode node) {
     Optional<LogicalNode> rewritten = DistinctCallRewriter.rewriteAggregate(node);
     if (rewritten.isPresent()) {
+      node.getKeyConditions().forEach(rewritten.get()::addKeyCondition);
       return getResult(rewritten.get());
     }
     Optional<SessionPlanner> sessions =
@@ -222,7 +224,8 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     }
     List<Integer> keyColumns = node.getOperator().getAggregate().getKeyColumnsList();
     StreamNode.Builder operator =
-        createOperator("aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
+        createKeyedOperator(
+            "aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
     return new AggregatePlanner(node, operator).planAggregate(getResult(node.getInput(0)));
   }
 
@@ -232,7 +235,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         timeBounds.findKeyExpiry(
             window.getInput(0), window.getOperator().getWindow().getPartitionColumnsList());
     return sessions.planSessions(
-        createOperator("session", aggregate, keyExpiry),
+        createKeyedOperator("session", aggregate, keyExpiry),
         getResult(window.getInput(0)),
         timeBounds.findOrderBound(window).filter(_ -> usesEffectiveWatermark));
   }
@@ -267,7 +270,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     StreamRelation input = getResult(node.getInput(0));
     String kind = node.getKind().name().toLowerCase(Locale.ROOT).replace('_', '-');
     StreamNode.Builder operator =
-        createOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
+        createKeyedOperator(kind, node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
     timeBounds
         .findRowExpiry(node)
         .filter(_ -> usesEffectiveWatermark)
@@ -395,6 +398,12 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         StreamNode.newBuilder().setOperatorId(operatorIds.createId(kind, node));
     keyExpiry.filter(_ -> usesEffectiveWatermark).ifPresent(operator::setKeyExpiry);
     return operator;
+  }
+
+  private StreamNode.Builder createKeyedOperator(
+      String kind, LogicalNode node, Optional<TimeBound> keyExpiry) {
+    return createOperator(kind, node, keyExpiry)
+        .setKeyConditions(KeyConditions.newBuilder().addAllConjuncts(node.getKeyConditions()));
   }
 
   /** A deletion is computed again from its input, and must equal the row that was inserted. */

@@ -3,20 +3,17 @@ package dev.keelson.planner.stream;
 import com.google.protobuf.ByteString;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.stream.Derivation.Term;
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeId;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.SinkNode;
-import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StateDescription;
@@ -36,6 +33,7 @@ import java.util.stream.Collectors;
 public final class StateDescriber {
   private final StreamPlan plan;
   private final RelationKinds kinds;
+  private final KeyFilters keyFilters = new KeyFilters();
   private final List<List<Derivation>> derivationsByStage = new ArrayList<>();
   private final Map<String, List<String>> filtersByOperatorId = new HashMap<>();
   private final Map<String, String> tableNamesByDigest = new HashMap<>();
@@ -97,11 +95,10 @@ public final class StateDescriber {
       case JOIN ->
           describeJoin(
               node.getJoin(), inputs, kinds.listInputKinds(stageId, node).contains(Kind.CHANGING));
-      case AGGREGATE ->
-          kinds.listInputKinds(stageId, node).contains(Kind.BOUNDED)
-                  && node.getAggregate().getStep() == AggregateNode.Step.SINGLE
-              ? describeBoundedAggregate(node.getAggregate(), inputs.getFirst())
-              : describeBatchNode(node, inputs);
+      case PROJECT -> {
+        keyFilters.addFilters(node.getProject(), inputs.getFirst());
+        yield StatelessDerivations.describeNode(node, inputs);
+      }
       case STREAM -> describeStreamNode(node, inputs);
       case SINK -> {
         if (plan.getStages(stageId)
@@ -113,7 +110,7 @@ public final class StateDescriber {
         }
         yield inputs.getFirst();
       }
-      default -> describeBatchNode(node, inputs);
+      default -> StatelessDerivations.describeNode(node, inputs);
     };
   }
 
@@ -128,122 +125,90 @@ public final class StateDescriber {
       }
       case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(node.getStream(), inputs);
       case MINI_BATCH -> inputs.getFirst();
-      case DEAD_LETTER, KIND_NOT_SET -> describeBatchNode(node, inputs);
+      case DEAD_LETTER, KIND_NOT_SET -> Derivation.describeWholeNode(node, inputs);
     };
-  }
-
-  private Derivation describeBatchNode(PlanNode node, List<Derivation> inputs) {
-    if (node.hasExchangeWrite() || node.hasResult()) {
-      return inputs.getFirst();
-    }
-    if (node.hasProject()) {
-      return inputs.getFirst().applyProjection(node.getProject());
-    }
-    if (node.hasJoin()) {
-      return describeJoin(node.getJoin(), inputs, false);
-    }
-    Term rows =
-        Term.createTerm(
-            OperatorIds.formatMessage(node.toBuilder().clearInputNodes().build()),
-            inputs.stream().map(Derivation::combineTerms).toList());
-    List<Term> columns = new ArrayList<>();
-    for (int column : Nodes.listRange(0, node.getOutputTypesCount())) {
-      if (node.hasUnion()) {
-        columns.add(
-            Term.createTerm(
-                "union", inputs.stream().map(input -> input.columns().get(column)).toList()));
-      } else {
-        columns.add(Term.createTerm("column " + column, List.of(rows)));
-      }
-    }
-    return Derivation.combineInputs(rows, columns, inputs);
   }
 
   private Derivation describeJoin(JoinNode join, List<Derivation> inputs, boolean isProbeChanging) {
     Derivation probe = inputs.getFirst();
     Derivation build = inputs.getLast();
-    List<Term> operands = new ArrayList<>(List.of(probe.rows(), build.rows()));
-    join.getProbeKeyColumnsList().forEach(column -> operands.add(probe.columns().get(column)));
-    join.getBuildKeyColumnsList().forEach(column -> operands.add(build.columns().get(column)));
+    List<Term> operands = new ArrayList<>(List.of(describeKeyMatches(join, probe, build)));
     operands.add(
         Derivation.describeExpression(
             join.getResidualCondition(), Nodes.concatenate(probe.columns(), build.columns())));
     for (StateDescription.Origin table : build.origins()) {
       if (probe.isDerivedFromState()) {
         operands.add(
-            new Term(
-                table.getFiltersList().toString(),
-                isProbeChanging
-                    ? Set.of(Objects.requireNonNull(tableNamesByDigest.get(table.getDigest())))
-                    : Set.of()));
+            Term.createTerm(table.getFiltersList().toString(), List.of())
+                .withTableNames(
+                    isProbeChanging
+                        ? Set.of(Objects.requireNonNull(tableNamesByDigest.get(table.getDigest())))
+                        : Set.of()));
       }
     }
-    Term matches =
-        Term.createTerm("%s %s".formatted(join.getType(), join.getNullsMatchList()), operands);
+    Term matches = Term.createTerm("join", operands);
     List<Term> columns =
         Nodes.concatenate(
             probe.columns(),
             build.columns().stream()
-                .map(column -> Term.createTerm("match", List.of(matches, column)))
+                .map(column -> Term.createCopy("match", List.of(matches, column)))
                 .toList());
     // A left join emits every probe row, whatever rows the table has.
     boolean keepsProbeRows =
         join.getType() == JoinNode.Type.LEFT || join.getType() == JoinNode.Type.SINGLE;
-    Term rows = keepsProbeRows ? new Term(matches.digest(), probe.rows().tableNames()) : matches;
+    Term rows = Term.createTerm("rows", List.of(describeJoinInput(join, 0, probe), matches));
     return Derivation.combineInputs(
-            rows, join.getOutputColumnsList().stream().map(columns::get).toList(), inputs)
+            keepsProbeRows ? rows.withDependencies(List.of(probe.rows())) : rows,
+            join.getOutputColumnsList().stream().map(columns::get).toList(),
+            inputs)
         .addJoinedTables(matches.tableNames())
         .addConditions(
             keepsProbeRows || !probe.isDerivedFromState()
                 ? List.of()
-                : listJoinConditions(join, probe, build));
+                : List.of(describeJoinCondition(join, probe, build)));
+  }
+
+  /** Describes the build rows whose keys match a probe row, whichever other probe rows exist. */
+  private static Term describeKeyMatches(JoinNode join, Derivation probe, Derivation build) {
+    List<Term> operands = new ArrayList<>(List.of(describeJoinInput(join, 1, build)));
+    operands.addAll(probe.selectColumns(join.getProbeKeyColumnsList()));
+    operands.addAll(build.selectColumns(join.getBuildKeyColumnsList()));
+    return Term.createTerm(join.getType().name() + join.getNullsMatchList(), operands);
+  }
+
+  /** A further row of one input can remove an unmatched row of the other from the result. */
+  private static Term describeJoinInput(JoinNode join, int inputIndex, Derivation input) {
+    return Joins.emitsUnmatchedRows(join.getType(), 1 - inputIndex)
+        ? input.describeFilteredRows()
+        : input.rows();
   }
 
   /** The digests do not depend on the columns that the join only passes to its output. */
-  private static List<String> listJoinConditions(
+  private static StateDescription.Condition describeJoinCondition(
       JoinNode join, Derivation probe, Derivation build) {
-    List<Term> operands = new ArrayList<>(List.of(build.rows()));
-    join.getProbeKeyColumnsList().forEach(column -> operands.add(probe.columns().get(column)));
-    join.getBuildKeyColumnsList().forEach(column -> operands.add(build.columns().get(column)));
-    List<String> conditions = new ArrayList<>();
-    conditions.add(
-        Term.createTerm(join.getType().name() + join.getNullsMatchList(), operands).digest());
+    List<Term> terms = new ArrayList<>(List.of(describeKeyMatches(join, probe, build)));
     if (join.hasResidualCondition()) {
-      for (Expression conjunct :
-          Nodes.listConjuncts(
-              ProjectNode.newBuilder().setCondition(join.getResidualCondition()).build())) {
-        conditions.add(
-            Derivation.describeExpression(
-                    conjunct, Nodes.concatenate(probe.columns(), build.columns()))
-                .digest());
+      List<Term> columns = Nodes.concatenate(probe.columns(), build.columns());
+      Expressions.splitConjuncts(join.getResidualCondition())
+          .forEach(conjunct -> terms.add(Derivation.describeExpression(conjunct, columns)));
+    }
+    Set<String> digests = new TreeSet<>();
+    for (Term term : terms) {
+      digests.add(term.digest());
+      digests.addAll(term.filteredInputs());
+    }
+    for (int index = 0; index < build.origins().size(); index++) {
+      for (String filter : build.origins().get(index).getFiltersList()) {
+        digests.add(OperatorIds.computeDigest(index + " " + filter));
       }
     }
-    build.origins().forEach(table -> conditions.addAll(table.getFiltersList()));
-    // Below an anti join, a limit or an aggregation, the removal of a filter can remove rows too.
-    boolean isMonotonic =
-        (join.getType() == JoinNode.Type.INNER || join.getType() == JoinNode.Type.SEMI)
-            && build.origins().stream()
-                .allMatch(table -> table.getDigest().equals(build.rows().digest()));
-    return isMonotonic ? conditions : List.of(OperatorIds.computeDigest(conditions.toString()));
-  }
-
-  /** The rows and columns do not depend on the other calls, which an edit may add or remove. */
-  private static Derivation describeBoundedAggregate(AggregateNode aggregate, Derivation input) {
-    List<Term> keys = aggregate.getKeyColumnsList().stream().map(input.columns()::get).toList();
-    Term rows = Term.createTerm("groups", Nodes.concatenate(List.of(input.rows()), keys));
-    List<Term> columns = new ArrayList<>(keys);
-    for (AggregateCall call : aggregate.getCallsList()) {
-      List<Term> operands = new ArrayList<>(List.of(rows));
-      call.getArgumentColumnsList().forEach(column -> operands.add(input.columns().get(column)));
-      call.getOrderList().forEach(key -> operands.add(input.columns().get(key.getColumnIndex())));
-      if (call.hasFilterColumn()) {
-        operands.add(input.columns().get(call.getFilterColumn()));
-      }
-      AggregateCall.Builder function = call.toBuilder().clearArgumentColumns().clearFilterColumn();
-      function.getOrderBuilderList().forEach(SortKey.Builder::clearColumnIndex);
-      columns.add(Term.createTerm(OperatorIds.formatMessage(function.build()), operands));
-    }
-    return Derivation.combineInputs(rows, columns, List.of(input));
+    // Without one of its conjuncts, an anti join passes fewer rows.
+    return StateDescription.Condition.newBuilder()
+        .addAllDigests(
+            join.getType() == JoinNode.Type.ANTI
+                ? Set.of(OperatorIds.computeDigest(digests.toString()))
+                : digests)
+        .build();
   }
 
   private Derivation addOperator(StreamNode node, List<Derivation> inputs) {
@@ -279,15 +244,26 @@ public final class StateDescriber {
     }
     filtersByOperatorId.put(node.getOperatorId(), List.copyOf(filters));
     operator.addAllFilters(filters);
+    if (incremental.getInputsCount() == 1) {
+      List<Term> keys =
+          inputs.getFirst().selectColumns(incremental.getInputs(0).getKeyColumnsList());
+      operator
+          .setAreKeyConditionsKnown(node.hasKeyConditions())
+          .addAllKeyConditions(
+              KeyFilters.describeConjuncts(node.getKeyConditions().getConjunctsList()))
+          .addAllKeyFilters(keyFilters.describeKeyFilters(filters, keys));
+    }
     List<Term> columns = new ArrayList<>();
     output
         .columns()
-        .forEach(column -> columns.add(Term.createTerm(digest + column.digest(), List.of())));
+        .forEach(
+            column ->
+                columns.add(Term.createCopy(digest, List.of(column)).withDependencies(List.of())));
     if (incremental.getIsOutputChanging()) {
       columns.add(Term.createTerm("weight", List.of()));
     }
     return new Derivation(
-        new Term(digest, Set.of()),
+        Term.createTerm(digest, List.of()),
         columns,
         List.of(
             StateDescription.Origin.newBuilder()
@@ -308,9 +284,12 @@ public final class StateDescriber {
         derivations.add(
             new Derivation(input.rows(), input.columns(), List.of(), true, Set.of(), Set.of()));
       } else {
+        List<Derivation> nodeInputs =
+            node.getInputNodesList().stream().map(derivations::get).toList();
         derivations.add(
-            describeBatchNode(
-                node, node.getInputNodesList().stream().map(derivations::get).toList()));
+            node.hasJoin()
+                ? describeJoin(node.getJoin(), nodeInputs, false)
+                : Derivation.describeWholeNode(node, nodeInputs));
       }
     }
     return derivations.isEmpty() ? inputs.getFirst() : derivations.getLast();
@@ -329,9 +308,7 @@ public final class StateDescriber {
     description.putSinkKeyDigests(sink.getSinkIndex(), key.digest());
     description.putSinkConditions(
         sink.getSinkIndex(),
-        StateDescription.Conditions.newBuilder()
-            .addAllDigests(new TreeSet<>(input.conditions()))
-            .build());
+        StateDescription.Conditions.newBuilder().addAllConditions(input.conditions()).build());
     retractionTableNames.addAll(key.tableNames());
     filteringTableNames.addAll(input.rows().tableNames());
   }

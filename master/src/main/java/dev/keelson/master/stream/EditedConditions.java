@@ -1,0 +1,92 @@
+package dev.keelson.master.stream;
+
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.StateDescription.Condition;
+import dev.keelson.protocol.plan.StateDescription.Conditions;
+import dev.keelson.protocol.plan.StateDescription.Operator;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Refuses the edits of conditions on updated rows that would leave wrong rows in a sink. */
+final class EditedConditions {
+  private EditedConditions() {}
+
+  /** {@code newIdsByOldId} is the result of {@link ResumeCompatibility#matchState}. */
+  static void checkConditions(
+      StreamPlan plan, Predecessor predecessor, Map<String, String> newIdsByOldId)
+      throws IncompatibleResumeException {
+    Optional<StateDescription> previous = predecessor.findDescription();
+    if (predecessor.checkpoint().getCheckpointId() == 0 || previous.isEmpty()) {
+      return;
+    }
+    StateDescription current = StateDescriber.describePlan(plan);
+    // The deletion of a sink row must pass every condition after the last stateful operator.
+    for (Map.Entry<Integer, Conditions> sink : current.getSinkConditionsMap().entrySet()) {
+      Conditions oldConditions =
+          previous.get().getSinkConditionsOrDefault(sink.getKey(), sink.getValue());
+      if (!sink.getValue().getConditionsList().stream()
+          .allMatch(condition -> isImplied(condition, oldConditions))) {
+        throw new IncompatibleResumeException(
+            "it adds or changes a condition on the updated rows of table %s, so a row in that table that fails the condition would keep its last value. Restore the condition, or set '%s' to 'true'"
+                .formatted(
+                    predecessor.job().getSubmission().getSinks(sink.getKey()).getTable().getName(),
+                    JobOptions.ALLOW_STALE_ROWS));
+      }
+    }
+    // A condition may move between WHERE and HAVING, which changes no filter of the plan.
+    if (!listInputFilters(previous.get()).equals(listInputFilters(current))) {
+      checkKeyConditions(plan, previous.get(), current, newIdsByOldId);
+    }
+  }
+
+  private static boolean isImplied(Condition condition, Conditions oldConditions) {
+    return oldConditions.getConditionsList().stream()
+        .anyMatch(other -> other.getDigestsList().containsAll(condition.getDigestsList()));
+  }
+
+  private static List<List<String>> listInputFilters(StateDescription description) {
+    return description.getOperatorsList().stream()
+        .flatMap(operator -> operator.getOriginsList().stream())
+        .map(origin -> List.copyOf(origin.getFiltersList()))
+        .toList();
+  }
+
+  private static void checkKeyConditions(
+      StreamPlan plan,
+      StateDescription previous,
+      StateDescription current,
+      Map<String, String> newIdsByOldId)
+      throws IncompatibleResumeException {
+    for (Operator operator : current.getOperatorsList()) {
+      for (Operator oldOperator : previous.getOperatorsList()) {
+        if (operator.getOperatorId().equals(newIdsByOldId.get(oldOperator.getOperatorId()))
+            && !(hasKeyConditionsOf(operator, oldOperator)
+                && hasKeyConditionsOf(oldOperator, operator))) {
+          throw new IncompatibleResumeException(
+              (oldOperator.getAreKeyConditionsKnown() || !hasKeyConditionsOf(oldOperator, operator)
+                      ? "it adds, changes or removes a condition on the keys of the %s, such as a HAVING. An excluded key would keep its last value, and an admitted one would lack its earlier events. Restore the condition, or set '%s' to 'true'"
+                      : "it changes or removes a filter on the keys of the %s, and the earlier release's plan does not show whether that was a HAVING. An admitted key would lack its earlier events. To accept that, set '%s' to 'true'")
+                  .formatted(
+                      OperatorMatcher.formatOperator(plan, operator), JobOptions.ALLOW_STALE_ROWS));
+        }
+      }
+    }
+  }
+
+  /** In an earlier release's plan, each filter on the keys may have been a key condition. */
+  private static boolean hasKeyConditionsOf(Operator operator, Operator other) {
+    if (operator.getAreKeyConditionsKnown() && other.getAreKeyConditionsKnown()) {
+      return operator.getKeyConditionsList().containsAll(other.getKeyConditionsList());
+    }
+    return Nodes.concatenate(operator.getKeyConditionsList(), operator.getKeyFiltersList())
+        .containsAll(
+            other.getAreKeyConditionsKnown()
+                ? other.getKeyConditionsList()
+                : other.getKeyFiltersList());
+  }
+}
