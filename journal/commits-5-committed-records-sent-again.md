@@ -19,5 +19,14 @@ Only the first test has a real lagging replica. The others inject the stale repo
 had no violation and no hanging records. They neither confirm nor refute the cause.
 With all fixes, a run of 15 broker faults had no violation and no hanging report. Its seed had produced such a report before.
 
-**Limits, from reading the code.** A deposed leader's high watermark can still fail a job with a false report of a truncated topic.
-A false hanging report of such a leader still counts if retention or compaction removes the record before the next attempt reads it.
+A second model's review found four more paths.
+
+| Cause | Fix | Test in `KafkaCommitFaultTest` |
+|---|---|---|
+| Before transaction version 2, a producer's transactions share one epoch. An `EndTxn` that the producer had repeated on a new connection arrived late, and committed the next transaction, which had no intent yet. | A session that has lost a connection while ending a transaction sends no further records. | `delayedCommitRequestDoesNotCommitTheNextTransaction` |
+| An operator's abort in one partition was taken for the outcome of the expired records in the others. | An abort proves that only if its leader epoch is unchanged. The commit marker decides otherwise, and its outcome is stored before the marker is reset. | `doesNotResendExpiredRecordsBesideThoseThatAnOperatorHasAborted` |
+| A deposed leader's false hanging report counted once the record had expired. | A report stores its leader epoch, and proves the abort of an expired record only in that epoch. | `doesNotResendExpiredRecordsThatAFormerLeaderReportedAsHanging` |
+| One partition that seemed to lack a later commit let a stale marker pass, although others held that commit. | Any committed partition contradicts the marker. | None |
+
+**Limit, from reading the code.** A deposed leader that still answers clients reports an old high watermark, exactly as a truncated partition does.
+A job can then fail with a false report of a truncated topic. Nothing is lost, and `--resume` continues it.

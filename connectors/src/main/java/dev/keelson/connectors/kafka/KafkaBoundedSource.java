@@ -5,9 +5,9 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.encoding.Messages;
-import dev.keelson.connectors.kafka.metadata.HiddenCommits;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.publish.CommitBoundary;
 import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
@@ -27,6 +27,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   private static final long SPLIT_OFFSET_COUNT = 1 << 20;
 
   private final KafkaTable table;
+  private final ConnectorContext context;
   private final List<Field> columns;
   private final boolean endsAtLatestOffset;
   private final Supplier<Boolean> isCompacted;
@@ -40,22 +41,25 @@ final class KafkaBoundedSource implements TableSource.Bounded {
       OffsetSelector end,
       boolean endsAtLatestOffset) {
     this.table = table;
+    this.context = context;
     this.columns = columns;
     this.endsAtLatestOffset = endsAtLatestOffset;
     this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
     this.ranges =
         Suppliers.memoize(
             () -> {
+              context.pins().pinTable(table.toString());
               context.pins().pinTable(table.readCanonicalIdentity());
               Uuid topicId = table.readLayout().topicId();
               Map<TopicPartition, Long> startOffsets = start.resolveOffsets(table);
-              Map<TopicPartition, Long> endOffsets = end.resolveOffsets(table);
-              if (endsAtLatestOffset) {
-                endOffsets =
-                    HiddenCommits.locateFile(context, table.getTopic(), topicId)
-                        .extendOffsets(table, endOffsets);
+              if (!endsAtLatestOffset) {
+                return divideOffsets(topicId, startOffsets, end.resolveOffsets(table));
               }
-              return divideOffsets(topicId, startOffsets, endOffsets);
+              CommitBoundary boundary = new CommitBoundary(context, table, topicId);
+              Map<TopicPartition, Long> endOffsets = boundary.resolveEndOffsets();
+              return isCompacted.get() && boundary.hasCommits()
+                  ? List.of(combinePartitions(topicId, startOffsets, endOffsets))
+                  : divideOffsets(topicId, startOffsets, endOffsets);
             });
   }
 
@@ -68,7 +72,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   public List<Split> listSplits(int[] columnIndexes, List<Expression> conditions) {
     List<Split> splits = new ArrayList<>();
     for (KafkaRange range : ranges.get()) {
-      long rowCount = range.getEndOffset() - range.getStartOffset();
+      long rowCount = countOffsets(range);
       splits.add(
           new Split(
               range.toByteString(),
@@ -85,8 +89,40 @@ final class KafkaBoundedSource implements TableSource.Bounded {
 
   @Override
   public void readSplit(ByteString split, int[] columnIndexes, BatchConsumer output) {
-    new RangeReader(table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList())
-        .readRange(Messages.parseMessage(KafkaRange.parser(), split), endsAtLatestOffset, output);
+    RangeReader reader =
+        new RangeReader(table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList());
+    KafkaRange range = Messages.parseMessage(KafkaRange.parser(), split);
+    if (range.getPartitionRangesCount() == 0) {
+      reader.readRange(range, endsAtLatestOffset, output);
+    } else {
+      reader.readTopic(
+          range,
+          new CommitBoundary(context, table, Uuid.fromString(range.getTopicId()))
+              ::resolveEndOffsets,
+          output);
+    }
+  }
+
+  /** Only one task can move the ends of all partitions to the same commit. */
+  private static KafkaRange combinePartitions(
+      Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
+    KafkaRange.Builder range = KafkaRange.newBuilder().setTopicId(topicId.toString());
+    endOffsets.forEach(
+        (partition, end) -> {
+          long start = startOffsets.getOrDefault(partition, 0L);
+          range
+              .addPartitionRangesBuilder()
+              .setPartition(partition.partition())
+              .setStartOffset(start)
+              .setEndOffset(Math.max(start, end));
+        });
+    return range.build();
+  }
+
+  private static long countOffsets(KafkaRange range) {
+    return range.getEndOffset()
+        - range.getStartOffset()
+        + range.getPartitionRangesList().stream().mapToLong(KafkaBoundedSource::countOffsets).sum();
   }
 
   private List<KafkaRange> divideOffsets(

@@ -35,7 +35,7 @@ public final class KafkaConnector implements Connector {
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);
-    context.pins().pinTable(topic.toString());
+
     return parseSource(topic, TableColumns.getDeclaredColumns(table), options, context);
   }
 

@@ -5,6 +5,7 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
@@ -15,6 +16,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.protocol.connector.KafkaHangingTransaction;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -38,22 +40,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -177,22 +185,7 @@ class KafkaCommitFaultTest {
     SinkCommit commit = stageCommit(1, true, 0);
     leaveHangingCommit(commit);
     TopicPartition partition = new TopicPartition(topic, 1);
-    ProducerState producer =
-        admin
-            .describeProducers(List.of(partition))
-            .partitionResult(partition)
-            .get()
-            .activeProducers()
-            .getFirst();
-    admin
-        .abortTransaction(
-            new AbortTransactionSpec(
-                partition,
-                producer.producerId(),
-                (short) producer.producerEpoch(),
-                producer.coordinatorEpoch().orElse(0)))
-        .all()
-        .get();
+    abortHangingTransaction(partition);
     if (isCompacted) {
       compactPartition(partition);
     }
@@ -221,19 +214,7 @@ class KafkaCommitFaultTest {
 
   @Test
   void abortsTheOpenTransactionOfAnEndedJob() throws Exception {
-    WriteTracker withdrawnTracker =
-        new WriteTracker() {
-          @Override
-          public void reportAbsent() {}
-
-          @Override
-          public void beginWrite() {
-            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, topic);
-          }
-        };
-    assertAttemptFails(
-        new SinkCommit(
-            "job", 1, true, stageCommit(1, true, 0).pendingWrites(), 1, withdrawnTracker));
+    assertAttemptFails(withdrawWrite(stageCommit(1, true, 0)));
     try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
       producer.send(new ProducerRecord<>(topic, 0, "key", "-1")).get();
     }
@@ -300,8 +281,7 @@ class KafkaCommitFaultTest {
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
     TableDefinition boundedTable =
         table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();
-    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(boundedTable);
-    List<Split> splits;
+    IntSupplier read;
     try (KafkaProducer<String, String> producer =
         createProducer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
@@ -309,18 +289,254 @@ class KafkaCommitFaultTest {
       producer.send(new ProducerRecord<>(topic, 0, "key", "-1")).get();
       assertThat(tables.readRows(boundedTable)).isEmpty();
       publishCommit(stageCommit(1, false, 0));
-      splits = source.listSplits(new int[] {0}, List.of());
+      read = planBatchRead();
       producer.abortTransaction();
     }
 
-    AtomicInteger rowCount = new AtomicInteger();
-    splits.forEach(
-        split ->
-            source.readSplit(
-                split.descriptor(),
-                new int[] {0},
-                batch -> rowCount.addAndGet(batch.getRowCount())));
-    assertThat(rowCount).hasValue(ROW_COUNT);
+    assertThat(read.getAsInt()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void batchReadsBesideAStreamJobSeeOnlyWholeCommits() throws Exception {
+
+    List<IntSupplier> reads = new CopyOnWriteArrayList<>();
+    try (SinkCommitter committer = createCommitter()) {
+      committer.publishCommit(stageCommit(1, true, 0));
+      injectBeforeCommit(() -> reads.add(planBatchRead()));
+      committer.publishCommit(stageCommit(2, true, ROW_COUNT));
+      FutureTask<IntSupplier> planning = planBatchReadBetweenMarkers();
+      committer.publishCommit(stageCommit(3, true, 2L * ROW_COUNT));
+      reads.add(planning.get());
+    }
+
+    assertThat(reads.stream().map(IntSupplier::getAsInt)).containsExactly(ROW_COUNT, 3 * ROW_COUNT);
+  }
+
+  /** Delays the markers of broker 1, so that the read starts when only broker 2 has its markers. */
+  private FutureTask<IntSupplier> planBatchReadBetweenMarkers() {
+    FutureTask<IntSupplier> planning = new FutureTask<>(this::planBatchRead);
+    injectAfterRecords(
+        ApiKeys.WRITE_TXN_MARKERS,
+        () -> {
+          waitForTransactionMarker(1);
+          CountDownLatch requestLatch = new CountDownLatch(3);
+          countOffsetRequests(requestLatch);
+          Thread.startVirtualThread(planning);
+          var _ = requestLatch.await(5, TimeUnit.SECONDS);
+          return true;
+        });
+    return planning;
+  }
+
+  /** The last counted request waits for the marker that {@code latch} releases. */
+  private void countOffsetRequests(CountDownLatch latch) {
+    proxy.injectFault(
+        ApiKeys.LIST_OFFSETS,
+        () -> {
+          latch.countDown();
+          if (latch.getCount() > 0) {
+            countOffsetRequests(latch);
+          } else {
+            waitForTransactionMarker(0);
+          }
+          return true;
+        });
+  }
+
+  private void waitForTransactionMarker(int partitionIndex) throws Exception {
+    List<TopicPartition> partitions = List.of(new TopicPartition(topic, partitionIndex));
+    while (!OffsetSelector.selectLatest()
+        .selectOffsets(admin, partitions)
+        .equals(OffsetSelector.selectHighWatermark().selectOffsets(admin, partitions))) {
+      Thread.sleep(1);
+    }
+  }
+
+  @Test
+  void batchReadAwaitsTheRemainingMarkersOfAnotherProducer() throws Exception {
+    FutureTask<IntSupplier> planning = planBatchReadBetweenMarkers();
+    try (KafkaProducer<String, String> producer =
+        createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (int index = 0; index < 2; index++) {
+        producer.send(new ProducerRecord<>(topic, index, "key", "{}")).get();
+      }
+      producer.commitTransaction();
+    }
+
+    assertThat(planning.get().getAsInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchReadAwaitsTheRepairOfAHangingCommit(boolean isAborted) throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingCommit(commit);
+    if (isAborted) {
+      abortHangingTransaction(new TopicPartition(topic, 1));
+    }
+    CompletableFuture<IntSupplier> planning = CompletableFuture.supplyAsync(this::planBatchRead);
+    Thread.sleep(1500);
+
+    publishCommit(commit);
+
+    assertThat(planning.get().getAsInt()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void batchReadNeedsNoConfirmationOfACommitThatEndedInAllPartitions() throws Exception {
+    leaveUnconfirmedCommit(stageCommit(1, true, 0));
+
+    assertThat(planBatchRead().getAsInt()).isEqualTo(ROW_COUNT);
+  }
+
+  /** This is the expected failure of the known issue commits-6. A fix gives 0 or 2 rows. */
+  @Test
+  void batchReadSplitsOverlappingTransactionsOfOtherProducers() throws Exception {
+    try (KafkaProducer<String, String> producer =
+            createProducer(Map.of("transactional.id", topic));
+        KafkaProducer<String, String> openProducer =
+            createProducer(Map.of("transactional.id", topic + "-open"))) {
+      for (KafkaProducer<String, String> sender : List.of(producer, openProducer)) {
+        sender.initTransactions();
+        sender.beginTransaction();
+        sender.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
+      }
+      producer.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
+      producer.commitTransaction();
+
+      assertThat(planBatchRead().getAsInt()).isEqualTo(1);
+    }
+  }
+
+  /** This is the expected failure of the known issue commits-5. A fix reports an outage. */
+  @Test
+  void takesAStaleHighWatermarkForATruncatedTopic() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    reportStaleHighWatermark();
+    try {
+      assertFailure(ErrorCode.SINK_CONFLICT, () -> publishCommit(commit), "truncated");
+    } finally {
+      proxy.clearReplacements();
+    }
+
+    publishCommit(commit);
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void compactedReadContinuesToTheSameCommitInAllPartitions() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    SinkCommit commit = stageCommit(1, true, 0);
+    injectBeforeCommit(
+        () -> {
+          abortTransaction();
+          return true;
+        });
+    assertAttemptFails(commit);
+    deleteRecords(0);
+    compactPartition(new TopicPartition(topic, 1));
+    publishCommit(commit);
+    IntSupplier read = planBatchRead();
+
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+
+    assertThat(read.getAsInt()).isEqualTo(2 * ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksForTheOutcomeOfExpiredRecordsThatAnOperatorMayHaveAborted(boolean isResent)
+      throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingCommit(commit);
+    abortHangingTransaction(new TopicPartition(topic, 1));
+    deleteRecords(1);
+    List<Long> committedIds = readIds();
+
+    assertFailure(ErrorCode.SINK_CONFLICT, () -> publishCommit(commit), "partitions [1]");
+
+    table = table.toBuilder().putOptions("sink.last-applied-commit", isResent ? "0" : "1").build();
+    publishCommit(commit);
+    assertThat(readIds()).isEqualTo(isResent ? listIds(ROW_COUNT) : committedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotResendExpiredRecordsBesideThoseThatAnOperatorHasAborted(boolean failsFirstRepair)
+      throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingCommit(commit);
+    abortHangingTransaction(new TopicPartition(topic, 1));
+    if (failsFirstRepair) {
+      assertAttemptFails(withdrawWrite(commit));
+    }
+    List<Long> ids = new ArrayList<>(readIds());
+    deleteRecords(0);
+
+    publishCommit(commit);
+
+    ids.addAll(readIds());
+    assertThat(ids.size()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void doesNotResendExpiredRecordsThatAFormerLeaderReportedAsHanging() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveUnconfirmedCommit(commit);
+    stopSecondBroker();
+    restartSecondBroker();
+    addHangingReport();
+    deleteRecords(1);
+
+    assertFailure(ErrorCode.SINK_CONFLICT, () -> publishCommit(commit), "partitions [1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAfterItsRecordsHaveExpiredIfNoneCanHaveHung(boolean isConfirmed) throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    if (isConfirmed) {
+      publishCommit(commit);
+      stopSecondBroker();
+      restartSecondBroker();
+      addHangingReport();
+    } else {
+      leaveUnconfirmedCommit(commit);
+    }
+    deleteRecords(0, 1);
+
+    publishCommit(commit);
+
+    assertThat(readIds()).isEmpty();
+  }
+
+  @Test
+  void delayedCommitRequestDoesNotCommitTheNextTransaction() throws Exception {
+    setTransactionVersion(1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+    try (SinkCommitter committer = createCommitter()) {
+      List<Callable<Integer>> deliveries = new CopyOnWriteArrayList<>();
+      injectBeforeCommit(
+          () -> {
+            deliveries.add(proxy.captureLastRequest(ApiKeys.END_TXN));
+            return false;
+          });
+      committer.publishCommit(stageCommit(1, true, 0));
+      injectAfterRecords(
+          ApiKeys.DESCRIBE_TRANSACTIONS,
+          () -> {
+            deliveries.getFirst().call();
+            Thread.sleep(200);
+            return true;
+          });
+      committer.publishCommit(stageCommit(2, true, ROW_COUNT));
+    } finally {
+      setTransactionVersion(2, FeatureUpdate.UpgradeType.UPGRADE);
+    }
+
+    assertThat(readIds().size()).isEqualTo(2 * ROW_COUNT);
   }
 
   @Test
@@ -339,15 +555,7 @@ class KafkaCommitFaultTest {
   void doesNotResendCommittedRecordsThatAStaleReplicaReportedAsHanging() throws IOException {
     SinkCommit commit = stageCommit(1, true, 0);
     publishCommit(commit);
-    Path hangingDirectory =
-        Files.createDirectory(findFiles("/checked").getFirst().resolveSibling("hanging"));
-    Files.write(
-        hangingDirectory.resolve("transaction"),
-        KafkaHangingTransaction.newBuilder()
-            .putFirstOffsets(1, 0)
-            .setIsCommitted(true)
-            .build()
-            .toByteArray());
+    addHangingReport();
 
     publishCommit(commit);
 
@@ -401,17 +609,7 @@ class KafkaCommitFaultTest {
     SinkCommit commit = stageCommit(1, true, 0);
     publishCommit(commit);
     resetStreamMarker();
-    TopicPartition partition = new TopicPartition(topic, 0);
-    long endOffset =
-        admin
-            .listOffsets(Map.of(partition, OffsetSpec.latest()))
-            .partitionResult(partition)
-            .get()
-            .offset();
-    byte[] timestamp = Longs.toByteArray(-1);
-    proxy.replaceInResponses(
-        Bytes.concat(timestamp, Longs.toByteArray(endOffset)),
-        Bytes.concat(timestamp, Longs.toByteArray(0)));
+    reportStaleHighWatermark();
     clearReplacementsBeforeRecords();
 
     publishCommit(commit);
@@ -689,6 +887,20 @@ class KafkaCommitFaultTest {
     fetchLatch.await();
   }
 
+  private void reportStaleHighWatermark() throws Exception {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    long endOffset =
+        admin
+            .listOffsets(Map.of(partition, OffsetSpec.latest()))
+            .partitionResult(partition)
+            .get()
+            .offset();
+    byte[] timestamp = Longs.toByteArray(-1);
+    proxy.replaceInResponses(
+        Bytes.concat(timestamp, Longs.toByteArray(endOffset)),
+        Bytes.concat(timestamp, Longs.toByteArray(0)));
+  }
+
   private static void clearReplacementsBeforeRecords() {
     proxy.injectFault(
         ApiKeys.PRODUCE,
@@ -706,6 +918,46 @@ class KafkaCommitFaultTest {
             Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0, "0 job")))
         .all()
         .get();
+  }
+
+  /** Stores what the first leader of partition 1 reports if it lacks the first commit marker. */
+  private void addHangingReport() throws IOException {
+    writeHangingFile(
+        KafkaHangingTransaction.newBuilder()
+            .putFirstOffsets(1, 0)
+            .putLeaderEpochs(1, 0)
+            .setIsCommitted(true)
+            .build()
+            .toByteArray());
+  }
+
+  private Path writeHangingFile(byte[] content) throws IOException {
+    return Files.write(
+        Files.createDirectories(findFiles("/checked").getFirst().resolveSibling("hanging"))
+            .resolve("transaction"),
+        content);
+  }
+
+  /** An invalid file ends the attempt after all partitions have their commit markers. */
+  private void leaveUnconfirmedCommit(SinkCommit commit) throws IOException {
+    List<Path> invalidFiles = new CopyOnWriteArrayList<>();
+    injectBeforeCommit(() -> invalidFiles.add(writeHangingFile(new byte[] {-1})));
+    assertThatThrownBy(() -> publishCommit(commit)).isInstanceOf(KeelsonException.class);
+    Files.delete(invalidFiles.getFirst());
+  }
+
+  private SinkCommit withdrawWrite(SinkCommit commit) {
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {}
+
+          @Override
+          public void beginWrite() {
+            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, topic);
+          }
+        };
+    return new SinkCommit("job", 1, true, commit.pendingWrites(), 1, tracker);
   }
 
   private void leaveHangingAbort(SinkCommit commit) {
@@ -801,6 +1053,55 @@ class KafkaCommitFaultTest {
 
   private void abortTransaction() throws Exception {
     admin.fenceProducers(List.of("keelson-v1-" + topic + "-epoch-cluster")).all().get();
+  }
+
+  /** Does what kafka-transactions.sh does. */
+  private static void abortHangingTransaction(TopicPartition partition) throws Exception {
+    ProducerState producer =
+        admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .getFirst();
+    admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                partition,
+                producer.producerId(),
+                (short) producer.producerEpoch(),
+                producer.coordinatorEpoch().orElse(0)))
+        .all()
+        .get();
+  }
+
+  private static void setTransactionVersion(int version, FeatureUpdate.UpgradeType type)
+      throws Exception {
+    admin
+        .updateFeatures(
+            Map.of("transaction.version", new FeatureUpdate((short) version, type)),
+            new UpdateFeaturesOptions())
+        .all()
+        .get();
+    // Broker 1 applies the metadata log in order.
+    first.createTopic("t" + UUID.randomUUID(), 1);
+  }
+
+  /** Pins the end offsets, and returns a function that counts the rows before them. */
+  private IntSupplier planBatchRead() {
+    TableSource.Bounded source =
+        (TableSource.Bounded)
+            tables.createSource(
+                table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
+    List<Split> splits = source.listSplits(new int[] {0}, List.of());
+    return () -> {
+      AtomicInteger rowCount = new AtomicInteger();
+      for (Split split : splits) {
+        source.readSplit(
+            split.descriptor(), new int[] {0}, batch -> rowCount.addAndGet(batch.getRowCount()));
+      }
+      return rowCount.get();
+    };
   }
 
   private void expireMarker(SinkCommit commit) throws Exception {

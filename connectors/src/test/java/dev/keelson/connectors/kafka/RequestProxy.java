@@ -1,6 +1,7 @@
 package dev.keelson.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -21,10 +22,14 @@ final class RequestProxy implements AutoCloseable {
   private final Map<ApiKeys, Callable<Boolean>> faults = new ConcurrentHashMap<>();
   private final Map<String, String> responseReplacements = new ConcurrentHashMap<>();
 
+  private final Map<ApiKeys, byte[]> lastRequests = new ConcurrentHashMap<>();
+  private int attachedPort;
+
   RequestProxy() throws IOException {}
 
   /** Starts to forward, and returns the property that makes the broker advertise this proxy. */
   String attachBroker(int brokerPort) {
+    attachedPort = brokerPort;
     startAccepting(brokerPort);
     return "advertised.listeners=PLAINTEXT://127.0.0.1:" + listener.getLocalPort();
   }
@@ -32,6 +37,17 @@ final class RequestProxy implements AutoCloseable {
   /** Calls {@code fault} before the next such request, and drops that if it returns false. */
   void injectFault(ApiKeys request, Callable<Boolean> fault) {
     faults.put(request, fault);
+  }
+
+  /** Returns an action that delivers the last such request, as a network does after a delay. */
+  Callable<Integer> captureLastRequest(ApiKeys key) {
+    byte[] request = requireNonNull(lastRequests.get(key));
+    return () -> {
+      try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), attachedPort)) {
+        broker.getOutputStream().write(Bytes.concat(Ints.toByteArray(request.length), request));
+        return new DataInputStream(broker.getInputStream()).readInt();
+      }
+    };
   }
 
   /** Replaces {@code target} in all responses until {@link #clearReplacements}. */
@@ -60,7 +76,9 @@ final class RequestProxy implements AutoCloseable {
         DataInputStream requests = new DataInputStream(client.getInputStream());
         while (true) {
           byte[] request = requests.readNBytes(requests.readInt());
-          Callable<Boolean> fault = faults.remove(ApiKeys.forId(Shorts.fromByteArray(request)));
+          ApiKeys key = ApiKeys.forId(Shorts.fromByteArray(request));
+          lastRequests.put(key, request);
+          Callable<Boolean> fault = faults.remove(key);
           if (fault != null && !fault.call()) {
             return;
           }

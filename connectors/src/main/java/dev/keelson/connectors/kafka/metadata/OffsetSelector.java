@@ -35,7 +35,7 @@ public interface OffsetSelector {
       case "earliest-offset" -> selectEarliest();
       case "timestamp" -> createTimestampSelector(options.getLong(prefix + "timestamp-millis"));
       case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
-      default -> selectLatest();
+      default -> selectTransactionBoundary();
     };
   }
 
@@ -48,6 +48,49 @@ public interface OffsetSelector {
   static OffsetSelector selectLatest() {
     return (admin, partitions) ->
         listOffsets(admin, partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+
+  /**
+   * Selects last stable offsets that split no transaction, if the topic briefly has no open one. A
+   * transaction sends all of its records before it ends anywhere, so offsets that no record follows
+   * have that property.
+   */
+  static OffsetSelector selectTransactionBoundary() {
+    int maxAttemptCount = 20;
+    long retryDelayMillis = 5;
+    return (admin, partitions) -> {
+      Map<TopicPartition, Long> offsets = selectLatest().selectOffsets(admin, partitions);
+      for (int attemptCount = 1; ; attemptCount++) {
+        Map<TopicPartition, Long> highWatermarks =
+            selectHighWatermark().selectOffsets(admin, partitions);
+        if (!offsets.equals(highWatermarks)) {
+          Thread.sleep(retryDelayMillis);
+        }
+        Map<TopicPartition, Long> laterOffsets = selectLatest().selectOffsets(admin, partitions);
+        if ((offsets.equals(highWatermarks) && offsets.equals(laterOffsets))
+            || attemptCount == maxAttemptCount) {
+          // A broker can report an offset inside a transaction whose first batch it is appending.
+          offsets.replaceAll(
+              (partition, offset) ->
+                  Math.min(offset, laterOffsets.getOrDefault(partition, offset)));
+          return offsets;
+        }
+        offsets = laterOffsets;
+      }
+    };
+  }
+
+  /** Returns the current leader epochs by partition index. */
+  static Map<Integer, Integer> readLeaderEpochs(
+      KafkaTable table, Admin admin, List<TopicPartition> partitions) {
+    Map<Integer, Integer> epochs = new HashMap<>();
+    table
+        .runRequest(
+            () -> admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest())).all().get())
+        .forEach(
+            (partition, result) ->
+                result.leaderEpoch().ifPresent(epoch -> epochs.put(partition.partition(), epoch)));
+    return epochs;
   }
 
   static OffsetSelector selectHighWatermark() {

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *
  * @param commit the commit that the engine offers, which it does only once its predecessor is
  *     complete
+ * @param isUnconfirmed whether that commit was sent, but never seen complete in all partitions
  * @param lastAppliedCommit the user's statement, which counts only where there is no evidence
  */
 record CommitResolver(
@@ -27,6 +28,7 @@ record CommitResolver(
     CommitIntents intents,
     TopicFiles files,
     RecordProbe probe,
+    boolean isUnconfirmed,
     OptionalLong lastAppliedCommit) {
   /**
    * The state of a topic.
@@ -77,10 +79,6 @@ record CommitResolver(
       return createProgress(evidence.getMarker());
     }
     CommitMarker predecessor = earlierMarker.orElse(new CommitMarker(highestIntent - 1, 0));
-    if (evidence.hasRecords() && !evidence.hasUnknownOutcome()) {
-      return new Progress(
-          addDigest(predecessor), evidence.getCommittedPartitions(), evidence.getPartitionCount());
-    }
     boolean isMarkerReliable =
         !evidence.hasHangingRecords()
             && evidence.getCommittedPartitions().isEmpty()
@@ -88,17 +86,49 @@ record CommitResolver(
                 .noneMatch(
                     transaction ->
                         transaction.getGroupOffsetsOrDefault(markerGroup, -1) == highestIntent - 1);
+    if (isUnconfirmed
+        && isMarkerReliable
+        && storedMarker.filter(stored -> stored.sequenceNumber() == highestIntent).isPresent()) {
+      evidence.assumeCommitted();
+    }
+    if (evidence.hasRecords() && !evidence.hasUnknownOutcome()) {
+      return resolvePartitions(evidence, predecessor);
+    }
     if (storedMarker.isPresent() && isMarkerReliable) {
       return createProgress(storedMarker.get());
     }
     if (highestIntent < commit.sequenceNumber()) {
       return createProgress(evidence.getMarker());
     }
-    return createProgress(
-        highestIntent > commit.sequenceNumber() || !evidence.hasRecords()
-            ? predecessor
-            : requireStatement(
-                "no longer has the last records of job %s, nor a marker that shows their outcome"));
+    if (highestIntent > commit.sequenceNumber() || !evidence.hasRecords()) {
+      return createProgress(predecessor);
+    }
+    CommitMarker statement =
+        requireStatement(
+            "no longer has the last records of job %s, nor a marker that shows their outcome");
+    return statement.sequenceNumber() == commit.sequenceNumber()
+        ? createProgress(statement)
+        : resolvePartitions(evidence, statement);
+  }
+
+  private Progress resolvePartitions(CommitEvidence evidence, CommitMarker predecessor) {
+    Set<Integer> unknownPartitions = evidence.getUnknownPartitions();
+    if (!unknownPartitions.isEmpty()
+        && requireStatement(
+                    "no longer has the last records of job %s in the partitions "
+                        + unknownPartitions
+                        + ", where they may have hung and been aborted")
+                .sequenceNumber()
+            == commit.sequenceNumber()) {
+      evidence.addCommittedPartitions(unknownPartitions);
+    }
+    if (evidence.isComplete()) {
+      return createProgress(evidence.getMarker());
+    }
+    // The marker is about to be reset, so the outcome would expire with the committed records.
+    evidence.getAbortedParts().forEach(files::addHangingTransaction);
+    return new Progress(
+        addDigest(predecessor), evidence.getCommittedPartitions(), evidence.getPartitionCount());
   }
 
   /**
@@ -107,9 +137,12 @@ record CommitResolver(
    */
   private void checkMarkerIsCurrent(CommitMarker marker) {
     long sequenceNumber = intents.getHighestSequenceNumberWithRecords();
-    if (marker.sequenceNumber() == commit.sequenceNumber() - 1
-        && sequenceNumber >= commit.sequenceNumber()
-        && !readEvidence(sequenceNumber, List.of()).hasLostRecords()) {
+    if (marker.sequenceNumber() != commit.sequenceNumber() - 1
+        || sequenceNumber < commit.sequenceNumber()) {
+      return;
+    }
+    CommitEvidence evidence = readEvidence(sequenceNumber, List.of());
+    if (!evidence.hasLostRecords() || !evidence.getCommittedPartitions().isEmpty()) {
       throw new KeelsonException(
           ErrorCode.SERVICE_UNAVAILABLE,
           "%s: group %s reports commit %d, but the topic has received commit %d. If the group was reset or restored, delete it"
@@ -126,7 +159,8 @@ record CommitResolver(
 
   private CommitEvidence readEvidence(
       long sequenceNumber, List<KafkaHangingTransaction> hangingTransactions) {
-    return new CommitEvidence(intents.readIntents(sequenceNumber), hangingTransactions, probe);
+    return new CommitEvidence(
+        intents.readIntents(sequenceNumber), hangingTransactions, probe, isUnconfirmed);
   }
 
   private Optional<CommitMarker> readMarkerCopy() {

@@ -10,7 +10,6 @@ import dev.keelson.connectors.kafka.metadata.TopicLayout;
 import dev.keelson.protocol.connector.KafkaHangingTransaction;
 import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.protocol.connector.KafkaRecordIdentity;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -90,12 +89,10 @@ record HangingTransactions(
 
   /**
    * Throws unless the open transaction starts with the records of {@code intent} in each partition,
-   * because its commit would include any hanging records before them. Returns the partitions in
-   * which another producer's transaction is open too.
+   * because its commit would include any hanging records before them.
    */
-  List<TopicPartition> checkStartOffsets(KafkaIntent intent) {
+  void checkStartOffsets(KafkaIntent intent) {
     Table<Integer, Long, Long> startOffsets = readStartOffsets(intent);
-    List<TopicPartition> sharedPartitions = new ArrayList<>();
     for (KafkaRecordIdentity record : intent.getFirstRecordsList()) {
       Collection<Long> offsets = startOffsets.row(record.getPartition()).values();
       // Brokers before Kafka 3.0 report neither the producer id nor its transactions.
@@ -104,11 +101,7 @@ record HangingTransactions(
             "the open transactions of partition %d start at the offsets %s; expected one at %d"
                 .formatted(record.getPartition(), offsets, record.getOffset()));
       }
-      if (offsets.size() > 1) {
-        sharedPartitions.add(new TopicPartition(table.getTopic(), record.getPartition()));
-      }
     }
-    return sharedPartitions;
   }
 
   /** Throws unless each partition of the committed transaction of {@code intent} got its marker. */
@@ -169,8 +162,9 @@ record HangingTransactions(
       LongPredicate matchesProducerId, Collection<String> groups) {
     KafkaHangingTransaction.Builder transaction = KafkaHangingTransaction.newBuilder();
     List<TopicPartition> partitions = readAvailableLayout().partitions();
-    // This request updates the client's cache of leaders; see describeProducers.
-    OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
+    // This request also updates the client's cache of leaders; see describeProducers.
+    Map<Integer, Integer> leaderEpochs =
+        new TreeMap<>(OffsetSelector.readLeaderEpochs(table, admin, partitions));
     describeProducers(partitions)
         .columnMap()
         .forEach(
@@ -179,6 +173,8 @@ record HangingTransactions(
                 transaction.putAllFirstOffsets(new TreeMap<>(startOffsets));
               }
             });
+    leaderEpochs.keySet().retainAll(transaction.getFirstOffsetsMap().keySet());
+    transaction.putAllLeaderEpochs(leaderEpochs);
     GroupOffsets offsets = new GroupOffsets(table, admin);
     for (String group : groups) {
       if (offsets.isPending(group)) {

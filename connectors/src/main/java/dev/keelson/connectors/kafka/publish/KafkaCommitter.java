@@ -193,6 +193,9 @@ public final class KafkaCommitter implements SinkCommitter {
       restoreMarker(current, commit, progress.marker(), storedMarker.isEmpty());
     }
     if (isApplied) {
+      if (intents.getHighestSequenceNumber() == commit.sequenceNumber()) {
+        current.getCommitOffsets().confirmCommit(commit.ownerId());
+      }
       return;
     }
     if (!isConfigurationVerified) {
@@ -209,8 +212,7 @@ public final class KafkaCommitter implements SinkCommitter {
         current.startRecords(partitionCount, progress.committedPartitions());
     recordCopier.accept(
         new StagedRecords(context, table, partitionCount, marker.digest()), records);
-    KafkaIntent intent = current.addProducer(records.flushRecords(table));
-    current.prepareCommit(intent);
+    KafkaIntent intent = current.prepareCommit(current.addProducer(records.flushRecords(table)));
     // A deposed leader reports committed records as lost. The offsets of the new records show that.
     if (intents.getHighestSequenceNumberWithRecords() >= commit.sequenceNumber()
         && !progress.equals(resolveProgress(current, commit, intents, storedMarker, intent))) {
@@ -225,9 +227,13 @@ public final class KafkaCommitter implements SinkCommitter {
     }
     // The marker follows the intent, so that the records of every hanging marker can be found.
     intents.writeIntent(marker, intent);
+    current
+        .getCommitOffsets()
+        .addAttempt(commit.ownerId(), intent, !progress.committedPartitions().isEmpty());
     commit.writeTracker().beginWrite();
     OffsetAndMetadata state = new OwnedMarker(marker, commit.ownerId()).encodeState();
     current.commitRecords(intent, getMarkerGroup(commit), state);
+    current.getCommitOffsets().confirmCommit(commit.ownerId());
     if (commit.isStream()) {
       nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
     } else {
@@ -371,6 +377,8 @@ public final class KafkaCommitter implements SinkCommitter {
             intents,
             current.getFiles(),
             new RecordProbe(table, getAdmin(), openIntent),
+            intents.getHighestSequenceNumber() == commit.sequenceNumber()
+                && current.getCommitOffsets().isUnconfirmed(commit.ownerId()),
             lastAppliedCommit)
         .resolveProgress(marker);
   }

@@ -141,6 +141,10 @@ record TopicFiles(ConnectorContext context, String topic, Uuid topicId) {
     }
   }
 
+  String getCommitOffsetsUri() {
+    return getStateUri("commit-offsets");
+  }
+
   private String getStateUri(String name) {
     return getUri("kafka-topics-v1") + "/" + name;
   }

@@ -1,20 +1,25 @@
 package dev.keelson.connectors.kafka.publish;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.kafka.metadata.HiddenCommits;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.TopicLayout;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.protocol.connector.KafkaIntent;
+import dev.keelson.protocol.connector.KafkaRecordIdentity;
 import dev.keelson.spi.publish.FencingToken;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -34,13 +39,19 @@ final class TopicSession implements AutoCloseable {
   private final FencingToken token;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Set<String> writtenGroups = new HashSet<>();
+  private final Supplier<CommitOffsets> commitOffsets;
   private boolean hasSentRecords;
+
+  /** Whether a request that the producer has repeated on a new connection can still arrive. */
+  private boolean mayHaveDelayedRequest;
+
   private long recordedProducerId = -1;
 
   private TopicSession(HangingTransactions transactions, FencingToken token) {
     this.transactions = transactions;
     this.token = token;
     table = transactions.table();
+    commitOffsets = Suppliers.memoize(() -> new CommitOffsets(transactions.files(), token));
     offsets = new GroupOffsets(table, transactions.admin());
     producer = table.createProducer(transactions.transactionalId());
   }
@@ -105,18 +116,27 @@ final class TopicSession implements AutoCloseable {
   }
 
   /**
-   * Throws if the open transaction includes earlier records than those of {@code intent}, and
-   * stores the offsets that other transactions can hide. Those are open by the time that the
-   * records are sent.
+   * Throws if the open transaction includes earlier records than those of {@code intent}. Returns
+   * {@code intent} with its leader epochs.
    */
-  void prepareCommit(KafkaIntent intent) {
-    List<TopicPartition> partitions = transactions.checkStartOffsets(intent);
-    if (!partitions.isEmpty()) {
-      HiddenCommits.locateFile(getFiles().context(), table.getTopic(), getFiles().topicId())
-          .addEndOffsets(
-              OffsetSelector.selectHighWatermark()
-                  .resolveOffsets(table, transactions.admin(), partitions));
+  KafkaIntent prepareCommit(KafkaIntent intent) {
+    transactions.checkStartOffsets(intent);
+    Map<Integer, Integer> epochs =
+        OffsetSelector.readLeaderEpochs(
+            table,
+            transactions.admin(),
+            Lists.transform(
+                intent.getFirstRecordsList(),
+                record -> new TopicPartition(table.getTopic(), record.getPartition())));
+    KafkaIntent.Builder result = intent.toBuilder();
+    for (KafkaRecordIdentity.Builder record : result.getFirstRecordsBuilderList()) {
+      Optional.ofNullable(epochs.get(record.getPartition())).ifPresent(record::setLeaderEpoch);
     }
+    return result.build();
+  }
+
+  CommitOffsets getCommitOffsets() {
+    return commitOffsets.get();
   }
 
   TopicFiles getFiles() {
@@ -144,6 +164,13 @@ final class TopicSession implements AutoCloseable {
   }
 
   TransactionRecords startRecords(int partitionCount, Set<Integer> skippedPartitions) {
+    // Before transaction version 2, all transactions of a producer have one epoch, so a delayed
+    // EndTxn would commit these records without an intent.
+    if (mayHaveDelayedRequest) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          table + ": a connection was lost during the previous transaction");
+    }
     if (!hasSentRecords) {
       getFiles().markChecked();
       hasSentRecords = true;
@@ -153,7 +180,7 @@ final class TopicSession implements AutoCloseable {
 
   void writeState(String group, OffsetAndMetadata state) {
     writtenGroups.add(group);
-    offsets.writeOffset(producer, group, state);
+    trackConnections(() -> offsets.writeOffset(producer, group, state));
   }
 
   /** Commits the writes since the last call with the token, and waits until they are visible. */
@@ -190,9 +217,23 @@ final class TopicSession implements AutoCloseable {
     writeState(
         transactions.transactionalId(),
         new OffsetAndMetadata(token.epoch(), Long.toString(token.attempt())));
-    producer.commitTransaction();
+    trackConnections(producer::commitTransaction);
     // This sends nothing, so no transaction is open at the coordinator until the next write.
     producer.beginTransaction();
+  }
+
+  private void trackConnections(Runnable requests) {
+    double closedCount = countClosedConnections();
+    requests.run();
+    mayHaveDelayedRequest |= countClosedConnections() > closedCount;
+  }
+
+  private double countClosedConnections() {
+    return (Double)
+        Iterables.find(
+                producer.metrics().values(),
+                metric -> metric.metricName().name().equals("connection-close-total"))
+            .metricValue();
   }
 
   private KeelsonException createPendingError(String group) {

@@ -8,7 +8,12 @@ import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.DataLossPolicy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Reads the splits of a bounded topic.
@@ -27,9 +32,7 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
     while (true) {
       PartitionCursor cursor = readOffsets(remaining, output);
       long endOffset = remaining.getEndOffset();
-      if (!range.getIsCompacted()
-          || !cursor.hasOffsetGap()
-          || cursor.getStableOffset() <= endOffset) {
+      if (!range.getIsCompacted() || !mayLackKeys(cursor, endOffset)) {
         return;
       }
       if (!canExtend) {
@@ -44,6 +47,48 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
               .setEndOffset(cursor.getStableOffset())
               .build();
     }
+  }
+
+  /** Emits the rows of all partitions, whose ends move together, to {@code endOffsetSupplier}'s. */
+  public void readTopic(
+      KafkaRange topic,
+      Supplier<Map<TopicPartition, Long>> endOffsetSupplier,
+      BatchConsumer output) {
+    Map<Integer, Long> startOffsets = new HashMap<>();
+    Map<Integer, Long> endOffsets = new TreeMap<>();
+    for (KafkaRange range : topic.getPartitionRangesList()) {
+      startOffsets.put(range.getPartition(), range.getStartOffset());
+      endOffsets.put(range.getPartition(), range.getEndOffset());
+    }
+    while (true) {
+      boolean mayLackKeys = false;
+      for (Map.Entry<Integer, Long> end : endOffsets.entrySet()) {
+        long startOffset = startOffsets.getOrDefault(end.getKey(), 0L);
+        if (startOffset < end.getValue()) {
+          PartitionCursor cursor =
+              readOffsets(
+                  KafkaRange.newBuilder()
+                      .setTopicId(topic.getTopicId())
+                      .setPartition(end.getKey())
+                      .setStartOffset(startOffset)
+                      .setEndOffset(end.getValue())
+                      .build(),
+                  output);
+          mayLackKeys |= mayLackKeys(cursor, end.getValue());
+          startOffsets.put(end.getKey(), end.getValue());
+        }
+      }
+      if (!mayLackKeys) {
+        return;
+      }
+      endOffsetSupplier
+          .get()
+          .forEach((partition, offset) -> endOffsets.put(partition.partition(), offset));
+    }
+  }
+
+  private static boolean mayLackKeys(PartitionCursor cursor, long endOffset) {
+    return cursor.hasOffsetGap() && cursor.getStableOffset() > endOffset;
   }
 
   private PartitionCursor readOffsets(KafkaRange range, BatchConsumer output) {

@@ -79,6 +79,10 @@ public record RecordProbe(KafkaTable table, Admin admin, KafkaIntent openIntent)
     return states;
   }
 
+  public Map<Integer, Integer> readLeaderEpochs() {
+    return OffsetSelector.readLeaderEpochs(table, admin, table.readLayout(admin).partitions());
+  }
+
   private Map<Integer, RecordState> fetchStates(
       KafkaIntent intent,
       Map<Integer, KafkaRecordIdentity> unreadRecords,
