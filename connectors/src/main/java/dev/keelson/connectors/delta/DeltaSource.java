@@ -28,6 +28,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectUris;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -54,11 +55,11 @@ final class DeltaSource implements TableSource.Bounded {
     this.format = format;
     listing =
         Suppliers.memoize(
-            () ->
-                DeltaListing.readLatestVersion(
-                    context.objectStore(),
-                    new DeltaLog(context, format, tableUri),
-                    declaredColumns));
+            () -> {
+              context.pins().pinTable(ObjectUris.resolveCanonicalUri(tableUri));
+              return DeltaListing.readLatestVersion(
+                  context.objectStore(), new DeltaLog(context, format, tableUri), declaredColumns);
+            });
     files = new FileTableSource(declaredColumns, format, listing::get);
   }
 
