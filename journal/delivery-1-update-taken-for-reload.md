@@ -5,8 +5,7 @@ restore, the job failed with `SINK_CONFLICT`.
 
 **Cause.** The check of restore-6 assumed that only a reload writes an earlier row unchanged. An `UPDATE` does too.
 
-**Fix.** An appended table is compared with its sample only if its `pg_class` row is newer than the marker, as after `TRUNCATE`,
-and if the markers were not restored too. The check therefore misses a reload by `DELETE` and `INSERT`. It still misjudges a table
-that gets DDL, a `GRANT` or `VACUUM FULL` after a consumer has changed the last commit's rows. Both limits are open as followup-6.
+**Fix.** An appended table counts as reloaded only if it has lost rows, and if the markers were not restored too; see restore-6.
+A first fix used the `xmin` of the table's `pg_class` row instead, which caused followup-6.
 
 **Test.** `PostgresCommitTest.appendsContinueAfterRepeatedUpdatesOfAllRows`.

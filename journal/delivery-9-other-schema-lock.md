@@ -4,7 +4,8 @@ Found by an independent model tester of commits and sinks. An overwrite waited f
 
 **Cause.** `RenameResolver` reads `keelson_commits_v1` in every schema, to find the marker of a table that has changed its schema.
 
-**Not fixed.** Skipping a locked marker table would let an overwrite miss the table's stream owner, which would then continue on
-replaced rows without an error. The wait ends with the lock and loses nothing.
+**Fix.** Skipping every locked marker table would let an overwrite miss a moved table's owner. But `SET SCHEMA` updates the table's row in `pg_depend`,
+whose `xmin` then differs from that of its row type's. A locked marker table of another schema is skipped unless the table has been moved. A new stream job on
+a table with rows still waits, because after a restore only the markers' samples identify a table.
 
-**Test.** `system-tests/known-issues/history/other_schema_lock_blocks_commit.py`, an expected failure.
+**Test.** `PostgresCommitTest.lockedMarkersOfAnotherSchemaDelayOnlyATableThatWasMoved`.

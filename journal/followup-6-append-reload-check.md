@@ -1,12 +1,9 @@
-# The reload check of appended rows misses DELETE, and misjudges GRANT
+# The reload check of appended rows missed DELETE, and misjudged GRANT
 
 Found by an independent model tester of the fix of delivery-1.
 
-**Cause.** That fix tells a reload from an `UPDATE` by a newer `pg_class` row. `DELETE` and `INSERT` leave the row unchanged, so a
-missing commit goes unnoticed, as in the released versions. `GRANT` and `VACUUM FULL` renew it, so after an `UPDATE` of all rows
-the job can fail with a false `SINK_CONFLICT`.
+**Cause.** That fix told a reload from an `UPDATE` by a newer `pg_class` row. `DELETE` and `INSERT` leave that row unchanged, and `GRANT` and `VACUUM FULL` renew it.
 
-**Not fixed.** Comparing `relfilenode` would exclude only `GRANT`, and was not tried. The check stays, because the false conflict
-loses nothing, whereas a missed restore loses rows silently.
+**Fix.** The row count tells them apart; see restore-6.
 
-**Test.** `system-tests/known-issues/history/reload_after_delete_is_accepted.py`, an expected failure for the missed reload.
+**Test.** `PostgresCommitTest.appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance`.

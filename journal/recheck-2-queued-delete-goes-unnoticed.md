@@ -14,6 +14,7 @@ for every commit, because the later deletion of all earlier days would then stop
 
 **Cost.** Other writers wait for the last round trip of a commit. The first commit that meets a writer or a vacuum is applied twice,
 and the server logs each refused lock. Deleting exactly the keys that precede such a commit counts as emptying the table. A
-`REPEATABLE READ` transaction that takes its snapshot before a commit and starts its `DELETE` afterwards makes a partial deletion.
+`REPEATABLE READ` transaction that takes its snapshot before a commit and starts its `DELETE` afterwards makes a partial deletion. It
+leaves the same rows, with the same `xmin`, as a permitted `DELETE` of the earlier keys, so no check can tell them apart. If the commit has updated any key, PostgreSQL refuses that `DELETE`.
 
 **Test.** `PostgresCommitTest.detectsADeletionOfAllRowsThatSpansCommits` and `upsertsContinueBesideOtherWriters`.

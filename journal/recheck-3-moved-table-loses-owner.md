@@ -6,9 +6,13 @@ and a new job appended each event again.
 **Cause.** The marker of a renamed table was searched only in its new schema. It was also lost if another job used the old name,
 if a partition of the renamed table was written, or if the database was restored before the next commit.
 
-**Fix.** `RenameResolver` searches the marker tables of all schemas that the role may write, by OID, and sets a marker aside when
+**Fix.** `RenameResolver` searches the marker tables of all schemas that the role may read, by OID, and sets a marker aside when
 another table takes its name. After a restore, OIDs mean nothing, so a marker whose name no table has goes to a table that holds
 its row sample. A `regclass` column would follow a dump exactly, but makes a dump that omits the table unrestorable (restore-11).
 The search costs a first commit or a replacement a few queries per schema that has markers.
+A role that may read the marker but not move it gets `ACCESS_DENIED`.
+
+**Limit.** Nothing links a table to its marker if the role may not read the old schema, or if a table without a sample is both renamed and restored. It then
+looks like any table with rows, which a new job may write. The old job's resume is refused.
 
 **Test.** The two `PostgresCommitTest.renamedTableKeepsItsOwner` tests, and `restoredMarkerOfADroppedTableOwnsNoOtherRows`.

@@ -9,15 +9,23 @@ instead of 200.
 scans the table and compares them. That costs a few queries per commit, and also stops a job after an outside update of all rows
 that changes the sample. A full checksum would forbid all outside changes; the sample misses a dump in which those keys are equal.
 
-Consumers may delete and update appended rows, so their absence proves nothing. An append stores the hashes of 32 of its rows and of
-the table's first 32 rows. The table counts as restored if all rows are rewritten, the former are gone, and one of the latter is
-back unchanged. An update can do that too, so this check also needs a `TRUNCATE` or other DDL; see delivery-1.
+Consumers may delete and update appended rows, so their absence proves nothing. But an earlier state is a proper prefix of the last one, and `AppendHistory`
+tests for that once all rows are rewritten: fewer rows, the same first rows, and none of the last commit's sample. Without a deletion the count is
+unchanged, so no maintenance or update stops the job. Each commit counts up to 10,000 rows, and the first one counts all.
 
-**Still open.** That misses a dump that has rows equal to the sampled ones, or none of the first rows, and it cannot sample a view
-or rows that a trigger changes. An exact check has to count all rows, and so would forbid consumers to delete any.
+**What no check can decide.** Let a table hold the rows A and B, of two commits. `DELETE FROM t; INSERT INTO t VALUES (A)` is a restore, and
+`DELETE FROM t WHERE B; UPDATE t SET c = c` is a consumer. Both leave the row A with a new `xmin`, in the same file and with the same catalog. The same holds
+for any dump, because an `UPDATE` can produce any values. Every rule therefore misses a restore or stops a consumer. This one:
 
-With this and the other new checks of markers and locks, the median of 400 upserts of 100 rows rose from 11 ms to 18 ms, in one
+- misses a dump whose first rows have changed since, as in a table with a status column, or that has rows equal to the last commit's;
+- stops a job if rows are deleted, the last commit's rows are deleted or changed, and all others are rewritten with the first ones unchanged. In a table of over
+  10,000 rows, any outside deletion or insertion since the last full count satisfies the first condition.
+
+Views have no `xmin`, and rows that a trigger changes cannot be sampled. The statistics views count inserts apart from updates, but lag by seconds, count aborted
+attempts and are reset by a crash. A trigger would be exact, but needs a privilege, changes the user's table and fires during every complete data-only restore. Neither was built.
+
+With the first version of this and the other new checks of markers and locks, the median of 400 upserts of 100 rows rose from 11 ms to 18 ms, in one
 run over loopback on four cores of a shared machine.
 
-**Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed` and
-`appendsContinueAfterAConsumerButNotOnOlderRows`.
+**Test.** `PostgresCommitTest.continuesOnReloadedRowsOnlyIfTheyAreCurrentOrConfirmed`,
+`appendsContinueAfterAConsumerButNotOnOlderRows` and `appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance`.

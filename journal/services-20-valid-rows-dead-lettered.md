@@ -9,7 +9,9 @@ because a third violated a `CHECK`.
 and it then applies up to 1,024 affected rows together, each time without the row whose key the error names (`ViolatedKey`).
 The rest are retried in pairs, and all but one together, among 64 at a time.
 
-**Still open.** The error of a trigger or an expression identifies no row, and trying all subsets is exponential. The limit of
-1,024 rows bounds the search, which applies them once per violation.
+The error of a trigger or an expression names no key. PostgreSQL runs deferred checks in the order of their rows, though, so a deliberate violation in a
+temporary table, after the first *k* rows, shows whether those pass. A binary search over *k* finds the first violator.
+
+**Still open.** The limit of 1,024 rows bounds the search, which applies them once or more per violation. A larger group is split, and its parts are rejected.
 
 **Test.** `PostgresCommitTest.rejectsNoRowThatReliesOnADeferredConstraint` and `rejectsNoRowOfARotationBesideSeveralDeferredViolations`.

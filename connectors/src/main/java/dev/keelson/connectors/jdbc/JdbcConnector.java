@@ -67,6 +67,7 @@ public final class JdbcConnector implements Connector {
                 ? sink.getDefaultedColumnsList()
                 : sink.getOmittedColumnsList(),
             sink.getPartlyOmittedColumnsList(),
+            sink.getHasQueryColumnNames(),
             options.lastAppliedCommit));
   }
 

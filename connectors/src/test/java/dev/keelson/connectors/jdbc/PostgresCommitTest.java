@@ -43,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -447,6 +448,10 @@ class PostgresCommitTest {
         "DELETE FROM target; INSERT INTO target TABLE old_rows; ALTER TABLE target ALTER id TYPE numeric(24, 2)|false",
         "TRUNCATE target; INSERT INTO target TABLE current_rows|true",
         "ALTER TABLE target ALTER id TYPE numeric(24, 2)|true",
+        "DELETE FROM target; INSERT INTO target TABLE old_rows|false",
+        "UPDATE old_rows SET attempt_count = 0; TRUNCATE target; INSERT INTO target TABLE old_rows|false",
+        "UPDATE target SET name = 'commit 1'; GRANT SELECT ON target TO PUBLIC|true",
+        "UPDATE target SET name = 'commit 1'; ALTER TABLE target ALTER id TYPE numeric|true",
         "TRUNCATE target|true",
         "TRUNCATE target; INSERT INTO target VALUES (9)|true",
         "DELETE FROM target WHERE id = 2|true",
@@ -481,6 +486,98 @@ class PostgresCommitTest {
     GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 3, 3);
     assertThatCode(() -> member.committer().verifySubmission(member.commit()))
         .doesNotThrowAnyException();
+  }
+
+  /** The job has to stop at exactly the reloads that lack a commit. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, true", "2, 0, false", "3, 100, true", "4, 9990, false", "5, 12000, false"})
+  void appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance(
+      long seed, int initialRowCount, boolean deletesOldRows) throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint, name text, attempt_count int); INSERT INTO target SELECT generate_series(%d, 0), 'billed'"
+            .formatted(1 - initialRowCount));
+    List<String> changes =
+        new ArrayList<>(
+            List.of(
+                "VACUUM FULL target",
+                "GRANT SELECT ON target TO PUBLIC",
+                "ALTER TABLE target ALTER id TYPE numeric USING id + 0",
+                "UPDATE target SET name = 'billed'",
+                "UPDATE target SET attempt_count = coalesce(attempt_count, 0) + 1",
+                "CREATE TABLE copy AS TABLE target; TRUNCATE target; INSERT INTO target TABLE copy; DROP TABLE copy"));
+    if (deletesOldRows) {
+      changes.add("DELETE FROM target WHERE ctid IN (SELECT ctid FROM target LIMIT 1)");
+    }
+    Random random = new Random(seed);
+    for (long sequenceNumber = 1; sequenceNumber <= 20; sequenceNumber++) {
+      boolean restoresBackup =
+          sequenceNumber % 5 == 0 && !execute("SELECT 1 FROM target LIMIT 1").isEmpty();
+      if (restoresBackup) {
+        execute("CREATE TABLE old_rows AS TABLE target");
+      }
+      GroupMember member =
+          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber);
+      publish(member);
+      if (restoresBackup) {
+        execute(
+            "CREATE TABLE current_rows AS TABLE target; %s target; INSERT INTO target TABLE old_rows"
+                .formatted(random.nextBoolean() ? "TRUNCATE" : "DELETE FROM"));
+        SinkCommit next = new SinkCommit("job", sequenceNumber + 1, true, List.of());
+        assertFailure(
+            ErrorCode.SINK_CONFLICT, () -> member.committer().publishCommit(next), "restored");
+        execute(
+            "TRUNCATE target; INSERT INTO target TABLE current_rows; DROP TABLE old_rows, current_rows");
+      }
+      member.committer().close();
+      for (int count = random.nextInt(4); count > 0; count--) {
+        execute(changes.get(random.nextInt(changes.size())));
+      }
+    }
+  }
+
+  @Test
+  void detectsAReloadThatLacksARepetitionOfTheFirstRow() throws SQLException {
+    GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1);
+    publish(member);
+    execute("CREATE TABLE old_rows AS TABLE target");
+    member
+        .committer()
+        .publishCommit(new SinkCommit("job", 2, true, member.commit().pendingWrites()));
+
+    execute("TRUNCATE target; INSERT INTO target TABLE old_rows");
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, false);
+  }
+
+  @Test
+  void lockedMarkersOfAnotherSchemaDelayOnlyATableThatWasMoved() throws Exception {
+    execute("CREATE SCHEMA other;" + CREATE_TARGET);
+    execute("ALTER TABLE target ALTER name TYPE varchar(20); GRANT SELECT ON target TO PUBLIC");
+    publish(stageUpserts(defineTable("other.moved"), 1, 1));
+    execute("ALTER TABLE other.moved SET SCHEMA public");
+    GroupMember replacement = stageBatch("moved", Mode.REPLACE, 9);
+
+    runWhileBlocked(
+            "LOCK other.keelson_commits_v1",
+            () -> publish(replacement),
+            _ -> {
+              publish(stageBatch("target", Mode.REPLACE, 1));
+              publish(stageUpserts(defineTable("totals"), 1, 1));
+              return true;
+            })
+        .join();
+
+    assertSecondCommitIsRefused("moved");
+  }
+
+  @Test
+  void viewReferencesTheTablesOfItsBaseTablesForeignKeys() throws SQLException {
+    execute(
+        CREATE_PARTITIONS
+            + "; CREATE TABLE names (name text PRIMARY KEY); ALTER TABLE low ADD FOREIGN KEY (name) REFERENCES names");
+
+    assertThat(createSink("alias").resolveReferencedIdentities())
+        .containsExactly(createSink("names").resolveCanonicalIdentity());
   }
 
   @Test
@@ -795,6 +892,64 @@ class PostgresCommitTest {
   }
 
   @Test
+  void refusesPositionalInsertIntoTableCreatedWithOtherColumnOrder() throws SQLException {
+    SinkDefinition sink =
+        SinkDefinition.newBuilder()
+            .setTable(defineTable("target"))
+            .setHasQueryColumnNames(true)
+            .build();
+    SinkCommit commit = stageBatch("target", Mode.APPEND, 1).commit();
+    try (SinkCommitter committer = tables.createSink(sink).createCommitter(TOKEN)) {
+      execute("CREATE TABLE target (name text, id bigint)");
+      assertFailure(ErrorCode.SINK_CONFLICT, () -> committer.verifyCommit(commit), "[name, id]");
+
+      execute("DROP TABLE target;" + CREATE_TARGET);
+      committer.publishCommit(commit);
+    }
+
+    assertThat(execute("SELECT id FROM target")).containsExactly("1");
+  }
+
+  /** Without the privilege, this is the expected failure of the known issue recheck-3. */
+  @Test
+  void movedTableRefusesANewJobOnlyIfThatCanReadItsMarker() throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    execute(
+        """
+      CREATE ROLE mover LOGIN PASSWORD '%s'; CREATE SCHEMA other AUTHORIZATION mover; ALTER TABLE target SET SCHEMA other;
+      GRANT ALL ON other.target TO mover; GRANT USAGE ON SCHEMA public TO mover
+      """
+            .formatted(PostgresServer.PASSWORD));
+    SinkCommitter committer =
+        stageUpserts(
+                defineTable("other.target").toBuilder().putOptions("username", "mover").build(), 1)
+            .committer();
+    SinkCommit commit = new SinkCommit("second", 1, true, List.of());
+    committer.verifySubmission(commit);
+
+    execute("GRANT SELECT ON keelson_commits_v1 TO mover");
+
+    assertFailure(
+        ErrorCode.ACCESS_DENIED, () -> committer.verifySubmission(commit), "keelson_commits_v1");
+  }
+
+  /** This is the expected failure of the known issue recheck-2. */
+  @Test
+  void missesADeletionOfAllRowsOfAnEarlierSnapshot() throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    try (Connection connection = postgres.getServer().openConnection()) {
+      connection.setAutoCommit(false);
+      new SqlSession(connection)
+          .execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      publish(stageUpserts(defineTable("target"), 2, 2));
+      new SqlSession(connection).execute("DELETE FROM target");
+      connection.commit();
+    }
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, true);
+  }
+
+  @Test
   void upsertKeepsOmittedColumns() throws SQLException {
     execute(CREATE_TARGET + "; INSERT INTO target VALUES (1, 'kept')");
     SinkDefinition sink =
@@ -877,11 +1032,13 @@ class PostgresCommitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 200})
-  void rejectsNoRowOfARotationBesideSeveralDeferredViolations(int rowCount) throws SQLException {
+  @CsvSource({"3, UNIQUE (name)", "200, UNIQUE (name)", "200, EXCLUDE (lower(name) WITH =)"})
+  void rejectsNoRowOfARotationBesideSeveralDeferredViolations(int rowCount, String constraint)
+      throws SQLException {
     execute(
         "CREATE TABLE names (name text PRIMARY KEY); INSERT INTO names SELECT generate_series(-4, 200);"
-            + "CREATE TABLE target (id bigint PRIMARY KEY, name text UNIQUE DEFERRABLE REFERENCES names DEFERRABLE); INSERT INTO target SELECT CAST(name AS int), name FROM names");
+            + "CREATE TABLE target (id bigint PRIMARY KEY, name text REFERENCES names DEFERRABLE, %s DEFERRABLE); INSERT INTO target SELECT CAST(name AS int), name FROM names"
+                .formatted(constraint));
     List<List<Object>> changes = new ArrayList<>();
     for (long id = 0; id < rowCount; id++) {
       changes.add(createRow(id, Long.toString((id + 1) % rowCount), false));

@@ -22,6 +22,7 @@ public record PostgresSinkDefinition(
     ReadSet readSet,
     List<Integer> omittedIndexes,
     List<Integer> partlyOmittedIndexes,
+    boolean hasQueryColumnNames,
     Optional<Long> lastAppliedCommit) {
   /** The option with which the user states which commit of a stream job a restored table holds. */
   public static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";

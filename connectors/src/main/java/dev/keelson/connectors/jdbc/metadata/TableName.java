@@ -156,17 +156,21 @@ public record TableName(String schema, String table) {
    * read.
    */
   public List<String> listReferencedIdentities(SqlSession session) throws SQLException {
+    if (!session.tableExists(getQualifiedName())) {
+      return List.of();
+    }
     List<String> identities = new ArrayList<>();
-    if (session.tableExists(getQualifiedName())
-        && session.queryBoolean(
-            WITH_RELATED_TABLES
-                + "SELECT EXISTS (SELECT FROM pg_class WHERE oid IN (TABLE related) AND CAST(reloptions AS text) ~ 'check_option')",
-            getQualifiedName())) {
+    if (session.queryBoolean(
+        WITH_RELATED_TABLES
+            + "SELECT EXISTS (SELECT FROM pg_class WHERE oid IN (TABLE related) AND CAST(reloptions AS text) ~ 'check_option')",
+        getQualifiedName())) {
       identities.addAll(listOverlapIdentities(session));
     }
     for (TableName table :
         listTables(
-            session, "SELECT confrelid FROM pg_constraint WHERE conrelid = to_regclass(?)")) {
+            session,
+            WITH_RELATED_TABLES
+                + "SELECT confrelid FROM pg_constraint WHERE conrelid IN (TABLE related)")) {
       identities.addAll(table.listOverlapIdentities(session));
     }
     return identities;

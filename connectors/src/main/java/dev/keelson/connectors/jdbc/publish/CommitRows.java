@@ -25,7 +25,10 @@ final class CommitRows {
   private final RowStatements statements;
   private final Iterable<ByteString> pendingWrites;
   private final Optional<RejectedRowHandler> rejectedRowHandler;
-  private Optional<RowBatch> sampleRows = Optional.empty();
+  private AppliedRows appliedRows = new AppliedRows(0, Optional.empty());
+
+  /** {@code sample} is empty if no row has been applied. */
+  record AppliedRows(long rowCount, Optional<RowBatch> sample) {}
 
   @FunctionalInterface
   interface BatchAction {
@@ -51,14 +54,20 @@ final class CommitRows {
   void applyBatch(RowBatch batch) throws SQLException {
     statements.applyBatch(batch);
     int rowCount = Math.min(batch.getRowCount(), RowSample.MAX_KEY_COUNT);
-    if (rowCount > sampleRows.map(RowBatch::getRowCount).orElse(0)) {
-      sampleRows = Optional.of(batch.gather(IntStream.range(0, rowCount).toArray(), 0, rowCount));
+    Optional<RowBatch> sample = appliedRows.sample;
+    if (rowCount > sample.map(RowBatch::getRowCount).orElse(0)) {
+      sample = Optional.of(batch.gather(IntStream.range(0, rowCount).toArray(), 0, rowCount));
     }
+    appliedRows = new AppliedRows(appliedRows.rowCount + batch.getRowCount(), sample);
   }
 
-  /** Returns nothing if no row has been applied. */
-  Optional<RowBatch> findSampleRows() {
-    return sampleRows;
+  AppliedRows getAppliedRows() {
+    return appliedRows;
+  }
+
+  /** Follows a rollback to the savepoint at which {@code appliedRows} was current. */
+  void resetAppliedRows(AppliedRows appliedRows) {
+    this.appliedRows = appliedRows;
   }
 
   List<TargetColumn> listWrittenColumns() {

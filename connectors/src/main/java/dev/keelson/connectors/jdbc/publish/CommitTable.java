@@ -30,7 +30,7 @@ final class CommitTable {
   private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
 
   private static final List<Kind> STREAM_KINDS =
-      List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE, Kind.APPEND, Kind.BASELINE);
+      List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE, Kind.APPEND, Kind.PREFIX, Kind.BASELINE);
 
   private final SqlSession session;
   private final TargetTable target;
@@ -55,12 +55,14 @@ final class CommitTable {
     SAMPLE,
     /** The owner and the counter are the {@link RowSample} of an append. */
     APPEND,
+    /** The table's state for an {@link AppendHistory}. */
+    PREFIX,
     /** The owner and the counter are the baseline of a {@link DeletionDetector}. */
     BASELINE
   }
 
   /** The marker table of one schema. */
-  record Location(String schema, long schemaOid, long tableOid) {
+  record Location(String schema, long schemaOid, long tableOid, boolean isWritable) {
     String getQualifiedName() {
       return new TableName(schema, NAME).getQualifiedName();
     }
@@ -84,19 +86,24 @@ final class CommitTable {
     qualifiedName = new TableName(target.name().schema(), NAME).getQualifiedName();
   }
 
-  /** Returns the marker tables of the database that the session's role may use. */
+  /** Returns the marker tables of the database that the session's role may read. */
   static List<Location> listLocations(SqlSession session) throws SQLException {
     return session
         .execute(
             """
-            SELECT nspname, n.oid, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            SELECT nspname, n.oid, c.oid, has_table_privilege(c.oid, 'DELETE') FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relname = CAST(? AS name) AND relkind = 'r' AND has_schema_privilege(n.oid, 'USAGE')
-              AND has_table_privilege(c.oid, 'SELECT') AND has_table_privilege(c.oid, 'DELETE')
+              AND has_table_privilege(c.oid, 'SELECT')
             """,
             NAME)
         .stream()
         .map(
-            row -> new Location(row.get(0), Long.parseLong(row.get(1)), Long.parseLong(row.get(2))))
+            row ->
+                new Location(
+                    row.get(0),
+                    Long.parseLong(row.get(1)),
+                    Long.parseLong(row.get(2)),
+                    row.get(3).startsWith("t")))
         .toList();
   }
 
@@ -243,7 +250,9 @@ final class CommitTable {
    */
   Set<String> listStreamTableNames() throws SQLException {
     if (listLocations(session).stream()
-        .noneMatch(location -> location.schema().equals(target.name().schema()))) {
+        .noneMatch(
+            location ->
+                location.isWritable() && location.schema().equals(target.name().schema()))) {
       return Set.of();
     }
     return session

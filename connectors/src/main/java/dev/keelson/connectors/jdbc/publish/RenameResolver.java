@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -16,6 +17,9 @@ import java.util.UUID;
  * schema. The OID identifies the table. After a restore from a dump, only the row sample does.
  */
 final class RenameResolver {
+  /** The table is locked, or it or its schema has just been dropped. */
+  private static final Set<String> UNAVAILABLE_TABLE_STATES = Set.of("55P03", "42P01", "3F000");
+
   /**
    * The second branch finds the markers of earlier releases, which follow a rename by themselves.
    */
@@ -30,16 +34,50 @@ final class RenameResolver {
       WHERE kind = 'stream' AND relnamespace <> %2$s
       """;
 
+  @FunctionalInterface
+  private interface SchemaFilter {
+    boolean containsSchema(String schema) throws SQLException;
+  }
+
   private final SqlSession session;
   private final Map<TableName, TableName> storedNamesByCurrentName = new HashMap<>();
   // The restored markers whose names no table has.
   private final List<TableName> orphanNames = new ArrayList<>();
 
-  /** Reads the markers of all schemas that the session's role may write. */
-  RenameResolver(SqlSession session) throws SQLException {
+  /**
+   * Returns a resolver for {@code tables} that awaits no lock on a schema that they were never in.
+   */
+  static RenameResolver createForTables(List<TargetTable> tables) throws SQLException {
+    return new RenameResolver(
+        tables.getFirst().session(),
+        schema -> {
+          for (TargetTable table : tables) {
+            if (table.name().schema().equals(schema) || table.mayHaveChangedSchema()) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+
+  static RenameResolver createForAllSchemas(SqlSession session) throws SQLException {
+    return new RenameResolver(session, _ -> true);
+  }
+
+  /** Reads the markers of all schemas that the session's role may read. */
+  private RenameResolver(SqlSession session, SchemaFilter requiredSchemas) throws SQLException {
     this.session = session;
     String databaseIdentity = TableName.readDatabaseIdentity(session);
     for (CommitTable.Location location : CommitTable.listLocations(session)) {
+      if (session
+              .tryExecute(
+                  "LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT"
+                      .formatted(location.getQualifiedName()),
+                  UNAVAILABLE_TABLE_STATES)
+              .isEmpty()
+          && !requiredSchemas.containsSchema(location.schema())) {
+        continue;
+      }
       long origin = CommitTable.computeOrigin(databaseIdentity, location.tableOid());
       for (List<String> row :
           session.execute(

@@ -17,14 +17,8 @@ import java.util.stream.Stream;
  * @param rowHashes the hashes of some keys that an upsert wrote or deleted, or of some appended
  *     rows
  * @param checksums for an upsert, the sum of the hashes of those keys' values, by column id
- * @param earlierRowHashes for an append, the hashes of the table's first rows with all their
- *     columns
  */
-record RowSample(
-    long columnDigest,
-    List<Long> rowHashes,
-    Map<Long, Long> checksums,
-    List<Long> earlierRowHashes) {
+record RowSample(long columnDigest, List<Long> rowHashes, Map<Long, Long> checksums) {
   static final int MAX_KEY_COUNT = 32;
 
   /** Keeps {@link #formatHashes} within the size limit of an index entry. */
@@ -38,12 +32,11 @@ record RowSample(
     for (int index = 0; index < columnIds.size(); index++) {
       checksums.put(columnIds.get(index), lists.get(2).get(index));
     }
-    return new RowSample(
-        entry.counter(), lists.getFirst(), checksums, Iterables.get(lists, 3, List.of()));
+    return new RowSample(entry.counter(), lists.getFirst(), checksums);
   }
 
   String formatHashes() {
-    return Stream.of(rowHashes, checksums.keySet(), checksums.values(), earlierRowHashes)
+    return Stream.of(rowHashes, checksums.keySet(), checksums.values())
         .map(RowSample::formatNumbers)
         .collect(Collectors.joining(";"));
   }

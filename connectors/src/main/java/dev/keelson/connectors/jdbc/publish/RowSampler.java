@@ -42,41 +42,32 @@ final class RowSampler {
     List<Long> rowHashes =
         queryNumbers(
             "SELECT %s FROM (%s) sample"
-                .formatted(
-                    createHash(identifyingColumns), RowStatements.createSelect(identifyingColumns)),
+                .formatted(createIdentityHash(), RowStatements.createSelect(identifyingColumns)),
             RowStatements.formatValues(identifyingColumns, rows));
     Map<Long, Long> checksums = new HashMap<>();
-    List<Long> earlierRowHashes = List.of();
+
     if (statements.isUpsert()) {
       for (KeyFilter filter : statements.createKeyFilters(rows)) {
         computeChecksums(filter)
             .forEach((id, checksum) -> checksums.merge(id, checksum, Long::sum));
       }
-    } else {
-      earlierRowHashes = listHashes(createWholeRowHash(), new KeyFilter("true", List.of()));
     }
-    return Optional.of(new RowSample(getColumnDigest(), rowHashes, checksums, earlierRowHashes));
+    return Optional.of(new RowSample(getColumnDigest(), rowHashes, checksums));
   }
 
-  /**
-   * Scans a table whose rows have all been rewritten, and returns whether it has another state than
-   * {@code sample}.
-   */
+  /** Returns false if the job has changed the columns that identify a row. */
+  boolean canCompare(RowSample sample) {
+    return sample.columnDigest() == getColumnDigest();
+  }
+
+  /** Scans an upserted table, and returns whether it has another state than {@code sample}. */
   boolean contradictsSample(RowSample sample) throws SQLException {
-    if (sample.columnDigest() != getColumnDigest()) {
-      return false;
-    }
-    if (statements.isUpsert()) {
-      return !compareChecksums(sample).entriesDiffering().isEmpty();
-    }
-    // A consumer may truncate the table, but only a reload brings an earlier row back.
-    return !target.hasRows(createHashCondition(sample.rowHashes()))
-        && target.hasRows(createCondition(createWholeRowHash(), sample.earlierRowHashes()));
+    return canCompare(sample) && !compareChecksums(sample).entriesDiffering().isEmpty();
   }
 
   /** Scans the table, and returns whether {@code sample} has rows and the table has all of them. */
   boolean containsSample(RowSample sample) throws SQLException {
-    if (sample.columnDigest() != getColumnDigest()) {
+    if (!canCompare(sample)) {
       return false;
     }
     if (statements.isUpsert()) {
@@ -85,7 +76,7 @@ final class RowSampler {
           && difference.entriesInCommon().values().stream().anyMatch(checksum -> checksum != 0);
     }
     return target.showsInsertedRowsUnchanged()
-        && listHashes("DISTINCT " + createHash(identifyingColumns), createFilter(sample))
+        && listHashes("DISTINCT " + createIdentityHash(), createFilter(sample))
             .containsAll(sample.rowHashes());
   }
 
@@ -93,11 +84,15 @@ final class RowSampler {
    * Returns the hashes of at most {@link RowSample#MAX_KEY_COUNT} keys that pass {@code filter}.
    */
   List<Long> listKeyHashes(KeyFilter filter) throws SQLException {
-    return listHashes(createHash(identifyingColumns), filter);
+    return listHashes(createIdentityHash(), filter);
+  }
+
+  String createIdentityHash() {
+    return createHash(identifyingColumns);
   }
 
   String createHashCondition(Collection<Long> hashes) {
-    return createCondition(createHash(identifyingColumns), hashes);
+    return createCondition(createIdentityHash(), hashes);
   }
 
   private MapDifference<Long, Long> compareChecksums(RowSample sample) throws SQLException {
@@ -157,11 +152,11 @@ final class RowSampler {
     return (column.name() + column.storedType().equals("jsonb")).hashCode();
   }
 
-  private static String createCondition(String hash, Collection<Long> hashes) {
+  static String createCondition(String hash, Collection<Long> hashes) {
     return "%s = ANY (CAST('%s' AS integer[]))".formatted(hash, RowSample.formatNumbers(hashes));
   }
 
-  private static String createWholeRowHash() {
+  static String createWholeRowHash() {
     return "hashtext(%s)".formatted(trimFractions("ROW(t.*)"));
   }
 

@@ -34,11 +34,12 @@ record StreamMarker(TargetTable target, CommitTable commits) {
       PostgresSinkDefinition sink,
       SinkCommit commit,
       RowSampler sampler,
-      Optional<DeletionDetector> deletions)
+      Optional<DeletionDetector> deletions,
+      Optional<AppendHistory> history)
       throws SQLException {
     Optional<Entry> entry = findEntry();
-    if (entry.isEmpty()) {
-      new RenameResolver(target.session()).adoptOrphan(target.name(), sampler);
+    if (entry.isEmpty() && target.hasRows()) {
+      RenameResolver.createForAllSchemas(target.session()).adoptOrphan(target.name(), sampler);
       entry = findEntry();
     }
     if (entry.isPresent() && !entry.get().ownerId().equals(commit.ownerId())) {
@@ -48,7 +49,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     // A consumer may delete appended rows, but totals that lack their earlier keys are wrong.
     if (entry.isPresent()
         && ((deletions.isPresent() && entry.get().hadRows() && !deletions.get().lockEarlierRow())
-            || isReloaded(entry.get(), sampler))) {
+            || isReloaded(entry.get(), sampler, history))) {
       entry = Optional.empty();
     }
     if (entry.isEmpty()) {
@@ -85,7 +86,8 @@ record StreamMarker(TargetTable target, CommitTable commits) {
   private Optional<Entry> findEntry() throws SQLException {
     Optional<Entry> origin = commits.findEntry(Kind.ORIGIN, "");
     boolean hasSameOid = origin.isPresent() && origin.get().counter() == target.readOid();
-    if (!hasSameOid && new RenameResolver(target.session()).followRename(target.name())) {
+    if (!hasSameOid
+        && RenameResolver.createForTables(List.of(target)).followRename(target.name())) {
       return commits.findEntry(Kind.STREAM, "");
     }
     Optional<Entry> entry = commits.findEntry(Kind.STREAM, "");
@@ -108,21 +110,26 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     }
   }
 
-  private boolean isReloaded(Entry entry, RowSampler sampler) throws SQLException {
+  private boolean isReloaded(Entry entry, RowSampler sampler, Optional<AppendHistory> history)
+      throws SQLException {
     if (!target.isRewrittenAfter(entry.transactionId())) {
       return false;
     }
-    // A consumer's UPDATE also rewrites appended rows, and a complete restore preserves its result.
-    if (sampler.getEntryKind() == Kind.APPEND
-        && (!target.isAlteredAfter(entry.transactionId())
-            || !commits
-                .findEntry(Kind.ORIGIN, "")
-                .map(Entry::digest)
-                .equals(Optional.of(commits.readOrigin())))) {
+    RowSample sample =
+        commits.findEntry(sampler.getEntryKind(), "").map(RowSample::parseEntry).orElse(null);
+    if (sample == null) {
       return false;
     }
-    Optional<Entry> sample = commits.findEntry(sampler.getEntryKind(), "");
-    return sample.isPresent() && sampler.contradictsSample(RowSample.parseEntry(sample.get()));
+    if (sampler.getEntryKind() == Kind.SAMPLE) {
+      return sampler.contradictsSample(sample);
+    }
+    // A complete restore also rewrites all rows, and preserves a consumer's deletions.
+    return history.isPresent()
+        && commits
+            .findEntry(Kind.ORIGIN, "")
+            .map(Entry::digest)
+            .equals(Optional.of(commits.readOrigin()))
+        && history.get().hasEarlierState(sample);
   }
 
   /** Without {@code sampleRows}, the sample of the previous commit stays valid. */
@@ -156,7 +163,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
 
   /** Stops the stream jobs that write any of the table's rows, at their next commit. */
   void releaseOwners() throws SQLException {
-    new RenameResolver(target.session()).followRename(target.name());
+    RenameResolver.createForTables(List.of(target)).followRename(target.name());
     commits.releaseStreamOwner();
     for (StreamMarker other : listOverlappingMarkers()) {
       other.commits.releaseStreamOwner();
@@ -165,9 +172,9 @@ record StreamMarker(TargetTable target, CommitTable commits) {
 
   /** Lets the appending stream jobs continue after a batch job has rewritten some of their rows. */
   void deleteAppendSamples() throws SQLException {
-    commits.deleteEntries(Kind.APPEND);
+    commits.deleteEntries(Kind.APPEND, Kind.PREFIX);
     for (StreamMarker other : listOverlappingMarkers()) {
-      other.commits.deleteEntries(Kind.APPEND);
+      other.commits.deleteEntries(Kind.APPEND, Kind.PREFIX);
     }
   }
 
@@ -176,7 +183,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     if (tables.isEmpty()) {
       return List.of();
     }
-    RenameResolver renames = new RenameResolver(target.session());
+    RenameResolver renames = RenameResolver.createForTables(tables);
     List<StreamMarker> markers = new ArrayList<>();
     Map<String, Set<String>> namesBySchema = new HashMap<>();
     for (TargetTable table : tables) {

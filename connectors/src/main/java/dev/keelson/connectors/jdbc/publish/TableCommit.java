@@ -27,6 +27,7 @@ final class TableCommit {
   private final Mode mode;
   private final RowSampler sampler;
   private final Optional<DeletionDetector> deletions;
+  private final Optional<AppendHistory> history;
 
   /** Creates a missing table. */
   TableCommit(PostgresSinkDefinition sink, TargetTable target, GroupMember member)
@@ -45,6 +46,10 @@ final class TableCommit {
     statements = new RowStatements(session, sink, target.getQualifiedName());
     rows = new CommitRows(sink, statements, member);
     sampler = new RowSampler(target, statements);
+    history =
+        commit.isStream() && sink.mode() != Mode.UPSERT && target.showsInsertedRowsUnchanged()
+            ? Optional.of(new AppendHistory(target, sampler))
+            : Optional.empty();
     deletions =
         commit.isStream() && sink.mode() == Mode.UPSERT
             ? Optional.of(new DeletionDetector(target, statements))
@@ -72,7 +77,7 @@ final class TableCommit {
   boolean isPending(boolean isVerification) throws SQLException {
     CommitMarker marker =
         commit.isStream()
-            ? new StreamMarker(target).readMarker(sink, commit, sampler, deletions)
+            ? new StreamMarker(target).readMarker(sink, commit, sampler, deletions, history)
             : new CommitTable(target)
                 .findEntry(CommitTable.Kind.BATCH, commit.ownerId())
                 .map(CommitTable.Entry::toMarker)
@@ -94,6 +99,9 @@ final class TableCommit {
           ErrorCode.SINK_CONFLICT,
           sink.getTableIdentity()
               + " is partitioned, and INSERT OVERWRITE would also delete the partitions that the query does not write; set 'table-name' to one partition, or use CREATE OR REPLACE TABLE to replace all rows");
+    }
+    if (sink.hasQueryColumnNames() && commit.sequenceNumber() <= 1) {
+      target.checkColumnOrder(sink);
     }
     statements.checkTable(commit.isStream());
     if (isVerification && commit.sequenceNumber() <= 1) {
@@ -128,11 +136,17 @@ final class TableCommit {
         new StreamMarker(target).deleteAppendSamples();
       }
     }
+    if (history.isPresent()) {
+      history.get().beginCommit();
+    }
   }
 
   void writeMarker() throws SQLException {
     if (commit.isStream()) {
-      new StreamMarker(target).writeMarker(commit, sampler, rows.findSampleRows());
+      new StreamMarker(target).writeMarker(commit, sampler, rows.getAppliedRows().sample());
+      if (history.isPresent()) {
+        history.get().writeState(rows.getAppliedRows().rowCount());
+      }
     } else {
       new CommitTable(target).writeBatchMarker(commit);
     }

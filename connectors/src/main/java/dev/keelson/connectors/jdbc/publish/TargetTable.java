@@ -1,11 +1,14 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
 import java.util.List;
@@ -71,6 +74,27 @@ record TargetTable(SqlSession session, TableName name) {
           ErrorCode.SINK_CONFLICT,
           sink.getTableIdentity()
               + " is UNLOGGED, so a crash would remove the stream job's rows; use ALTER TABLE ... SET LOGGED");
+    }
+  }
+
+  /**
+   * Columns are matched by name, which an INSERT without a column list allows only in this order.
+   */
+  void checkColumnOrder(PostgresSinkDefinition sink) throws SQLException {
+    List<String> names =
+        Lists.transform(
+            session.execute(
+                "SELECT attname FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+                getQualifiedName()),
+            List::getFirst);
+    List<String> queryNames = Lists.transform(sink.columns(), Field::name);
+    for (int index = 0; index < queryNames.size(); index++) {
+      if (TableColumns.findName(names, queryNames.get(index)).orElse(-1) != index) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "%s was created with the columns %s after the job was submitted; expected %s. Run the script again, or add a column list to its INSERT"
+                .formatted(sink.getTableIdentity(), names, queryNames));
+      }
     }
   }
 
@@ -141,13 +165,13 @@ record TargetTable(SqlSession session, TableName name) {
             .isEmpty();
   }
 
-  /** Returns whether a later transaction has truncated or altered the table or a partition. */
-  boolean isAlteredAfter(String transactionId) throws SQLException {
-    return session.queryBoolean(
-        TableName.WITH_RELATED_TABLES
-            + "SELECT EXISTS (SELECT FROM pg_class WHERE oid IN (TABLE related) AND age(xmin) < age(CAST(? AS xid)))",
-        getQualifiedName(),
-        transactionId);
+  /** SET SCHEMA updates the dependency on the schema, and nothing updates that of the row type. */
+  boolean mayHaveChangedSchema() throws SQLException {
+    return testCatalog(
+        """
+      (SELECT min(CAST(d.xmin AS text)) FROM pg_depend d WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, CAST('pg_namespace' AS regclass)))
+      IS DISTINCT FROM (SELECT min(CAST(d.xmin AS text)) FROM pg_depend d WHERE (classid, objid, refobjid) = (CAST('pg_type' AS regclass), reltype, c.oid))
+      """);
   }
 
   private boolean testCatalog(String condition) throws SQLException {

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -36,6 +37,8 @@ final class TransactionRows {
   private static final int MAX_DEFERRED_ROW_COUNT = 1024;
 
   private static final long MAX_DEFERRED_BYTES = 4 << 20;
+
+  private static final String SENTINEL_TABLE = "keelson_sentinel";
 
   private final SqlSession session;
   private final List<CommitRows> tables;
@@ -59,6 +62,28 @@ final class TransactionRows {
   @FunctionalInterface
   private interface RejectionAction {
     void handleRejection(Rejection rejection) throws SQLException;
+  }
+
+  /** A savepoint that also covers what the tables know about their applied rows. */
+  private final class RowSavepoint {
+    private final List<CommitRows.AppliedRows> appliedRows =
+        tables.stream().map(CommitRows::getAppliedRows).toList();
+    private final Savepoint savepoint;
+
+    RowSavepoint() throws SQLException {
+      savepoint = session.connection().setSavepoint();
+    }
+
+    void rollBackRows() throws SQLException {
+      session.connection().rollback(savepoint);
+      for (int index = 0; index < tables.size(); index++) {
+        tables.get(index).resetAppliedRows(appliedRows.get(index));
+      }
+    }
+
+    void releaseSavepoint() throws SQLException {
+      session.connection().releaseSavepoint(savepoint);
+    }
   }
 
   private TransactionRows(SqlSession session, List<CommitRows> tables, RejectedRows rejectedRows) {
@@ -139,11 +164,11 @@ final class TransactionRows {
 
   /** Keeps a row that only a deferrable constraint rejects for {@link #applyDeferredRows}. */
   private void deferRow(Rejection rejection) throws SQLException {
-    Savepoint savepoint = session.connection().setSavepoint();
+    RowSavepoint savepoint = new RowSavepoint();
     session.execute("SET CONSTRAINTS ALL DEFERRED");
     boolean isValid = tryInSavepoint(() -> rejection.table.applyBatch(rejection.row)).isEmpty();
-    session.connection().rollback(savepoint);
-    session.connection().releaseSavepoint(savepoint);
+    savepoint.rollBackRows();
+    savepoint.releaseSavepoint();
     if (!isValid) {
       rejectRow(rejection);
       return;
@@ -164,7 +189,9 @@ final class TransactionRows {
     for (Optional<KeelsonException> error = tryApplyRows(group);
         error.isPresent() && !group.isEmpty();
         error = tryApplyRows(group)) {
-      findViolator(group, error.get()).ifPresentOrElse(group::remove, group::clear);
+      Optional<Rejection> violator = findViolator(group, error.get());
+      (violator.isPresent() ? violator : findFirstViolator(group))
+          .ifPresentOrElse(group::remove, group::clear);
     }
     deferredRows.removeAll(group);
     for (Rejection rejection : deferredRows) {
@@ -190,6 +217,59 @@ final class TransactionRows {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the first of the {@code rejections} whose deferred check fails after all are applied,
+   * or nothing without the TEMPORARY privilege.
+   */
+  private Optional<Rejection> findFirstViolator(List<Rejection> rejections) throws SQLException {
+    RowSavepoint savepoint = new RowSavepoint();
+    Optional<Rejection> violator = Optional.empty();
+    if (session
+        .tryExecute(
+            "CREATE TEMPORARY TABLE %s (id int UNIQUE DEFERRABLE)".formatted(SENTINEL_TABLE),
+            Set.of("42501"))
+        .isPresent()) {
+      int minIndex = 0;
+      int maxIndex = rejections.size() - 1;
+      while (minIndex < maxIndex) {
+        // The search is exponential, because with many violators the first is near the start.
+        int index = Math.min(2 * minIndex, (minIndex + maxIndex) / 2);
+        if (hasValidPrefix(rejections, index + 1)) {
+          minIndex = index + 1;
+        } else {
+          maxIndex = index;
+        }
+      }
+      violator = Optional.of(rejections.get(minIndex));
+    }
+    savepoint.rollBackRows();
+    savepoint.releaseSavepoint();
+    return violator;
+  }
+
+  /**
+   * Deferred checks run in the order of their rows, so a deliberate violation after {@code
+   * rowCount} rows is reported only if those pass.
+   */
+  private boolean hasValidPrefix(List<Rejection> rejections, int rowCount) throws SQLException {
+    return tryInSavepoint(
+            () -> {
+              session.execute("SET CONSTRAINTS ALL DEFERRED");
+              applyBatches(groupByTable(rejections.subList(0, rowCount)));
+              session.execute("INSERT INTO pg_temp.%s VALUES (1), (1)".formatted(SENTINEL_TABLE));
+              applyBatches(groupByTable(rejections.subList(rowCount, rejections.size())));
+              checkDeferredConstraints();
+            })
+        .filter(error -> !error.getMessage().contains(SENTINEL_TABLE))
+        .isEmpty();
+  }
+
+  private static void applyBatches(List<List<Rejection>> batches) throws SQLException {
+    for (List<Rejection> batch : batches) {
+      batch.getFirst().table.applyBatch(concatenateRows(batch));
+    }
   }
 
   private static List<List<Rejection>> groupByTable(List<Rejection> rejections) {
@@ -257,9 +337,7 @@ final class TransactionRows {
     return tryInSavepoint(
         () -> {
           session.execute("SET CONSTRAINTS ALL DEFERRED");
-          for (List<Rejection> rows : batches) {
-            rows.getFirst().table.applyBatch(concatenateRows(rows));
-          }
+          applyBatches(batches);
           checkDeferredConstraints();
         });
   }
@@ -300,7 +378,7 @@ final class TransactionRows {
 
   /** Runs {@code action}. If a table rejects a row, rolls it back and returns the error. */
   private Optional<KeelsonException> tryInSavepoint(SqlAction action) throws SQLException {
-    Savepoint savepoint = session.connection().setSavepoint();
+    RowSavepoint savepoint = new RowSavepoint();
     Optional<KeelsonException> error = Optional.empty();
     try {
       action.execute();
@@ -308,10 +386,10 @@ final class TransactionRows {
       if (e.getErrorCode() != ErrorCode.ROW_REJECTED) {
         throw e;
       }
-      session.connection().rollback(savepoint);
+      savepoint.rollBackRows();
       error = Optional.of(e);
     }
-    session.connection().releaseSavepoint(savepoint);
+    savepoint.releaseSavepoint();
     return error;
   }
 }
