@@ -19,6 +19,12 @@ public interface TablePins {
   /** A source calls this before it reads which version of the table is the latest. */
   void pinTable(String tableIdentity);
 
+  /**
+   * A source that a query uses calls this before it reads which rows the table has. It blocks
+   * during a publication.
+   */
+  default void beginRead(String tableIdentity) {}
+
   /** Returns the earliest time at which an unfinished job pinned the table. */
   OptionalLong findOldestPinMillis(String tableIdentity);
 }

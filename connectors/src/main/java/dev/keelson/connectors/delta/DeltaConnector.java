@@ -16,6 +16,7 @@ import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import dev.keelson.storage.ObjectUris;
 import java.util.List;
 
 /** Delta Lake tables in object storage. */
@@ -31,7 +32,7 @@ public final class DeltaConnector implements Connector {
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
-
+    context.pins().pinTable(ObjectUris.resolveCanonicalUri(options.tableUri));
     return new DeltaSource(
         context, options.tableUri, options.format, TypeCodec.decodeFields(table.getColumnsList()));
   }

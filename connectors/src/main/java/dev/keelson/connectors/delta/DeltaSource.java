@@ -56,7 +56,7 @@ final class DeltaSource implements TableSource.Bounded {
     listing =
         Suppliers.memoize(
             () -> {
-              context.pins().pinTable(ObjectUris.resolveCanonicalUri(tableUri));
+              context.pins().beginRead(ObjectUris.resolveCanonicalUri(tableUri));
               return DeltaListing.readLatestVersion(
                   context.objectStore(), new DeltaLog(context, format, tableUri), declaredColumns);
             });

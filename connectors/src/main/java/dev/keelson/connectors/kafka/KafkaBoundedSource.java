@@ -48,8 +48,8 @@ final class KafkaBoundedSource implements TableSource.Bounded {
     this.ranges =
         Suppliers.memoize(
             () -> {
-              context.pins().pinTable(table.toString());
-              context.pins().pinTable(table.readCanonicalIdentity());
+              context.pins().beginRead(table.toString());
+              context.pins().beginRead(table.readCanonicalIdentity());
               Uuid topicId = table.readLayout().topicId();
               Map<TopicPartition, Long> startOffsets = start.resolveOffsets(table);
               if (!endsAtLatestOffset) {

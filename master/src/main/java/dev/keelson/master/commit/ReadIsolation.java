@@ -112,13 +112,17 @@ public final class ReadIsolation {
       this.priority = priority;
     }
 
-    /** Returns {@code pins}, except that pinning a table begins a read of it. */
+    /** Returns {@code pins}, which also report their reads to this session. */
     public TablePins observePins(TablePins pins) {
       return new TablePins() {
         @Override
         public void pinTable(String tableIdentity) {
-          beginRead(tableIdentity);
           pins.pinTable(tableIdentity);
+        }
+
+        @Override
+        public void beginRead(String tableIdentity) {
+          ReadSession.this.beginRead(tableIdentity);
         }
 
         @Override
