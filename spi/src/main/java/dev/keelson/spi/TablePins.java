@@ -19,11 +19,10 @@ public interface TablePins {
   /** A source calls this before it reads which version of the table is the latest. */
   void pinTable(String tableIdentity);
 
-  /**
-   * A source that a query uses calls this before it reads which rows the table has. It blocks
-   * during a publication.
-   */
-  default void beginRead(String tableIdentity) {}
+  /** Pins a table whose rows the job reads, after any publication to it has ended. */
+  default void beginRead(String tableIdentity) {
+    pinTable(tableIdentity);
+  }
 
   /** Returns the earliest time at which an unfinished job pinned the table. */
   OptionalLong findOldestPinMillis(String tableIdentity);

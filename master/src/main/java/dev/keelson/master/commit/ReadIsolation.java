@@ -123,6 +123,7 @@ public final class ReadIsolation {
         @Override
         public void beginRead(String tableIdentity) {
           ReadSession.this.beginRead(tableIdentity);
+          pinTable(tableIdentity);
         }
 
         @Override
