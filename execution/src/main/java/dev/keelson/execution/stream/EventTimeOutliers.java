@@ -30,6 +30,9 @@ final class EventTimeOutliers {
   /** After this long without a pause or a gap in event time, another event is expected. */
   private static final long MIN_BUSY_MILLIS = 60_000;
 
+  /** A longer jump to the worker's clock may be a UTC time among local times. */
+  private static final long MAX_CATCH_UP_MICROS = TimeUnit.MINUTES.toMicros(30);
+
   private final long maxDistanceMicros;
   private long confirmedMicros = NO_TIME;
 
@@ -151,14 +154,20 @@ final class EventTimeOutliers {
     return lastReadMillis - busyStartMillis >= MIN_BUSY_MILLIS;
   }
 
-  /** Confirms or discards the withheld times, as far as {@code state} allows. */
-  void recordState(PartitionState state, long nowMillis) {
+  /**
+   * Confirms or discards the withheld times, as far as {@code state} allows.
+   *
+   * @param clockMicros the event time of a punctual event that is appended now
+   */
+  void recordState(PartitionState state, long nowMillis, long clockMicros) {
     boolean isCaughtUp = state == PartitionState.CAUGHT_UP;
     boolean hasPaused = isCaughtUp && nowMillis - lastReadMillis >= CONFIRMATION_TIMEOUT_MILLIS;
     if (hasPaused) {
       busyStartMillis = nowMillis;
     }
-    boolean expectsEvent = !isCaughtUp || isBusy();
+    boolean hasReachedClock =
+        !isFarAhead(clockMicros, maxMicros) && confirmedMicros > clockMicros - MAX_CATCH_UP_MICROS;
+    boolean expectsEvent = !isCaughtUp || (isBusy() && !hasReachedClock);
     if (hasPaused || (!expectsEvent && !isContradicted)) {
       confirmTime(maxMicros);
     } else if (sampleSize > 0) {

@@ -213,7 +213,8 @@ public final class WatermarkTracker {
         (name, partition) ->
             partition.outliers.recordState(
                 status.partitions().getOrDefault(name, PartitionState.CAUGHT_UP),
-                getMonotonicMillis()));
+                getMonotonicMillis(),
+                toEventTimeMicros(nowMillis)));
     isIdlenessOutdated =
         status.discoveryTimeMillis() < nowMillis - IDLE_DISCOVERY_INTERVAL_MILLIS
             && partitions.values().stream().anyMatch(partition -> isIdle(partition, nowMillis));

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are in seconds. The watermark delay is 2 s. */
@@ -227,6 +228,19 @@ final class WatermarkTrackerTest {
     addLiveEvents(61, 62);
 
     assertThat(getWatermarkSeconds()).isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 659", "3600, 58"})
+  void followsBusyPartitionToClockAtOnceUnlessTimeZoneExplainsJump(
+      long ageSeconds, long expectedSeconds) {
+    nowSeconds = ageSeconds;
+    tracker = createTracker(0);
+    addLiveEvents(0, 60);
+    addEvents(nowSeconds);
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(expectedSeconds);
   }
 
   @Test
