@@ -25,11 +25,13 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans statements that write an existing Delta table, and verifies their commits. */
@@ -143,6 +145,43 @@ class DeltaSinkPlanningTest {
     assertThatCode(() -> runAndCommit(script + "id > 1")).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1", "id = 1 AND region IN (SELECT r FROM u)"})
+  void keepsUnwrittenPartitionIfScriptSaysSo(String condition) {
+    String option = "SET 'batch.overwrite.unwritten-partitions' = 'keep'";
+    String script = OVERWRITE_WITH_VIEW + "SELECT id, 'new', region FROM t WHERE " + condition;
+    assertThatThrownBy(() -> runAndCommit(script)).hasMessageContaining(option);
+
+    runAndCommit(option + ";" + script);
+
+    assertThat(
+            LocalJobRunner.runScript(TABLE + "SELECT email FROM t ORDER BY id", directory)
+                .getRows())
+        .containsExactly(List.of("new"), List.of("erased"));
+  }
+
+  static LongStream generateSeeds() {
+    long firstSeed = Long.getLong("random.first-seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.queries", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void failsGeneratedOverwriteOnlyForEmptiedPartition(long seed) {
+    runAndCommit(OverwriteGenerator.DECLARATIONS + "INSERT INTO s " + OverwriteGenerator.VALUES);
+    OverwriteGenerator overwrite = new OverwriteGenerator(seed);
+
+    Throwable failure = catchThrowable(() -> runAndCommit(overwrite.getScript()));
+
+    if (overwrite.listEmptiedDays().isEmpty()) {
+      assertThat(failure).as(overwrite.getScript()).isNull();
+    } else {
+      assertThat(failure)
+          .as(overwrite.getScript())
+          .hasMessageFindingMatch("every row of partition day=" + overwrite.listEmptiedDays());
+    }
+  }
+
   @Test
   void checksPathsBeyondMaxPathCount() {
     String script =
@@ -191,6 +230,26 @@ class DeltaSinkPlanningTest {
         "SELECT id, email, r FROM u JOIN t ON k > id AND r IS NOT DISTINCT FROM region",
         "SELECT id, email, r FROM t JOIN u ON r IS NOT DISTINCT FROM region WHERE id = 1",
         "SELECT * FROM t WHERE id NOT IN (SELECT k FROM u)",
+        "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t WHERE id = 1 GROUP BY region) USING (region)",
+        "WITH v AS (SELECT * FROM t WHERE id > 0) SELECT id, e, region FROM v JOIN (SELECT region, MAX(email) e FROM v GROUP BY region HAVING MAX(id) = 1) USING (region)",
+        "SELECT i, 'x', r FROM u LEFT JOIN (SELECT MAX(id) i, region FROM t GROUP BY region) ON r = region WHERE k > COALESCE(i, 9)",
+        "SELECT MIN(id), MIN(email), MIN(region) FROM t WHERE id > 0",
+        "SELECT * FROM t WHERE id = 1 AND (SELECT COUNT(*) FROM u WHERE r >= region) > 0",
+        "SELECT * FROM t WHERE id = 1 AND (SELECT k FROM u WHERE r = region) > 0",
+        "SELECT id, email, r FROM t JOIN (VALUES (1, 'a'), (2, 'b')) m (k, r) ON k = id WHERE id < 2",
+        "SELECT id, email, r FROM t JOIN u ON k = id WHERE region = 'b' AND email <> 'erased'",
+        "SELECT id, email, r FROM t JOIN u ON k = id WHERE region = 'b' AND email <> 'erased' UNION ALL VALUES (3, 'new', 'c')",
+        "SELECT id, email, r FROM t JOIN u ON k = id + 7 AND r >= region",
+        "SELECT k, 'x', 'b' FROM t JOIN u ON k = id WHERE region = 'b' AND email <> 'erased'",
+        "WITH v AS (SELECT * FROM t WHERE id = 1) SELECT * FROM v WHERE region IN (SELECT region FROM v GROUP BY region HAVING COUNT(*) > 0)",
+        "SELECT * FROM t WHERE id < 2 AND region IN (SELECT r FROM u WHERE r IN (SELECT region FROM t WHERE id = 1))",
+        "SELECT COUNT(*), 'x', region FROM t JOIN u ON r = region WHERE email <> 'erased' GROUP BY region",
+        "SELECT COUNT(*) * (SELECT MAX(k) FROM u), 'x', 'b' FROM t WHERE region = 'b' AND id = 1 GROUP BY region",
+        "SELECT t.* FROM t JOIN (SELECT region r, AVG(id) m FROM t WHERE email <> 'erased' GROUP BY region) ON r = region WHERE id >= m",
+        "SELECT id, e, region FROM t JOIN (SELECT region r, MAX(email) e FROM t WHERE email <> 'erased' GROUP BY region) ON r = region WHERE id = 1",
+        "VALUES (CAST(1 AS BIGINT), 'kept', 'a'), (2, 'erased', 'b') INTERSECT SELECT * FROM t WHERE id = 1",
+        "SELECT id, email, CHR(97 + id / 9) FROM t",
+        "SELECT id, email, CASE WHEN id < 9 THEN 'a' ELSE 'b' END FROM t",
         "SELECT * FROM t WHERE region NOT IN (SELECT r FROM u WHERE k = 9) AND id = 1",
         "SELECT DISTINCT id, email, r FROM u, t WHERE r = region AND email <> 'erased'",
         "SELECT * FROM t WHERE EXISTS (SELECT 1 FROM u WHERE r = region) AND id = 1 UNION ALL VALUES (3, 'new', 'c')"
@@ -217,22 +276,40 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t WHERE UPPER(region) = 'A' AND id > 0",
         "SELECT * FROM t WHERE region NOT IN ('b', 'c') AND id > 0",
         "SELECT * FROM t WHERE (region = 'a' AND id > 0) OR (region = 'c' AND id > 5)",
-        "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t WHERE id = 1 GROUP BY region) USING (region)",
         "SELECT k - 1, email, 'c' FROM u JOIN t ON k = id",
-        "WITH v AS (SELECT * FROM t WHERE id > 0) SELECT id, e, region FROM v JOIN (SELECT region, MAX(email) e FROM v GROUP BY region HAVING MAX(id) = 1) USING (region)",
+        "SELECT id, email, CHR(ASCII(region) + 9 + RAND_INTEGER(2)) FROM t WHERE id = 1",
+        "SELECT id, email, CAST(NTILE(2) OVER (ORDER BY id) + ASCII(region) AS VARCHAR) FROM t WHERE id = 1",
+        "SELECT t.* FROM t JOIN (SELECT region r, AVG(id) m FROM t WHERE region = 'a' GROUP BY region) ON r = region WHERE id >= m",
+        "SELECT t.* FROM t JOIN (SELECT region r, AVG(id) m FROM t WHERE region = 'a' AND id > 0 GROUP BY region) ON r = region WHERE id >= m",
+        "SELECT a.id, b.email, a.region FROM t a JOIN t b ON a.id = b.id AND a.region = b.region WHERE UPPER(a.region) = 'A'",
+        "SELECT * FROM t a WHERE region = 'a' AND region = (SELECT MAX(region) FROM t WHERE id = a.id)",
+        "SELECT id, email, CHR(96 + id) FROM t WHERE CHR(96 + id) = 'a'",
+        "SELECT id, email, r FROM t JOIN u ON k = id + 8",
+        "SELECT id, email, r FROM t JOIN u ON k = id + 8 UNION ALL SELECT k, 'x', r FROM u WHERE k > 9",
+        "SELECT id - 1, email, r FROM t JOIN u ON k = id + 6 WHERE region = 'b'",
+        "SELECT id - 1, email, r FROM t JOIN u ON k = id + 6 AND r < region",
+        "SELECT k - 7, email, r FROM u LEFT JOIN t ON id = k WHERE k = 8",
+        "SELECT k - 7, 'x', r FROM u LEFT JOIN t ON id = k WHERE id IS NULL AND k < 9",
+        "SELECT k - 7, 'x', r FROM u WHERE k NOT IN (SELECT id FROM t) AND k < 9",
+        "SELECT k - 7, 'x', r FROM u WHERE k - 7 IN (SELECT id FROM t WHERE email = 'kept')",
+        "SELECT k - 7, 'x', r FROM u JOIN t ON k - 7 = id WHERE email = 'kept'",
+        "SELECT * FROM t WHERE email = 'kept' AND region = (SELECT region FROM t WHERE id = 1)",
+        "WITH v AS (SELECT * FROM t WHERE id = 1) SELECT * FROM v WHERE region = (SELECT MAX(region) FROM v)",
+        "SELECT * FROM t WHERE id > 0 AND (SELECT k FROM u WHERE r = region) > 2",
+        "SELECT id, (SELECT r || email FROM u WHERE k = id), region || '-copy' FROM t WHERE id = 1",
+        "SELECT id, (SELECT MAX(email) FROM t b WHERE b.region >= a.region AND b.id > 0), region FROM t a WHERE region = 'a'",
+        "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t GROUP BY region) USING (region) WHERE id = 1 AND region IN (SELECT r FROM u WHERE k = 8)",
         "WITH v AS (SELECT * FROM t WHERE id > 0 AND region = 'a') SELECT id, e, region FROM v JOIN (SELECT region, MAX(email) e FROM v GROUP BY region) USING (region)",
         "SELECT t.* FROM t JOIN u ON r = region WHERE k > 2 AND id < k",
         "SELECT id, email, region || '-' || CAST(ROW_NUMBER() OVER (ORDER BY id) AS VARCHAR) FROM t WHERE id = 1",
         "SELECT k - 7, 'x', r FROM u WHERE k > (SELECT MAX(id) FROM t WHERE region = r)",
         "SELECT k - 7, 'x', r FROM u JOIN (SELECT MAX(id) i, region FROM t GROUP BY region) ON r = region AND k > i",
-        "SELECT i, 'x', r FROM u LEFT JOIN (SELECT MAX(id) i, region FROM t GROUP BY region) ON r = region WHERE k > COALESCE(i, 9)",
         "SELECT k - 9 + (SELECT MAX(id) FROM t WHERE id > 0), 'x', r FROM u WHERE k = 8",
         "SELECT id, email, CAST(1 / (id - 2) AS VARCHAR) FROM t WHERE id <> 2",
         "SELECT id, email, e FROM t, UNNEST(ARRAY[region || '-copy']) x (e) WHERE id = 1",
         "SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE r = region AND k = 2) AND id > 0",
         "SELECT * FROM t WHERE region NOT IN (SELECT r FROM u WHERE k = 2) AND id > 0",
         "SELECT COUNT(*), 'new', r FROM u JOIN (SELECT DISTINCT region FROM t WHERE id = 1) ON r = region GROUP BY r",
-        "SELECT MIN(id), MIN(email), MIN(region) FROM t WHERE id > 0",
         "SELECT * FROM t WHERE region IN (SELECT r FROM u) AND region NOT IN (SELECT r FROM u WHERE k = 2) AND id > 0",
         "SELECT t.* FROM t JOIN u ON r = region JOIN (VALUES (8)) v (k) ON u.k = v.k WHERE id > 0",
         "SELECT id, email, r FROM t JOIN (SELECT region AS r FROM t WHERE id = 1) f ON r = region WHERE id > 0",

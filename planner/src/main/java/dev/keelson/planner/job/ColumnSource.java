@@ -1,56 +1,107 @@
 package dev.keelson.planner.job;
 
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 
-/** An output column of a node, which can be traced to the columns that it copies. */
+/** An output column of a node, which can be traced to the columns that it is computed from. */
 record ColumnSource(LogicalNode node, int column) {
-  /** Returns the column that the condition of {@code join} reads at {@code column}. */
-  static ColumnSource findJoinInput(LogicalNode join, int column) {
-    int probeColumnCount = join.getInput(0).getColumnCount();
-    return column < probeColumnCount
-        ? new ColumnSource(join.getInput(0), column)
-        : new ColumnSource(join.getInput(1), column - probeColumnCount);
-  }
-
-  /** Returns whether this column has all values of a column from which {@code other} is copied. */
-  boolean containsValues(ColumnSource other) {
-    return !Collections.disjoint(listSources(false), other.listSources(true));
-  }
-
-  private List<ColumnSource> listSources(boolean allowsFilters) {
-    return Stream.iterate(
-            Optional.of(this),
-            Optional::isPresent,
-            source -> source.orElseThrow().findInput(allowsFilters))
-        .map(Optional::orElseThrow)
+  static List<ColumnSource> listOutputs(LogicalNode node) {
+    return Nodes.listRange(0, node.getColumnCount()).stream()
+        .map(column -> new ColumnSource(node, column))
         .toList();
   }
 
-  private Optional<ColumnSource> findInput(boolean allowsFilters) {
+  /** Returns the index of the input that the condition of {@code join} reads at {@code column}. */
+  static int getInputIndex(LogicalNode join, int column) {
+    return column < join.getInput(0).getColumnCount() ? 0 : 1;
+  }
+
+  /** Returns the column that an expression of {@code consumer} reads at {@code column}. */
+  static ColumnSource findInput(LogicalNode consumer, int column) {
+    int inputIndex = getInputIndex(consumer, column);
+    return new ColumnSource(
+        consumer.getInput(inputIndex), column - inputIndex * consumer.getInput(0).getColumnCount());
+  }
+
+  /** Returns the columns of the node's inputs from which this column is computed. */
+  List<ColumnSource> listOperands() {
     PlanNode operator = node.getOperator();
-    if (operator.hasProject()) {
-      Expression value = operator.getProject().getProjections(column);
-      return value.hasColumnIndex()
-              && (allowsFilters || Nodes.listConjuncts(operator.getProject()).isEmpty())
-          ? Optional.of(new ColumnSource(node.getInput(0), value.getColumnIndex()))
-          : Optional.empty();
+    return switch (node.getKind()) {
+      case PROJECT -> findOperands(List.of(operator.getProject().getProjections(column)));
+      case EXPAND ->
+          findOperands(
+              operator.getExpand().getProjectionsList().stream()
+                  .map(project -> project.getProjections(column))
+                  .toList());
+      case JOIN -> findInputs(List.of(operator.getJoin().getOutputColumns(column)));
+      case AGGREGATE -> {
+        AggregateNode aggregate = operator.getAggregate();
+        int callIndex = column - aggregate.getKeyColumnsCount();
+        yield findInputs(
+            callIndex < 0
+                ? List.of(aggregate.getKeyColumns(column))
+                : aggregate.getCalls(callIndex).getArgumentColumnsList());
+      }
+      case WINDOW -> {
+        int callIndex = column - node.getInput(0).getColumnCount();
+        yield findInputs(
+            callIndex < 0
+                ? List.of(column)
+                : operator.getWindow().getCalls(callIndex).getFunction().getArgumentColumnsList());
+      }
+      case UNNEST -> findInputs(List.of(Math.min(column, node.getInput(0).getColumnCount() - 1)));
+      case UNION, SORT, TOP_RANK ->
+          node.getInputs().stream()
+              .filter(input -> column < input.getColumnCount())
+              .map(input -> new ColumnSource(input, column))
+              .toList();
+      default -> node.getInputs().stream().flatMap(input -> listOutputs(input).stream()).toList();
+    };
+  }
+
+  private List<ColumnSource> findOperands(List<Expression> expressions) {
+    return findInputs(Expressions.findColumns(expressions).stream().boxed().toList());
+  }
+
+  private List<ColumnSource> findInputs(List<Integer> columns) {
+    return columns.stream().map(index -> findInput(node, index)).toList();
+  }
+
+  /** Returns conjuncts that hold for each value of this column, as conjuncts on {@code value}. */
+  List<Expression> listConditions(Expression value) {
+    List<Expression> conditions = new ArrayList<>();
+    ColumnSource source = this;
+    while (source.isCopy()) {
+      ColumnSource input = source.listOperands().getFirst();
+      for (Expression conjunct : Nodes.listConjuncts(source.node.getOperator().getProject())) {
+        if (source.findOperands(List.of(conjunct)).equals(List.of(input))) {
+          conditions.add(Expressions.substituteColumns(conjunct, _ -> value));
+        }
+      }
+      source = input;
     }
-    if (column < operator.getAggregate().getKeyColumnsCount()) {
-      return Optional.of(
-          new ColumnSource(node.getInput(0), operator.getAggregate().getKeyColumns(column)));
-    }
-    if (operator.hasWindow() && column < node.getInput(0).getColumnCount()) {
-      return Optional.of(new ColumnSource(node.getInput(0), column));
-    }
-    return operator.hasJoin() && allowsFilters
-        ? Optional.of(findJoinInput(node, operator.getJoin().getOutputColumns(column)))
-        : Optional.empty();
+    return conditions;
+  }
+
+  /** Returns whether each value of this column is a value of its only operand. */
+  private boolean isCopy() {
+    PlanNode operator = node.getOperator();
+    return switch (node.getKind()) {
+      case PROJECT -> operator.getProject().getProjections(column).hasColumnIndex();
+      case AGGREGATE -> column < operator.getAggregate().getKeyColumnsCount();
+      case WINDOW, SORT, TOP_RANK -> column < node.getInput(0).getColumnCount();
+      case JOIN ->
+          !Joins.emitsUnmatchedRows(
+              operator.getJoin().getType(),
+              1 - getInputIndex(node, operator.getJoin().getOutputColumns(column)));
+      default -> false;
+    };
   }
 }

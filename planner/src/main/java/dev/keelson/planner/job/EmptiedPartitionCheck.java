@@ -19,8 +19,10 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -43,9 +45,13 @@ record EmptiedPartitionCheck(
           && sink.getTable().getPartitionColumnsCount() > 0) {
         LogicalNode rows = root.getInput(0);
         List<LogicalNode> branches = new ArrayList<>(List.of(rows));
-        for (LogicalNode node : new LogicalPlan(List.of(rows)).listNodes()) {
-          addScanChecks(node, root, branches);
+        Map<PartitionedScan, ReadSet.Scan> versions = findScans(rows, sink);
+        if (versions.isEmpty()) {
+          continue;
         }
+        TableLineage lineage = new TableLineage(rows, List.copyOf(versions.keySet()));
+        versions.forEach(
+            (scan, version) -> branches.addAll(addScanChecks(scan, version, root, lineage)));
         root.setInput(0, Nodes.createUnion(branches));
         hasBranch |= branches.size() > 1;
       }
@@ -53,25 +59,40 @@ record EmptiedPartitionCheck(
     return hasBranch;
   }
 
-  /** Adds the checks of {@code node} if it scans the table of the sink {@code root}. */
-  private void addScanChecks(LogicalNode node, LogicalNode root, List<LogicalNode> branches) {
+  /**
+   * Returns the scans of the table of {@code sink} that {@code rows} reads, with their versions.
+   */
+  private Map<PartitionedScan, ReadSet.Scan> findScans(LogicalNode rows, SinkDefinition sink) {
+    Map<PartitionedScan, ReadSet.Scan> versions = new LinkedHashMap<>();
+    for (LogicalNode node : new LogicalPlan(List.of(rows)).listNodes()) {
+      Optional.ofNullable(scanSources.get(node))
+          .flatMap(source -> connectors.createSink(sink).trackScan(source))
+          .ifPresent(
+              version ->
+                  versions.put(
+                      PartitionedScan.create(node, sink.getTable().getPartitionColumnsList()),
+                      version));
+    }
+    return versions;
+  }
+
+  /**
+   * Adds the commit's checks of {@code scan} for the sink {@code root}, and returns the branches of
+   * the others.
+   */
+  private List<LogicalNode> addScanChecks(
+      PartitionedScan scan, ReadSet.Scan version, LogicalNode root, TableLineage lineage) {
     SinkNode sink = root.getOperator().getSink();
-    TableSource source = scanSources.get(node);
-    if (source == null) {
-      return;
-    }
-    Optional<ReadSet.Scan> version = connectors.createSink(sink.getSink()).trackScan(source);
-    if (version.isEmpty()) {
-      return;
-    }
+    TableSource source = Objects.requireNonNull(scanSources.get(scan.node()));
+    List<LogicalNode> branches = new ArrayList<>();
     LogicalNode rows = root.getInput(0);
     TableDefinition table = sink.getSink().getTable();
     List<Integer> columns =
         Ints.asList(TableColumns.findIndexes(table, table.getPartitionColumnsList()));
-    PartitionedScan scan = PartitionedScan.create(node, table.getPartitionColumnsList());
+
     List<PartitionRewrite> rewrites =
-        scan.listSelections(rows).stream()
-            .flatMap(selection -> PartitionRewrite.findRewrite(selection, columns).stream())
+        scan.listSelections(rows, lineage).stream()
+            .flatMap(selection -> PartitionRewrite.findRewrite(selection, rows, columns).stream())
             .distinct()
             .toList();
     for (PartitionRewrite rewrite : rewrites) {
@@ -79,20 +100,23 @@ record EmptiedPartitionCheck(
       if (conditions.isPresent()) {
         commitScans.put(
             sink.getSinkIndex(),
-            version.get().toBuilder()
+            version.toBuilder()
                 .addAllColumns(scan.getTable().getColumnsList())
                 .addAllConditions(conditions.get())
                 .setIsFilteredCopy(true)
                 .build());
       } else {
+        LogicalNode writtenPartitions = Nodes.createDistinct(rows.selectColumns(columns));
         LogicalNode emptiedPartitions =
             Joins.filterByRows(
                 JoinNode.Type.ANTI,
-                rewrite.createPartitionNode(copy -> scanSources.put(copy, source)),
-                Nodes.createDistinct(rows.selectColumns(columns)));
+                rewrite.createPartitionNode(
+                    writtenPartitions, copy -> scanSources.put(copy, source)),
+                writtenPartitions);
         branches.add(createFailure(emptiedPartitions, table, rows));
       }
     }
+    return branches;
   }
 
   /**
@@ -115,7 +139,7 @@ record EmptiedPartitionCheck(
     }
     parts.add(
         Expressions.createString(
-            " of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE"
+            " of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE, or SET 'batch.overwrite.unwritten-partitions' = 'keep'"
                 .formatted(table.getName())));
     LogicalNode messages =
         partitions.addProject(

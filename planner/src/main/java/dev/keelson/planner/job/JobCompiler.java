@@ -306,8 +306,7 @@ public final class JobCompiler {
       LogicalPlan plan, SetMultimap<Integer, ReadSet.Scan> checkedScans) {
     new CallVersions(catalog.getSqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
-    if (!readsUnboundedTable()
-        && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
+    if (!readsUnboundedTable() && !"keep".equals(options.getValues().get(JobOptions.UNWRITTEN_PARTITIONS)) && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
       Optimizer.simplifyPlan(plan, false);
     }
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);

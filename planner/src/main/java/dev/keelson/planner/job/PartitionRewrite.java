@@ -26,25 +26,30 @@ import java.util.stream.IntStream;
  *
  * @param conditions the conjuncts that select the partitions
  * @param identityConditions the conjuncts under which a row keeps its partition values
+ * @param uncertainRows if only the written rows can show whether the path is a copy to other
+ *     partitions, a node that has rows only if the path has
  */
 record PartitionRewrite(
     PartitionedScan scan,
     List<PartitionSelection.PartitionJoin> joins,
     List<Expression> conditions,
-    List<Expression> identityConditions) {
+    List<Expression> identityConditions,
+    Optional<LogicalNode> uncertainRows) {
   private static final int MAX_ALTERNATIVE_COUNT = 4096;
 
   /**
    * Returns the rewrite, or nothing if {@code selection} cannot empty a partition.
    *
-   * @param columns the output columns of {@code selection} that become the partition values
+   * @param rows the last node of {@code selection}
+   * @param columns the output columns of {@code rows} that become the partition values
    */
   static Optional<PartitionRewrite> findRewrite(
-      PartitionSelection selection, List<Integer> columns) {
+      PartitionSelection selection, LogicalNode rows, List<Integer> columns) {
     PartitionedScan scan = selection.scan();
     List<Expression> conditions = new ArrayList<>(selection.conditions());
     List<Expression> identityConditions = new ArrayList<>();
     boolean removesRows = selection.isFiltered();
+    boolean isUncertain = false;
     for (int index = 0; index < columns.size(); index++) {
       Expression value = selection.values().get(columns.get(index));
       int scanColumn = scan.partitionColumns().get(index);
@@ -53,9 +58,13 @@ record PartitionRewrite(
               ? scan.createUnknownValue(value.getType())
               : scan.getTableColumn(scanColumn);
       List<Expression> alternatives = listAlternatives(value, scan);
-      // A value such as MIN(day) or a CASE moves some rows out of their partition.
-      removesRows |=
-          alternatives.size() > 1 && (alternatives.contains(column) || scan.hasUnknownValue(value));
+      BitSet operands = Expressions.findColumns(value).get(0, scan.getTable().getColumnsCount());
+      // A computed value can move all rows out of a partition.
+      removesRows |= !value.equals(column) && (!operands.isEmpty() || isUnknown(value, scan));
+      isUncertain |=
+          !alternatives.contains(column)
+              && alternatives.stream().anyMatch(alternative -> isUnknown(alternative, scan));
+      conditions.addAll(listValueConditions(selection, value, column));
       List<Expression> terms =
           alternatives.stream()
               .filter(
@@ -68,7 +77,8 @@ record PartitionRewrite(
       if (!terms.contains(Expressions.TRUE)) {
         // A literal or a parameter rewrites only the partition that it names.
         boolean readsRow =
-            Expressions.findColumns(alternatives).stream().anyMatch(scan::isTableColumn);
+            Expressions.findColumns(alternatives).stream().anyMatch(scan::isTableColumn)
+                || !operands.stream().allMatch(scan::isPartitionColumn);
         (readsRow ? identityConditions : conditions).add(Expressions.combineDisjuncts(terms));
       }
     }
@@ -80,8 +90,55 @@ record PartitionRewrite(
     return removesRows
         ? Optional.of(
             new PartitionRewrite(
-                scan, needsJoins ? selection.joins() : List.of(), conditions, identityConditions))
+                scan,
+                needsJoins ? selection.joins() : List.of(),
+                conditions,
+                identityConditions,
+                isUncertain ? Optional.of(selection.branch().orElse(rows)) : Optional.empty()))
         : Optional.empty();
+  }
+
+  private static boolean isUnknown(Expression value, PartitionedScan scan) {
+    return (scan.hasPlaceholder(value) && !scan.isForeign(value))
+        || !Expressions.isDeterministic(value);
+  }
+
+  /**
+   * Returns conjuncts that hold for {@code column} in a written row in which it equals {@code
+   * value}.
+   */
+  private static List<Expression> listValueConditions(
+      PartitionSelection selection, Expression value, Expression column) {
+    PartitionedScan scan = selection.scan();
+    List<Expression> arguments = Expressions.getArguments(value);
+    if (!arguments.isEmpty()
+        && value.equals(scan.createUnknownValue(column.getType(), arguments.getFirst()))) {
+      return List.of(
+          PartitionSelection.weakenCondition(
+              arguments.getFirst(),
+              index -> scan.isPartitionColumn(index) && index == column.getColumnIndex()));
+    }
+    if (scan.hasPlaceholder(value)
+        || scan.isPartitionLevel(List.of(value))
+        || !Expressions.isDeterministic(value)
+        || !value.getType().equals(column.getType())) {
+      return List.of();
+    }
+    return selection.filters().stream()
+        .map(
+            filter ->
+                PartitionSelection.weakenCondition(
+                    replaceTerm(filter, value, column), scan::isPartitionColumn))
+        .filter(condition -> !selection.conditions().contains(condition))
+        .toList();
+  }
+
+  private static Expression replaceTerm(
+      Expression expression, Expression term, Expression replacement) {
+    return expression.equals(term)
+        ? replacement
+        : Expressions.mapArguments(
+            expression, argument -> replaceTerm(argument, term, replacement));
   }
 
   /** Returns expressions without branches, one of which equals {@code value} in each row. */
@@ -162,7 +219,10 @@ record PartitionRewrite(
     List<Expression> comparisons =
         conditions.stream().filter(this::isComparisonWithLiterals).toList();
     boolean isExact =
-        joins.isEmpty() && identityConditions.isEmpty() && comparisons.equals(conditions);
+        joins.isEmpty()
+            && identityConditions.isEmpty()
+            && uncertainRows.isEmpty()
+            && comparisons.equals(conditions);
     return isExact || scan.partitionColumns().contains(PartitionedScan.UNDECLARED)
         ? Optional.of(comparisons)
         : Optional.empty();
@@ -193,14 +253,36 @@ record PartitionRewrite(
   /**
    * Returns a node that emits the values of the partitions that the job must write.
    *
+   * @param writtenPartitions emits the values of the partitions that the job writes
    * @param registerScan receives each new scan node
    */
-  LogicalNode createPartitionNode(Consumer<LogicalNode> registerScan) {
+  LogicalNode createPartitionNode(
+      LogicalNode writtenPartitions, Consumer<LogicalNode> registerScan) {
     LogicalNode partitions =
         selectRows(List.of(), registerScan).selectColumns(scan.partitionColumns());
-    if (identityConditions.isEmpty()) {
-      return partitions;
+    LogicalNode required =
+        identityConditions.isEmpty() ? partitions : selectIfAnyRowStays(partitions, registerScan);
+    if (uncertainRows.isEmpty()) {
+      return required;
     }
+    // The path is a copy if it has rows, and the job writes none of its selected partitions.
+    LogicalNode copyMarker =
+        Joins.createJoin(
+            JoinNode.Type.ANTI,
+            createMarker(uncertainRows.get()),
+            createMarker(Joins.filterByRows(JoinNode.Type.SEMI, partitions, writtenPartitions)),
+            List.of());
+    return Joins.createJoin(JoinNode.Type.ANTI, required, copyMarker, List.of());
+  }
+
+  /** Returns a node that has one row if {@code rows} has any. */
+  private static LogicalNode createMarker(LogicalNode rows) {
+    return Nodes.createDistinct(rows.addProject(List.of(Expressions.TRUE)));
+  }
+
+  /** Returns {@code partitions} if a selected row keeps its partition values. */
+  private LogicalNode selectIfAnyRowStays(
+      LogicalNode partitions, Consumer<LogicalNode> registerScan) {
     LogicalNode keptPartitions =
         Nodes.createDistinct(
             selectRows(identityConditions, registerScan).selectColumns(scan.partitionColumns()));

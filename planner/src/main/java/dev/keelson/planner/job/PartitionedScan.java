@@ -1,16 +1,12 @@
 package dev.keelson.planner.job;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import dev.keelson.planner.logical.Expressions;
-import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.TableColumns;
@@ -27,8 +23,9 @@ import java.util.Set;
  *
  * @param partitionColumns the index in the scanned table of each partition column of the sink, or
  *     {@link #UNDECLARED}
+ * @param emptyNode a node without rows, which selections share so that they can be equal
  */
-record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
+record PartitionedScan(LogicalNode node, List<Integer> partitionColumns, LogicalNode emptyNode) {
   static final int UNDECLARED = -1;
 
   /** The path count can be exponential in the depth of shared views, so more paths are merged. */
@@ -42,11 +39,12 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
         node,
         partitionNames.stream()
             .map(name -> TableColumns.findName(names, name).orElse(UNDECLARED))
-            .toList());
+            .toList(),
+        Nodes.createValues(List.of(), List.of()));
   }
 
   /** Returns selections that cover every path from the scan to {@code root}. */
-  List<PartitionSelection> listSelections(LogicalNode root) {
+  List<PartitionSelection> listSelections(LogicalNode root, TableLineage lineage) {
     Map<LogicalNode, List<PartitionSelection>> selectionsByNode = new HashMap<>();
     selectionsByNode.put(node, List.of(PartitionSelection.selectAllPartitions(this)));
     for (LogicalNode consumer : new LogicalPlan(List.of(root)).listNodes()) {
@@ -54,7 +52,7 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
       for (int inputIndex = 0; inputIndex < consumer.getInputs().size(); inputIndex++) {
         for (PartitionSelection input :
             selectionsByNode.getOrDefault(consumer.getInput(inputIndex), List.of())) {
-          selections.addAll(input.followEdge(consumer, inputIndex));
+          selections.addAll(input.followEdge(consumer, inputIndex, lineage));
         }
       }
       List<PartitionSelection> paths = List.copyOf(selections);
@@ -65,31 +63,6 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
               : paths);
     }
     return selectionsByNode.getOrDefault(root, List.of());
-  }
-
-  /** Returns whether rows of the table reach {@code root} without being aggregated by partition. */
-  boolean suppliesRows(LogicalNode root) {
-    return Streams.stream(Traverser.forGraph(this::listRowInputs).breadthFirst(root))
-        .anyMatch(this::scansTable);
-  }
-
-  boolean isTableReadBy(LogicalNode root) {
-    return new LogicalPlan(List.of(root)).listNodes().stream().anyMatch(this::scansTable);
-  }
-
-  private boolean scansTable(LogicalNode source) {
-    return source.getOperator().getScan().getTable().equals(getTable());
-  }
-
-  private List<LogicalNode> listRowInputs(LogicalNode consumer) {
-    PlanNode operator = consumer.getOperator();
-    if (operator.hasAggregate()
-        && operator.getAggregate().getKeyColumnsCount() <= partitionColumns.size()) {
-      return List.of();
-    }
-    return Joins.isFiltering(operator.getJoin().getType())
-        ? List.of(consumer.getInput(0))
-        : consumer.getInputs();
   }
 
   TableDefinition getTable() {
@@ -124,12 +97,27 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
     return isPartitionColumn(column) || column >= getColumnCount();
   }
 
+  boolean isPartitionLevel(List<Expression> expressions) {
+    return Expressions.findColumns(expressions).stream().allMatch(this::isPartitionLevel)
+        && expressions.stream().allMatch(Expressions::isDeterministic);
+  }
+
+  boolean readsPartitionColumn(Expression value) {
+    return Expressions.findColumns(value).stream().anyMatch(this::isPartitionColumn);
+  }
+
   Expression createForeignValue(TypeDescriptor type) {
     return Expressions.createColumn(getTable().getColumnsCount(), type);
   }
 
   Expression createUnknownValue(TypeDescriptor type) {
     return Expressions.createColumn(getTable().getColumnsCount() + 1, type);
+  }
+
+  /** Returns a value that is unknown where {@code condition} holds, and foreign elsewhere. */
+  Expression createUnknownValue(TypeDescriptor type, Expression condition) {
+    return Expressions.createCall(
+        BuiltInScalar.CASE, type, condition, createUnknownValue(type), createForeignValue(type));
   }
 
   /** Returns a value that is foreign or one of {@code alternatives}. */
@@ -145,10 +133,6 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns) {
   boolean isForeign(Expression value) {
     return Expressions.findColumns(value).stream()
         .allMatch(column -> column == getTable().getColumnsCount());
-  }
-
-  boolean hasUnknownValue(Expression value) {
-    return Expressions.findColumns(value).get(getTable().getColumnsCount() + 1);
   }
 
   boolean hasPlaceholder(Expression value) {

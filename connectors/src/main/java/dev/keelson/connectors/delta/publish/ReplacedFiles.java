@@ -77,7 +77,7 @@ final class ReplacedFiles implements AutoCloseable {
                   && !conflicts.isAppendedLater(file)) {
                 throw new KeelsonException(
                     ErrorCode.UNSUPPORTED,
-                    "The query filters out every row of partition %s of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE"
+                    "The query filters out every row of partition %s of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE, or SET 'batch.overwrite.unwritten-partitions' = 'keep'"
                         .formatted(
                             PartitionPaths.formatDirectories(file.getPartitionValues()),
                             target.getDisplayName()));
