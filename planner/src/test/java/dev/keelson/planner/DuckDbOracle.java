@@ -26,6 +26,11 @@ final class DuckDbOracle implements AutoCloseable {
   /** DuckDB adds floating-point numbers in an arbitrary order, and divides decimals as doubles. */
   private static final double RELATIVE_TOLERANCE = 1e-12;
 
+  /** Above this magnitude, the tolerance grows only by {@link #LARGE_VALUE_RELATIVE_TOLERANCE}. */
+  private static final double LARGE_VALUE = 1e6;
+
+  private static final double LARGE_VALUE_RELATIVE_TOLERANCE = 1e-13;
+
   /** Covers the cancellation in DuckDB's sums whose exact value is near zero. */
   private static final double ABSOLUTE_TOLERANCE = 1e-12;
 
@@ -159,7 +164,13 @@ final class DuckDbOracle implements AutoCloseable {
   }
 
   private static int compareWithDouble(Number number, double other) {
-    double tolerance = Math.max(ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE * Math.abs(other));
+    double tolerance =
+        Math.max(
+            Math.clamp(
+                RELATIVE_TOLERANCE * Math.abs(other),
+                ABSOLUTE_TOLERANCE,
+                RELATIVE_TOLERANCE * LARGE_VALUE),
+            LARGE_VALUE_RELATIVE_TOLERANCE * Math.abs(other));
     if (number instanceof BigDecimal decimal) {
       if (decimal.scale() <= 0) {
         return decimal.compareTo(new BigDecimal(other));
