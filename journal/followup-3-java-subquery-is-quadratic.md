@@ -2,10 +2,11 @@
 
 **Found by** an independent model tester of the fixes to SQL.
 
-**Symptom.** A nested or filtered lateral subquery over 100,000 rows has no result after 30 s. It took 0.3 s in 272d3c3b.
+**Symptom.** A nested or filtered lateral subquery over 100,000 rows had no result after 30 s. It took 0.3 s in 272d3c3b. A lateral subquery also divided
+by zero for rows that `WHERE` removed.
 
-**Cause.** `SubqueryTranslator.computeOutputsPerRow` joins the outer rows before the filter. By reading, its random row id also makes the enclosing subquery count as random.
+**Cause.** The fix of queries-2 called any Java function in a select list per outer row, and its copy of the outer rows took no filters.
 
-**Fix.** None yet. That method stays, because outer rows otherwise silently share the results of a random function (queries-2).
+**Fix.** Only a function that may be random is called per outer row (see queries-2). That copy takes the filters of the outer rows.
 
-**Test.** The expected failure `followup-3`.
+**Test.** `QueryStructureTest.sharesSubqueryWithPureJavaFunction` and `UserFunctionTest.skipsDivisionForRowsThatDoNotNeedSubquery`.

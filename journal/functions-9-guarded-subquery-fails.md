@@ -9,6 +9,8 @@
   subquery get no rows unless an outer row passes the guard, and an outer join with a fallible subquery becomes an inner join and anti joins.
   Cost: the outer rows of such a query have a second consumer. A stream job of an earlier release
   keeps the earlier behavior through its SQL version (`InitialSqlVersionTest`).
+- **Later cases:** The guard also reaches an uncorrelated subquery within a correlated one, and the default of `LAG`. An outer join with a
+  nondeterministic condition finds its unmatched rows by a row id. A subquery stays before the join only if every key has one.
 - **Remaining:** An uncorrelated subquery outside a conditional operand runs even without outer rows. The same guard would store the outer
   table of every `day = (SELECT MAX(CAST(...)))`, and disable its runtime filter. Stream jobs lack both batch rewrites, which would add state.
 - **Test:** `QueryStructureTest`.

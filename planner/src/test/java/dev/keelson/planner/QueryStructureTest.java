@@ -3,9 +3,11 @@ package dev.keelson.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.function.AggregateFunction;
 import dev.keelson.api.function.ScalarFunction;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.JobPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,10 +168,20 @@ class QueryStructureTest {
         CREATE TABLE e (x BIGINT)
         WITH ('connector' = 'filesystem', 'path' = 'e', 'format' = 'json', 'source.monitor-interval' = '1 s');
         CREATE TABLE o (x BIGINT, id VARCHAR) WITH ('connector' = 'delta', 'path' = 'o');
-        INSERT INTO o SELECT y, id FROM e, LATERAL (SELECT x + 1 AS y, UUID() AS id)""";
+        INSERT INTO o SELECT y, id FROM e, LATERAL (SELECT x + 1 AS y, $)""";
+    String function = "CREATE FUNCTION f AS '%s'".formatted(UniqueId.class.getName());
+    String javaScript = script.replace("$", "f('a') AS id WHERE x > 0");
 
-    assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
+    assertThatThrownBy(() -> planScript(script.replace("$", "UUID() AS id WHERE x > 0")))
         .hasMessageContaining("random value in a correlated subquery");
+    assertThatThrownBy(() -> planScript(function + ";" + javaScript))
+        .hasMessageContaining("add DETERMINISTIC");
+    assertThat(planScript(function + " DETERMINISTIC;" + javaScript).hasStream()).isTrue();
+    assertThat(planScript(script.replace("$", "UUID() AS id")).hasStream()).isTrue();
+  }
+
+  private JobPlan planScript(String script) {
+    return LocalJobRunner.planScript(script, Map.of(), directory);
   }
 
   @ParameterizedTest
@@ -193,10 +205,27 @@ class QueryStructureTest {
     }
   }
 
+  /** Returns a unique id for each group. */
+  public static final class GroupId implements AggregateFunction {
+    private final String id = UUID.randomUUID().toString();
+
+    @Override
+    public void addRow(List<Object> arguments) {}
+
+    @Override
+    public String getResult() {
+      return id;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT (SELECT unique_id(name) FROM c WHERE c.k = o.k) AS id FROM o",
+        "SELECT (SELECT MAX(unique_id(name)) FROM c WHERE c.k = o.k) AS id FROM o",
+        "SELECT (SELECT unique_id(name) FROM c WHERE c.k = o.k ORDER BY name LIMIT 1) AS id FROM o",
+        "SELECT (SELECT MAX((SELECT unique_id(d.name) FROM c d WHERE d.k = c.k)) FROM c WHERE c.k = o.k) AS id FROM o",
+        "SELECT (SELECT unique_group_id(name) FROM c WHERE c.k = o.k) AS id FROM o",
         "SELECT (SELECT unique_id(MAX(name)) FROM c WHERE c.k = o.k HAVING COUNT(*) > 0) AS id FROM o",
         "SELECT CASE WHEN k = 1 THEN (SELECT unique_id(CAST(1 / k AS VARCHAR))) END AS id FROM o",
         "SELECT id FROM o LEFT JOIN LATERAL (SELECT unique_id(name) AS id FROM c WHERE c.k = o.k) ON TRUE"
@@ -205,12 +234,35 @@ class QueryStructureTest {
     String script =
         """
         CREATE FUNCTION unique_id AS '%s';
+        CREATE FUNCTION unique_group_id AS '%s';
         WITH o (k) AS (VALUES 1, 1, 1, 0), c (k, name) AS (VALUES (1, 'a'), (2, 'b'))
         SELECT COUNT(DISTINCT id), COUNT(*) FROM (%s)"""
-            .formatted(UniqueId.class.getName(), query);
+            .formatted(UniqueId.class.getName(), GroupId.class.getName(), query);
 
     assertThat(LocalJobRunner.runScript(script, directory).getRows())
         .containsExactly(List.of(3L, 4L));
+  }
+
+  /** An evaluation per outer row has over 3 billion pairs here. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COUNT((SELECT MAX((SELECT f(j.id, 'a') FROM t j WHERE j.id = i.id)) FROM t i WHERE i.g = o.g)) FROM t o",
+        "SELECT COUNT(*) FROM t o, LATERAL (SELECT f(i.id, 'a') AS v FROM t i WHERE i.g = o.g) WHERE v IN ('0:a', '1:a', '2:a')"
+      })
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void sharesSubqueryWithPureJavaFunction(String query) {
+    String script =
+        """
+      CREATE FUNCTION f AS '%s';
+      CREATE TABLE r WITH ('connector' = 'range', 'end' = '100000');
+      CREATE VIEW t AS SELECT id, MOD(id, 3) AS g FROM r;"""
+            .formatted(UserFunctionTest.Describe.class.getName());
+
+    LocalJobRunner.JobResult job = LocalJobRunner.runScript(script + query, directory);
+
+    assertThat(job.getRows()).containsExactly(List.of(100_000L));
+    assertThat(job.plan().getWarningsList()).isEmpty();
   }
 
   static LongStream generateSeeds() {

@@ -354,6 +354,41 @@ public class UserFunctionTest {
         .containsExactly("[1]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT SUM(CASE WHEN f(x) >= 1 THEN (SELECT MAX(y / x) FROM b) END) FROM a",
+        "SELECT SUM((SELECT MAX(y / x) FROM b)) FILTER (WHERE f(x) >= 1) FROM a",
+        "SELECT SUM(CASE WHEN x = 0 THEN 0 WHEN f(2 / x) >= 1 THEN (SELECT MAX(y / x) FROM b) END) FROM a",
+        "SELECT SUM(x) + 1 FROM a WHERE f(x) >= 0 OR x IN (SELECT 1 / x FROM a)",
+        "SELECT SUM(v) FROM (SELECT x, CASE WHEN f(2 / x) >= 1 THEN (SELECT MAX(y) - 3 FROM b WHERE y > x) END AS v FROM a) WHERE x > 0",
+        "SELECT SUM(CAST(FLOOR(v) AS INT)) FROM a, LATERAL (SELECT f(y / x) AS v FROM b) WHERE x > 0",
+        "SELECT SUM(CAST(FLOOR(v) AS INT)) FROM a, LATERAL (SELECT f(6 / x) AS v) WHERE x > 0"
+      })
+  void skipsDivisionForRowsThatDoNotNeedSubquery(String query) {
+    assertThat(queryText(AddNoise.class, "WITH a(x) AS (VALUES 0, 2), b(y) AS (VALUES 6) " + query))
+        .containsExactly("[3]");
+  }
+
+  /** About half of the 2,000 rows pass if each has one value of its own. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS (SELECT 1 FROM b WHERE y = x AND f(y) < 1.5)",
+        "TRUE IN (SELECT f(y) < 1.5 FROM b WHERE y >= x)",
+        "EXISTS (SELECT 1 FROM b JOIN b c ON b.y = c.y AND RAND() < 0.5 WHERE b.y = x)",
+        "(SELECT x + COUNT(*) FROM b WHERE f(y) < 1.5) = 1",
+        "CASE WHEN f(x) < 1.5 THEN (SELECT MAX(y / x) FROM b) END = 1"
+      })
+  void drawsOneValuePerOuterRow(String condition) {
+    assertThat(
+            queryText(
+                AddNoise.class,
+                "WITH a(x) AS (SELECT SIGN(n) FROM UNNEST(SEQUENCE(1, 2000)) s(n)), b(y) AS (VALUES 1) SELECT COUNT(*) BETWEEN 800 AND 1200 FROM a WHERE "
+                    + condition))
+        .containsExactly("[true]");
+  }
+
   @Test
   void groupsByFunctionCallOrItsAlias() {
     assertThat(

@@ -64,6 +64,31 @@ public interface Guard {
     };
   }
 
+  /** Returns whether the operand {@code index} of a call of {@code kind} guards the later ones. */
+  static boolean isDecidingOperand(SqlKind kind, int index) {
+    return switch (kind) {
+      case AND, OR, COALESCE, NVL -> true;
+      case CASE -> index % 2 == 0;
+      default -> false;
+    };
+  }
+
+  /** Returns {@code value} in exactly the rows that pass this guard, and NULL in the others. */
+  default Expression maskValue(Expression value) {
+    return Expressions.maskValue(
+        value,
+        Expressions.combineConjuncts(
+            listConjuncts().stream()
+                .map(
+                    conjunct ->
+                        Expressions.createCall(
+                            BuiltInScalar.COALESCE,
+                            Expressions.BOOLEAN,
+                            conjunct,
+                            Expressions.FALSE))
+                .toList()));
+  }
+
   private static Expression createDistinctTest(Expression condition, Expression value) {
     return Comparisons.createComparison(SqlKind.IS_DISTINCT_FROM, condition, value);
   }

@@ -34,6 +34,15 @@ public final class RexTranslator {
   public interface Scope {
     /** Resolves an input reference, an outer reference, a subquery or a window call. */
     Expression resolveReference(RexNode reference, Guard guard);
+
+    /**
+     * Returns an equivalent of the nondeterministic {@code operand}, which is evaluated under
+     * {@code guard} and decides whether {@code laterOperands} are.
+     */
+    default Expression prepareGuardOperand(
+        Expression operand, Guard guard, List<RexNode> laterOperands) {
+      return operand;
+    }
   }
 
   private static final int MAX_REPEATED_BYTES = 1 << 20;
@@ -62,8 +71,15 @@ public final class RexTranslator {
 
   /** Returns an expression that has the type of {@code node}. */
   public Expression translateExpression(RexNode node, Scope scope) {
+    return translateExpression(node, scope, Guard.NONE);
+  }
+
+  /**
+   * Returns an expression that has the value of {@code node} in the rows that pass {@code guard}.
+   */
+  public Expression translateExpression(RexNode node, Scope scope, Guard guard) {
     List<TranslatedCall> calls = new ArrayList<>();
-    Expression translated = translateNode(node, scope, Guard.NONE, calls);
+    Expression translated = translateNode(node, scope, guard, calls);
     // A table function becomes a call that returns its rows as an ARRAY.
     boolean isTableFunction =
         node instanceof RexCall call && call.getOperator() instanceof SqlTableFunction;
@@ -164,12 +180,21 @@ public final class RexTranslator {
           // A comparison needs no common type, to which a conversion could fail.
           boolean skipsCast =
               Comparisons.isComparison(call.getKind()) && ExactRexBuilder.isImplicitCast(operand);
-          arguments.add(
+          Expression argument =
               translateNode(
                   skipsCast ? ((RexCall) operand).getOperands().getFirst() : operand,
                   scope,
                   guard.enterOperand(call.getKind(), arguments),
-                  calls));
+                  calls);
+          if (Guard.isDecidingOperand(call.getKind(), arguments.size())
+              && !Expressions.isDeterministic(argument)) {
+            argument =
+                scope.prepareGuardOperand(
+                    versions.markExpression(argument),
+                    guard.enterOperand(call.getKind(), arguments),
+                    call.getOperands().subList(arguments.size() + 1, call.getOperands().size()));
+          }
+          arguments.add(argument);
         }
         Expression expression =
             reportErrors(

@@ -166,7 +166,10 @@ public final class JobCompiler {
   private void createFunction(Statement.CreateFunction statement) {
     Token name = statement.subject();
     if (acceptName(name, statement.conflictPolicy(), catalog.hasFunction(name.value()))) {
-      name.reportErrors(() -> catalog.putFunction(name.value(), statement.className()));
+      name.reportErrors(
+          () ->
+              catalog.putFunction(
+                  name.value(), statement.className(), statement.isDeterministic()));
     }
   }
 
@@ -306,7 +309,9 @@ public final class JobCompiler {
       LogicalPlan plan, SetMultimap<Integer, ReadSet.Scan> checkedScans) {
     new CallVersions(catalog.getSqlVersion()).markPlan(plan);
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
-    if (!readsUnboundedTable() && !"keep".equals(options.getValues().get(JobOptions.UNWRITTEN_PARTITIONS)) && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
+    if (!readsUnboundedTable()
+        && !"keep".equals(options.getValues().get(JobOptions.UNWRITTEN_PARTITIONS))
+        && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
       Optimizer.simplifyPlan(plan, false);
     }
     Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
@@ -361,6 +366,7 @@ public final class JobCompiler {
           .setMixesTextWithNumbers(streamFindings.mixesTextWithNumbers());
       return job.addAllSinks(outputs.getSinks()).build();
     }
+    job.addAllWarnings(catalog.getRandomCalls().listWarnings());
     ReadSets readSets = new ReadSets(plan, scanSources);
     for (SinkDefinition sink : outputs.getSinks()) {
       TableSink table = connectors.createSink(sink);

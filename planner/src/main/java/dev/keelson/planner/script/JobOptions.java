@@ -37,7 +37,7 @@ public final class JobOptions {
   public static final String REJECTED_ROWS = "stream.rejected-rows";
   public static final String LOCATION_VARIABLES = "job.location-variables";
   public static final String UNWRITTEN_PARTITIONS = "batch.overwrite.unwritten-partitions";
-private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
+  private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
   private static final String SKEW_MIN_ROWS = "batch.skew.min-rows";
 
   private record Rule(String expectation, Predicate<String> isValid) {}
@@ -69,7 +69,7 @@ private static final String SCAN_MAX_TASK_ROWS = "batch.scan.max-task-rows";
               "batch.lineage-checkpoint.min-recomputation-seconds",
               new Rule("a number of at least 0", value -> value.matches("\\d{1,9}(\\.\\d+)?"))),
           Map.entry("batch.task.timeout", POSITIVE_DURATION),
-Map.entry(UNWRITTEN_PARTITIONS, requireChoice("fail", "keep")),
+          Map.entry(UNWRITTEN_PARTITIONS, requireChoice("fail", "keep")),
           Map.entry(CHECKPOINT_INTERVAL, POSITIVE_DURATION),
           Map.entry(PARALLELISM, requireInteger(1, KeyGroupRange.KEY_GROUP_COUNT)),
           Map.entry(STATE_RETENTION, POSITIVE_DURATION),

@@ -53,7 +53,8 @@ public sealed interface Statement {
   /** {@code ADD JAR 'subject'}. */
   record AddJar(Token subject) implements Statement {}
 
-  /** {@code CREATE FUNCTION subject AS 'className'}. */
-  record CreateFunction(Token subject, ConflictPolicy conflictPolicy, String className)
+  /** {@code CREATE FUNCTION subject AS 'className' [DETERMINISTIC]}. */
+  record CreateFunction(
+      Token subject, ConflictPolicy conflictPolicy, String className, boolean isDeterministic)
       implements Statement {}
 }

@@ -120,7 +120,7 @@ public final class StatementParser {
       cursor.expect("AS");
       String className = cursor.readString().value();
       cursor.accept("LANGUAGE", "JAVA");
-      return new Statement.CreateFunction(name, policy, className);
+      return new Statement.CreateFunction(name, policy, className, cursor.accept("DETERMINISTIC"));
     }
     throw cursor.createSyntaxError("TABLE, VIEW or FUNCTION");
   }

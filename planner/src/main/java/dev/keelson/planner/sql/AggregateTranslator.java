@@ -59,6 +59,7 @@ final class AggregateTranslator {
   private final List<AggregateCall> calls = new ArrayList<>();
 
   AggregateTranslator(RelTranslator translator, Aggregate source, Domain domain) {
+    this.scope = translator.createScope(source.input(), domain);
     this.aggregate =
         translator.getSqlVersion() == SqlVersions.INITIAL
             ? source
@@ -66,9 +67,9 @@ final class AggregateTranslator {
                 source.input(),
                 source.keys(),
                 source.groupingSets(),
-                source.calls().stream().map(AggregateTranslator::guardSubqueries).toList());
+                source.calls().stream().map(call -> guardSubqueries(call, scope)).toList());
     this.domain = domain;
-    this.scope = translator.createScope(aggregate.input(), domain);
+
     this.operands = new IndexedList<>(aggregate.keys());
     aggregate
         .calls()
@@ -87,20 +88,24 @@ final class AggregateTranslator {
   }
 
   /** Makes the FILTER of {@code call} the guard of the subqueries in its other operands. */
-  private static RexCall guardSubqueries(RexCall call) {
+  private static RexCall guardSubqueries(RexCall call, RowScope scope) {
     Operation.Aggregation aggregation = RexNodes.getOperation(call, Operation.Aggregation.class);
     if (!aggregation.hasFilter()) {
       return call;
     }
     List<RexNode> operands = new ArrayList<>(call.getOperands());
-    RexNode filter = operands.get(operands.size() - aggregation.orders().size() - 1);
+    int filterIndex = operands.size() - aggregation.orders().size() - 1;
+    RexNode filter = operands.remove(filterIndex);
+    if (operands.stream().noneMatch(RelTranslator::hasSubquery)) {
+      return call;
+    }
+    RexNode guard = RexNodes.isDeterministic(filter) ? filter : scope.addField(filter);
     operands.replaceAll(
         operand ->
-            RelTranslator.hasSubquery(operand)
-                    && !operand.equals(filter)
-                    && RexNodes.isDeterministic(filter)
-                ? RexNodes.maskValue(operand, filter)
+            RelTranslator.hasSubquery(operand) && !operand.equals(filter)
+                ? RexNodes.maskValue(operand, guard)
                 : operand);
+    operands.add(filterIndex, guard);
     return call.clone(call.getType(), operands);
   }
 

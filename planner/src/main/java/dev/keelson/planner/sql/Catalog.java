@@ -7,6 +7,7 @@ import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.binder.Environment;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
+import dev.keelson.planner.expression.PurityAnalysis;
 import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Catalog implements Environment {
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final ViewDependencies viewDependencies = new ViewDependencies();
+  private final RandomCalls randomCalls = new RandomCalls();
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
   private final boolean usesFirstReleaseLayout;
@@ -55,6 +57,10 @@ public final class Catalog implements Environment {
     return viewDependencies;
   }
 
+  public RandomCalls getRandomCalls() {
+    return randomCalls;
+  }
+
   public ClassLoader getUserClassLoader() {
     return userClassLoader;
   }
@@ -73,13 +79,16 @@ public final class Catalog implements Environment {
     return function != null && !function.isAggregator() && !(function instanceof SqlTableFunction);
   }
 
-  public SqlOperator putFunction(String name, String className) {
+  public SqlOperator putFunction(String name, String className, boolean isDeterministic) {
     if (OperatorTable.isBuiltIn(name) || FunctionAliases.isAlias(name)) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, name + " is the name of a built-in function");
     }
-    SqlOperator function =
-        UserOperators.createOperator(name, UserFunction.loadClass(className, userClassLoader));
+    Class<?> functionClass = UserFunction.loadClass(className, userClassLoader);
+    SqlOperator function = UserOperators.createOperator(name, functionClass);
+    if (isDeterministic || PurityAnalysis.isPure(functionClass)) {
+      randomCalls.addDeterministicClass(functionClass.getName());
+    }
     functions.put(name, function);
     return function;
   }

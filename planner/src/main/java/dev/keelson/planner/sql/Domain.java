@@ -1,15 +1,12 @@
 package dev.keelson.planner.sql;
 
-import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.FunctionProperty;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -56,27 +53,9 @@ record Domain(LogicalNode node) {
     return findReaders(subquery).stream().anyMatch(Domain::needsGuard);
   }
 
-  /** Returns whether {@code subquery} computes a random value for rows of this domain. */
-  boolean hasRandomReader(LogicalNode subquery) {
-    return findReaders(subquery).stream()
-        .flatMap(reader -> listExpressions(reader).stream())
-        .anyMatch(Domain::isRandom);
-  }
-
-  /**
-   * A Java function with arguments does not count, because it would make an ordinary subquery
-   * quadratic.
-   */
-  static boolean isRandom(Expression expression) {
-    List<Expression> arguments = Expressions.getArguments(expression);
-    return BuiltInScalar.getFunction(expression.getCall())
-            .hasProperty(FunctionProperty.NONDETERMINISTIC)
-        || (arguments.isEmpty() && !Expressions.isDeterministic(expression))
-        || arguments.stream().anyMatch(Domain::isRandom);
-  }
-
-  private Set<LogicalNode> findReaders(LogicalNode subquery) {
-    Set<LogicalNode> readers = new HashSet<>(Set.of(node));
+  /** Returns the nodes of {@code subquery} that run on rows of this domain. */
+  Set<LogicalNode> findReaders(LogicalNode subquery) {
+    Set<LogicalNode> readers = new LinkedHashSet<>(Set.of(node));
     for (LogicalNode part : new LogicalPlan(List.of(subquery)).listNodes()) {
       if (part.getInputs().stream().anyMatch(readers::contains)) {
         readers.add(part);
@@ -89,7 +68,7 @@ record Domain(LogicalNode node) {
     return listExpressions(node).stream().anyMatch(Predicates::needsGuard);
   }
 
-  private static List<Expression> listExpressions(LogicalNode node) {
+  static List<Expression> listExpressions(LogicalNode node) {
     PlanNode operator = node.getOperator();
     return Nodes.concatenate(
         Nodes.listExpressions(operator.getProject()),
@@ -101,9 +80,16 @@ record Domain(LogicalNode node) {
    * restrict too.
    */
   void restrictValues(LogicalNode values) {
+    node.setInput(0, markAsDomain(values));
+  }
+
+  /**
+   * Lets the filters of the other consumers of its input restrict the projection {@code values}.
+   */
+  static LogicalNode markAsDomain(LogicalNode values) {
     PlanNode.Builder operator = values.getOperator().toBuilder();
     operator.getProjectBuilder().setIsSubqueryDomain(true);
     values.setOperator(operator);
-    node.setInput(0, values);
+    return values;
   }
 }

@@ -13,9 +13,11 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,6 +36,9 @@ final class JoinTranslator {
   private final List<Expression> leftFields;
   private final List<Expression> rightFields;
 
+  /** Identifies the rows of each input if equal rows can have different matches. */
+  private final Map<RowScope, Expression> rowIds = new HashMap<>();
+
   JoinTranslator(RelTranslator translator, Join join, Domain domain) {
     this.translator = translator;
     this.join = join;
@@ -41,7 +46,7 @@ final class JoinTranslator {
     this.domain = domain;
     boolean rightNeedsDomain =
         Joins.emitsUnmatchedRows(type, 1)
-            || join.right().isCorrelated()
+            || (!domain.isEmpty() && translator.readsDomain(join.right()))
             || RelTranslator.hasSubquery(join.condition());
     Domain rightDomain = rightNeedsDomain ? domain : Domain.createEmpty();
     this.left = translator.createScope(join.left(), domain);
@@ -72,14 +77,17 @@ final class JoinTranslator {
         type == JoinNode.Type.INNER
             || ((left.hasPartialSubquery() || right.hasPartialSubquery())
                 && !translator.isStream()
-                && RexNodes.isDeterministic(join.condition())
-                && hasDeterministicSubqueries(left, leftInput)
-                && hasDeterministicSubqueries(right, rightInput)
-                && RexNodes.splitConjuncts(join.condition()).stream()
-                    .noneMatch(this::isKeyWithSubquery));
+                && !needsSubqueryAsKey());
     if (startsWithInnerJoin) {
+      boolean isDeterministic =
+          RexNodes.isDeterministic(join.condition())
+              && hasDeterministicSubqueries(left, leftInput)
+              && hasDeterministicSubqueries(right, rightInput);
       left.setNode(leftInput);
       right.setNode(rightInput);
+      if (!isDeterministic) {
+        List.of(left, right).forEach(input -> rowIds.put(input, input.addRowId()));
+      }
     }
     List<Expression> fields = Nodes.concatenate(leftFields, shiftAll(rightFields));
     List<Expression> rightDomainColumns = shiftAll(right.getDomainColumns());
@@ -122,10 +130,17 @@ final class JoinTranslator {
         .allMatch(node -> inputNodes.contains(node) || Nodes.isDeterministic(node.getOperator()));
   }
 
-  /** A subquery in a hash key must be computed before the join, which is otherwise a cross join. */
-  private boolean isKeyWithSubquery(RexNode conjunct) {
-    if (!(conjunct.isA(SqlKind.EQUALS) || conjunct.isA(SqlKind.IS_NOT_DISTINCT_FROM))
-        || !RelTranslator.hasSubquery(conjunct)) {
+  /**
+   * Returns whether every hash key has a subquery, so that the join is a cross join without them.
+   */
+  private boolean needsSubqueryAsKey() {
+    List<RexNode> keys =
+        RexNodes.splitConjuncts(join.condition()).stream().filter(this::isKey).toList();
+    return !keys.isEmpty() && keys.stream().allMatch(RelTranslator::hasSubquery);
+  }
+
+  private boolean isKey(RexNode conjunct) {
+    if (!conjunct.isA(SqlKind.EQUALS) && !conjunct.isA(SqlKind.IS_NOT_DISTINCT_FROM)) {
       return false;
     }
     List<Set<Integer>> inputIndexes =
@@ -151,12 +166,13 @@ final class JoinTranslator {
         inputIndex == 0
             ? Nodes.concatenate(leftFields, nulls)
             : Nodes.concatenate(nulls, rightFields);
-    // Rows that are equal in the fields of the condition have the same matches.
+    // Rows that are equal in the fields of a deterministic condition have the same matches.
     List<Expression> keys = new ArrayList<>(input.getDomainColumns());
     RexNodes.findFields(List.of(join.condition())).stream()
         .map(fields::get)
         .filter(Expression::hasColumnIndex)
         .forEach(keys::add);
+    Optional.ofNullable(rowIds.get(input)).ifPresent(keys::add);
     LogicalNode matches = pairs.addProject(inputIndex == 0 ? keys : shiftAll(keys));
     List<Expression> columns = Joins.listInputColumns(input.getNode(), matches);
     return Joins.createJoin(

@@ -38,6 +38,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +46,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 
@@ -92,6 +95,10 @@ final class RelTranslator {
     return catalog.getSqlVersion();
   }
 
+  RandomCalls getRandomCalls() {
+    return catalog.getRandomCalls();
+  }
+
   RexTranslator getExpressions() {
     return expressions;
   }
@@ -99,7 +106,7 @@ final class RelTranslator {
   /** Returns a node that emits the fields of {@code relation}, then the domain's columns. */
   LogicalNode translateRelation(BoundRelation relation, Domain domain) {
     Cancellation.checkInterrupt();
-    if (!domain.isEmpty() && !relation.isCorrelated()) {
+    if (!domain.isEmpty() && !readsDomain(relation)) {
       return Joins.createJoin(
           JoinNode.Type.INNER,
           translateRelation(relation, Domain.createEmpty()),
@@ -154,6 +161,60 @@ final class RelTranslator {
       case TimeWindows windows ->
           throw createUnsupportedError(windows.kind() + " of a query that reads an outer row");
     };
+  }
+
+  /**
+   * Returns whether {@code relation}, a part of a correlated subquery, differs between outer rows.
+   */
+  boolean readsDomain(BoundRelation relation) {
+    return relation.isCorrelated()
+        || (getSqlVersion() > SqlVersions.INITIAL && hasRandomClause(relation));
+  }
+
+  /** A projection ends the search, because an uncorrelated subquery in FROM is computed once. */
+  private boolean hasRandomClause(BoundRelation relation) {
+    return switch (relation) {
+      case Filter filter ->
+          hasRandomCall(List.of(filter.condition())) || hasRandomClause(filter.input());
+      case Join join ->
+          hasRandomCall(List.of(join.condition()))
+              || hasRandomClause(join.left())
+              || hasRandomClause(join.right());
+      case Aggregate aggregate ->
+          hasRandomCall(aggregate.keys())
+              || hasRandomCall(aggregate.calls())
+              || hasRandomClause(aggregate.input());
+      default -> false;
+    };
+  }
+
+  boolean hasRandomCall(List<? extends RexNode> terms) {
+    return terms.stream()
+        .anyMatch(
+            term ->
+                !RexNodes.isDeterministic(term) && matchesTerm(term, getRandomCalls()::isRandom));
+  }
+
+  /**
+   * Returns whether {@code term} satisfies {@code predicate} outside the relations of its
+   * subqueries.
+   */
+  boolean matchesTerm(RexNode term, Predicate<Expression> predicate) {
+    List<RexNode> references = new ArrayList<>();
+    Expression expression =
+        expressions.translateExpression(
+            term,
+            (reference, _) ->
+                Expressions.createColumn(
+                    Nodes.findOrAdd(references, reference),
+                    TypeMapping.toDescriptor(reference.getType())));
+    return predicate.test(expression)
+        || references.stream()
+            .anyMatch(
+                reference ->
+                    reference instanceof RexCall subquery
+                        && subquery.getOperands().stream()
+                            .anyMatch(operand -> matchesTerm(operand, predicate)));
   }
 
   private static List<TypeDescriptor> toDescriptors(List<RelDataType> types) {

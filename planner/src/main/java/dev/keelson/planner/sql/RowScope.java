@@ -9,6 +9,7 @@ import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class RowScope implements RexTranslator.Scope {
   private final Map<RexNode, List<GuardedValue>> guardedValues = new HashMap<>();
   private LogicalNode node;
   private boolean hasPartialSubquery;
+  private boolean hasStoredOperand;
 
   /** Creates the scope of a node whose columns are its fields, then those of {@code domain}. */
   RowScope(RelTranslator translator, LogicalNode node, Domain domain) {
@@ -46,7 +48,7 @@ final class RowScope implements RexTranslator.Scope {
       List<Expression> domainColumns) {
     this.translator = translator;
     this.node = node;
-    this.fields = fields;
+    this.fields = new ArrayList<>(fields);
     this.domainColumns = domainColumns;
   }
 
@@ -62,6 +64,11 @@ final class RowScope implements RexTranslator.Scope {
   /** Returns whether a translated subquery can fail for a row that does not need its value. */
   boolean hasPartialSubquery() {
     return hasPartialSubquery;
+  }
+
+  /** Returns whether a column holds an operand that guards a subquery, and that may fail. */
+  boolean hasStoredOperand() {
+    return hasStoredOperand;
   }
 
   int getSqlVersion() {
@@ -97,6 +104,18 @@ final class RowScope implements RexTranslator.Scope {
     return Expressions.isDeterministic(expression) ? expression : addColumn(expression);
   }
 
+  /** Returns a reference to a new field that has one value of {@code expression} per row. */
+  RexNode addField(RexNode expression) {
+    hasStoredOperand = true;
+    fields.add(addColumn(translateExpression(expression)));
+    return new RexInputRef(fields.size() - 1, expression.getType());
+  }
+
+  /** Appends a column that is unique per row. */
+  Expression addRowId() {
+    return addColumn(Expressions.createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
+  }
+
   void putComputedValue(RexNode expression, Expression value) {
     computedValues.put(expression, value);
   }
@@ -119,6 +138,20 @@ final class RowScope implements RexTranslator.Scope {
       return translateSubquery((RexCall) reference, guard);
     }
     return Objects.requireNonNull(computedValues.get(reference));
+  }
+
+  /** The guard of a later subquery repeats {@code operand}, which must have one value per row. */
+  @Override
+  public Expression prepareGuardOperand(
+      Expression operand, Guard guard, List<RexNode> laterOperands) {
+    if (getSqlVersion() == SqlVersions.INITIAL
+        || computedValues
+            .keySet()
+            .containsAll(RexNodes.findCalls(laterOperands, Operation.Subquery.class))) {
+      return operand;
+    }
+    hasStoredOperand = true;
+    return addColumn(guard.maskValue(operand));
   }
 
   /** An operator such as BETWEEN repeats its operand, which must have one value per row. */

@@ -9,7 +9,6 @@ import com.google.common.graph.Traverser;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.expression.Comparisons;
-import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -32,7 +31,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -158,17 +156,17 @@ final class SubqueryTranslator {
       body = project.input();
     }
     if (body instanceof Filter filter
-        && !filter.input().isCorrelated()
+        && !(subquery.relation().isCorrelated() && translator.readsDomain(filter.input()))
         && (operands.isEmpty() || !outputs.isEmpty())
         && canApplySubqueriesFirst(filter)
         && !(usesGuards()
             && subquery.relation().isCorrelated()
-            && matchesTerm(filter.condition(), Domain::isRandom))) {
+            && translator.hasRandomCall(Nodes.concatenate(outputs, List.of(filter.condition()))))) {
       joinFilter(type, filter, operands, outputs, scope.translateExpressions(subquery.arguments()));
     } else {
       joinSubquery(
           type,
-          planSubquery(subquery.relation(), subquery.arguments()),
+          planSubquery(subquery.relation(), subquery.arguments(), false),
           fields -> createEqualities(operands, fields));
     }
   }
@@ -181,36 +179,12 @@ final class SubqueryTranslator {
           && (isCorrelated(term)
               || (followsCorrelatedTerm
                   && usesGuards()
-                  && matchesTerm(term, Predicates::needsGuard)))) {
+                  && translator.matchesTerm(term, Predicates::needsGuard)))) {
         return false;
       }
       followsCorrelatedTerm |= isCorrelated(term);
     }
     return true;
-  }
-
-  /**
-   * Returns whether {@code term} satisfies {@code predicate} outside the relations of its
-   * subqueries.
-   */
-  private boolean matchesTerm(RexNode term, Predicate<Expression> predicate) {
-    List<RexNode> references = new ArrayList<>();
-    Expression expression =
-        translator
-            .getExpressions()
-            .translateExpression(
-                term,
-                (reference, _) ->
-                    Expressions.createColumn(
-                        Nodes.findOrAdd(references, reference),
-                        TypeMapping.toDescriptor(reference.getType())));
-    return predicate.test(expression)
-        || references.stream()
-            .anyMatch(
-                reference ->
-                    reference instanceof RexCall subquery
-                        && subquery.getOperands().stream()
-                            .anyMatch(operand -> matchesTerm(operand, predicate)));
   }
 
   /** Joins without a domain: the correlated conjuncts of {@code filter} are the join condition. */
@@ -255,8 +229,25 @@ final class SubqueryTranslator {
   /** Joins each row with its rows of {@code relation}, and returns that relation's fields. */
   List<Expression> joinRelation(
       JoinNode.Type type, BoundRelation relation, List<RexNode> arguments) {
-    return joinSubquery(
-        type, computeOutputsPerRow(planSubquery(relation, arguments)), _ -> List.of());
+    if (usesGuards()
+        && !Joins.isFiltering(type)
+        && relation instanceof Project project
+        && isRandomSelectList(project)) {
+      RowScope selectList =
+          new RowScope(
+              translator, scope.getNode(), List.of(), scope.translateExpressions(arguments));
+      return selectList.translateExpressions(project.outputs());
+    }
+    return joinSubquery(type, planSubquery(relation, arguments, true), _ -> List.of());
+  }
+
+  /** Returns whether {@code project} is a random SELECT without FROM, which needs no join. */
+  private boolean isRandomSelectList(Project project) {
+    return project.input().equals(BoundRelation.createOneRow())
+        && project.isCorrelated()
+        && RexNodes.findCalls(project.outputs(), Operation.WindowFunction.class).isEmpty()
+        && project.outputs().stream().noneMatch(RelTranslator::hasSubquery)
+        && translator.hasRandomCall(project.outputs());
   }
 
   /** Appends the columns from which the returned expression computes the subquery's value. */
@@ -269,10 +260,10 @@ final class SubqueryTranslator {
           (operands.stream().anyMatch(Predicates::needsGuard) ? applyGuard(operands) : operands)
               .stream().map(scope::addColumnIfNondeterministic).toList();
     }
-    Subquery subquery = planSubquery(call.relation(), call.arguments());
+    Subquery subquery =
+        planSubquery(call.relation(), call.arguments(), call.kind() == SqlKind.SCALAR_QUERY);
     return switch (call.kind()) {
-      case SCALAR_QUERY ->
-          translateScalar(computeOutputsPerRow(subquery), hasAtMostOneRow(call.relation()));
+      case SCALAR_QUERY -> translateScalar(subquery, hasAtMostOneRow(call.relation()));
       case EXISTS -> isPositive(joinAggregates(subquery, countRows()).getFirst());
       default -> translateQuantified(call.kind(), operands, subquery);
     };
@@ -451,60 +442,91 @@ final class SubqueryTranslator {
         .toList();
   }
 
-  private Subquery planSubquery(BoundRelation relation, List<RexNode> arguments) {
-    List<Expression> outerValues =
-        relation.isCorrelated() ? scope.translateExpressions(arguments) : List.of();
-    return planSubquery(relation, outerValues, false);
-  }
-
-  /** With {@code hasRowId}, the last of {@code outerValues} is unique per outer row. */
+  /**
+   * Outer rows with equal arguments share one evaluation, unless that would share a random value.
+   *
+   * @param joinsAllRows whether each outer row is joined with all its rows of {@code relation}
+   */
   private Subquery planSubquery(
-      BoundRelation relation, List<Expression> outerValues, boolean hasRowId) {
-    Domain domain =
-        outerValues.isEmpty()
-            ? Domain.createEmpty()
-            : new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
-    LogicalNode rows = translator.translateRelation(relation, domain);
-    if (usesGuards() && !hasRowId && !domain.isEmpty() && domain.hasRandomReader(rows)) {
-      if (translator.isStream()) {
-        throw new KeelsonException(
-            ErrorCode.UNSUPPORTED,
-            "A stream job cannot compute a random value in a correlated subquery, because outer rows would share it; call RAND, UUID or a Java function without arguments in the outer query");
+      BoundRelation relation, List<RexNode> arguments, boolean joinsAllRows) {
+    if (!relation.isCorrelated()) {
+      LogicalNode rows = translator.translateRelation(relation, Domain.createEmpty());
+      // Within a correlated subquery, the rows of the scope depend on that subquery's guard.
+      boolean isGuarded = !guard.equals(Expressions.TRUE) || !scope.getDomainColumns().isEmpty();
+      if (usesGuards() && isGuarded && !translator.isStream()) {
+        skipIfUnneeded(rows);
       }
-      Expression rowId = scope.addColumn(createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
-      return planSubquery(relation, Nodes.concatenate(outerValues, List.of(rowId)), true);
+      return new Subquery(rows, List.of());
     }
-    if (usesGuards()
-        && domain.isEmpty()
-        && !guard.equals(Expressions.TRUE)
-        && !translator.isStream()) {
-      skipIfUnneeded(rows);
-    }
-    if (!usesGuards() || domain.isEmpty() || !domain.canCauseFailure(rows)) {
+    List<Expression> outerValues = scope.translateExpressions(arguments);
+    Domain domain = createDomain(outerValues);
+    LogicalNode rows = translator.translateRelation(relation, domain);
+    if (!usesGuards()) {
       return new Subquery(rows, outerValues);
     }
+    RandomCalls randomCalls = translator.getRandomCalls();
+    List<LogicalNode> randomNodes =
+        domain.findReaders(rows).stream().filter(randomCalls::isRandom).toList();
+    if (randomNodes.isEmpty()) {
+      return restrictDomain(domain, new Subquery(rows, outerValues));
+    }
+    if (translator.isStream()) {
+      throw createRandomStreamError(randomCalls.listRandomClassNames(randomNodes.getFirst()));
+    }
+    if (joinsAllRows
+        && randomNodes.equals(List.of(rows))
+        && rows.getOperator().hasProject()
+        && Nodes.listConjuncts(rows.getOperator().getProject()).stream()
+            .noneMatch(randomCalls::isRandom)) {
+      return computeOutputsPerRow(restrictDomain(domain, new Subquery(rows, outerValues)));
+    }
+    randomNodes.forEach(randomCalls::recordEvaluationPerRow);
+    List<Expression> uniqueValues = addRowId(outerValues);
+    Domain rowDomain = createDomain(uniqueValues);
+    return restrictDomain(
+        rowDomain, new Subquery(translator.translateRelation(relation, rowDomain), uniqueValues));
+  }
+
+  private Domain createDomain(List<Expression> outerValues) {
+    return new Domain(Nodes.createDistinct(scope.getNode().addProject(outerValues)));
+  }
+
+  private List<Expression> addRowId(List<Expression> outerValues) {
+    return Nodes.concatenate(outerValues, List.of(scope.addRowId()));
+  }
+
+  private static KeelsonException createRandomStreamError(List<String> classNames) {
+    return new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        "A stream job cannot compute a random value in a correlated subquery, because outer rows would share it; "
+            + (classNames.isEmpty()
+                ? "call RAND or UUID in the outer query"
+                : "call the Java function %s in the outer query or, if it is not random, add DETERMINISTIC to its CREATE FUNCTION"
+                    .formatted(classNames.getFirst())));
+  }
+
+  /** Keeps the outer rows that do not need {@code subquery} from the expressions that can fail. */
+  private Subquery restrictDomain(Domain domain, Subquery subquery) {
+    if (!domain.canCauseFailure(subquery.node()) && !scope.hasStoredOperand()) {
+      return subquery;
+    }
     domain.restrictValues(
-        scope.getNode().addProject(Expressions.splitConjuncts(guard), outerValues));
-    return new Subquery(rows, applyGuard(outerValues));
+        scope.getNode().addProject(Expressions.splitConjuncts(guard), subquery.outerValues()));
+    return new Subquery(subquery.node(), applyGuard(subquery.outerValues()));
   }
 
   /**
-   * A Java function may be random, so a select list with one is computed per outer row. The rest of
-   * the subquery still runs once per distinct outer value.
+   * Computes a random select list per outer row, and the rest of the subquery per distinct outer
+   * value.
    */
   private Subquery computeOutputsPerRow(Subquery subquery) {
     ProjectNode project = subquery.node().getOperator().getProject();
     List<Expression> outputs = project.getProjectionsList();
-    if (!usesGuards()
-        || translator.isStream()
-        || subquery.outerValues().isEmpty()
-        || outputs.stream()
-            .allMatch(output -> Expressions.isDeterministic(output) || Domain.isRandom(output))) {
-      return subquery;
-    }
-    Expression rowId = scope.addColumn(createCall(BuiltInScalar.UUID, Expressions.VARCHAR));
-    List<Expression> outerValues = Nodes.concatenate(subquery.outerValues(), List.of(rowId));
-    LogicalNode outerRows = scope.getNode().addProject(outerValues);
+    List<Expression> outerValues = addRowId(subquery.outerValues());
+    LogicalNode outerRows =
+        Domain.markAsDomain(
+            scope.getNode().addProject(Expressions.splitConjuncts(guard), outerValues));
+    isPartial = true;
     LogicalNode rows = subquery.node().getInput(0).addFilter(Nodes.listConjuncts(project));
     List<Expression> columns = Joins.listInputColumns(rows, outerRows);
     List<Expression> conjuncts =

@@ -51,7 +51,7 @@ final class WindowTranslator {
    *
    * @param isMissing is true for the rows that take {@code value}
    */
-  private record LazyDefault(Expression value, WindowCall isMissing) {}
+  private record LazyDefault(RexNode value, WindowCall isMissing) {}
 
   private record Call(
       RexCall over,
@@ -131,13 +131,17 @@ final class WindowTranslator {
         Expression result = scope.getNode().getColumn(columnIndex++);
         if (call.lazyDefault().isPresent()) {
           Expression isMissing = scope.getNode().getColumn(columnIndex++);
+          Expression value =
+              expressions.translateExpression(
+                  call.lazyDefault().get().value(), scope, () -> List.of(isMissing));
           result =
-              Expressions.createCall(
-                  BuiltInScalar.CASE,
-                  result.getType(),
-                  isMissing,
-                  call.lazyDefault().get().value(),
-                  result);
+              scope.addColumnIfNondeterministic(
+                  Expressions.createCall(
+                      BuiltInScalar.CASE,
+                      result.getType(),
+                      isMissing,
+                      Coercions.castImplicitly(value, result.getType()),
+                      result));
         }
         scope.putComputedValue(
             over,
@@ -159,7 +163,15 @@ final class WindowTranslator {
         && FRAME_VALUE_KINDS.contains(kind)) {
       throw RelTranslator.createUnsupportedError("EXCLUDE in the frame of " + kind);
     }
-    Iterator<Expression> operands = scope.translateExpressions(over.getOperands()).iterator();
+    List<RexNode> eagerOperands = new ArrayList<>(over.getOperands());
+    boolean hasDefault =
+        (kind == SqlKind.LAG || kind == SqlKind.LEAD)
+            && eagerOperands.size() == window.partitionKeyCount() + window.orders().size() + 3;
+    Optional<RexNode> partialDefault =
+        hasDefault && canDefaultFail(eagerOperands.getLast())
+            ? Optional.of(eagerOperands.removeLast())
+            : Optional.empty();
+    Iterator<Expression> operands = scope.translateExpressions(eagerOperands).iterator();
     Iterator<RexNode> sources = over.getOperands().iterator();
     Set<Integer> partitionColumns = new TreeSet<>();
     for (int index = 0; index < window.partitionKeyCount(); index++) {
@@ -173,16 +185,11 @@ final class WindowTranslator {
               addColumn(Coercions.toOrderKey(operands.next()), sources.next()).getColumnIndex()));
     }
     List<Expression> arguments = Lists.newArrayList(operands);
-    Optional<Expression> partialDefault = Optional.empty();
-    if ((kind == SqlKind.LAG || kind == SqlKind.LEAD) && arguments.size() == 3) {
-      boolean canDefaultFail = Predicates.needsGuard(arguments.getLast());
+    if (hasDefault) {
       TypeDescriptor type = TypeMapping.toDescriptor(over.getType());
       arguments.set(0, Coercions.castImplicitly(arguments.getFirst(), type));
-      arguments.set(2, Coercions.castImplicitly(arguments.getLast(), type));
-      if (scope.getSqlVersion() > SqlVersions.INITIAL
-          && canDefaultFail
-          && Expressions.isDeterministic(arguments.getLast())) {
-        partialDefault = Optional.of(arguments.removeLast());
+      if (partialDefault.isEmpty()) {
+        arguments.set(2, Coercions.castImplicitly(arguments.getLast(), type));
       }
     }
     int countIndex = kind == SqlKind.NTILE ? 0 : 1;
@@ -214,6 +221,12 @@ final class WindowTranslator {
         order,
         call,
         partialDefault.map(value -> new LazyDefault(value, createMissingRowTest(call))));
+  }
+
+  private boolean canDefaultFail(RexNode value) {
+    return scope.getSqlVersion() > SqlVersions.INITIAL
+        && (RelTranslator.hasSubquery(value)
+            || Predicates.needsGuard(scope.translateExpression(value)));
   }
 
   /**
