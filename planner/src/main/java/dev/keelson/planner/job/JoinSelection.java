@@ -60,7 +60,8 @@ final class JoinSelection {
       return List.of();
     }
     if (!scan.isPartitionLevel(List.of(condition))) {
-      return List.of(joinRows(selectByPartitionKeys()));
+      PartitionSelection rows = joinRows(selectByPartitionKeys());
+      return extendsOtherRows() ? List.of(rows, selectPartitionsOfOtherRows()) : List.of(rows);
     }
     if (!readsPartition(condition)) {
       return List.of(joinPartitions(JoinNode.Type.LEFT, dropsRows()));
@@ -106,8 +107,32 @@ final class JoinSelection {
         .filter(column -> scan.readsPartitionColumn(values.get(column)))
         .forEach(ownColumns::add);
     return (ownColumns.isEmpty() && type != JoinNode.Type.INNER)
-        || (path.grain() == Grain.PARTITION && hasOnlyPartitionKeys())
-        || (writesTableRows(1 - inputIndex) && equalColumns.values().containsAll(ownColumns));
+        || (equalColumns.values().containsAll(ownColumns)
+            && (writesTableRows(1 - inputIndex)
+                || (path.grain() == Grain.PARTITION && hasOnlyPartitionKeys())));
+  }
+
+  /** Returns whether an outer join adds written values of the path to the rows of another table. */
+  private boolean extendsOtherRows() {
+    return Joins.emitsUnmatchedRows(type, 1 - inputIndex)
+        && writesTableRows(inputIndex)
+        && !writesTableRows(1 - inputIndex);
+  }
+
+  /**
+   * Returns the path of the preserved input's rows, whose partitions only a later filter can empty.
+   */
+  private PartitionSelection selectPartitionsOfOtherRows() {
+    List<Expression> values = new ArrayList<>();
+    for (int column : getOutputColumns()) {
+      values.add(
+          ColumnSource.getInputIndex(node, column) == inputIndex
+              ? scan.createForeignValue(node.getTypes().get(values.size()))
+              : joinedColumns.get(ColumnSource.findInput(node, column).column()));
+    }
+    return path.removeFilters()
+        .addJoin(new PartitionJoin(JoinNode.Type.INNER, other, Expressions.TRUE))
+        .replaceValues(values);
   }
 
   /**
@@ -132,6 +157,7 @@ final class JoinSelection {
     return path.isFiltered()
         && isOtherFiltered()
         && (writesTableRows(1 - inputIndex)
+            || !writesTableRows(inputIndex)
             || !Collections.disjoint(
                 lineage.getFilterOrigins(other),
                 lineage.getFilterOrigins(node.getInput(inputIndex))));
@@ -149,7 +175,9 @@ final class JoinSelection {
                 key -> Joins.createNullSafeEquality(path.values().get(key), inputColumns.get(key)))
             .toList();
     return path.addJoin(
-        new PartitionJoin(JoinNode.Type.ANTI, input, Expressions.combineConjuncts(equalities)));
+            new PartitionJoin(JoinNode.Type.ANTI, input, Expressions.combineConjuncts(equalities)))
+        .mergeWithOtherRows(scan.emptyNode())
+        .addUnknownFilter();
   }
 
   /** A join whose keys are all partition values selects partitions, whatever else it compares. */

@@ -106,6 +106,10 @@ record PartitionSelection(
         scan, conditions, joins, values, newFilters, grain, branch.map(_ -> scan.emptyNode()));
   }
 
+  PartitionSelection removeFilters() {
+    return new PartitionSelection(scan, conditions, joins, values, List.of(), grain, branch);
+  }
+
   PartitionSelection replaceValues(List<Expression> newValues) {
     return new PartitionSelection(scan, conditions, joins, newValues, filters, grain, branch);
   }
