@@ -3,6 +3,9 @@ package dev.keelson.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.client.ApiJson;
+import dev.keelson.cli.cluster.ClusterDefinition;
+import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.security.CredentialsDirectory;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
@@ -135,6 +138,19 @@ class KeelsonCommandTest {
         .isNotZero();
 
     assertThat(jar).exists();
+  }
+
+  @Test
+  void refusesToStartExistingClusterWithoutItsVariables() throws IOException {
+    ClusterSettings settings =
+        ClusterSettings.create(1, 1).withAllowedVariableNames(List.of("KEELSON_UNSET_VARIABLE"));
+    Files.write(
+        directory.resolve("cluster.json"),
+        ApiJson.encode(new ClusterDefinition(1, settings, List.of())));
+
+    // Without the check, the invalid size would be the cause, so no node starts in either case.
+    assertThat(execute("cluster start --cluster DIR --memory 1m")).isEqualTo(2);
+    assertThat(errorOutput.toString()).contains("KEELSON_UNSET_VARIABLE");
   }
 
   private int execute(String arguments) {

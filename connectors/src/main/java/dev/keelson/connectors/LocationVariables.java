@@ -33,10 +33,13 @@ public final class LocationVariables {
         // The parameters of a JDBC URL hold credentials, and are neither stored nor shown.
         if (key.equals(URL)
             && (value.lastIndexOf('?', variable.start()) >= 0
-                || environment.getOrDefault(name, "").contains("?"))) {
+                || environment.getOrDefault(name, "").startsWith("?"))) {
           break;
         }
         references.add(new Reference(key, name));
+        if (key.equals(URL) && environment.getOrDefault(name, "").contains("?")) {
+          break;
+        }
       }
     }
     return references;

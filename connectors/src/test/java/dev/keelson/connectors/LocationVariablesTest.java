@@ -18,7 +18,8 @@ class LocationVariablesTest {
     "properties.bootstrap.servers, ${env:A}:9092, A",
     "url, jdbc:postgresql://${env:A}/billing?user=${env:B}&password=${env:C}, A",
     "url, ${env:A}, A",
-    "url, ${env:URL_WITH_USER}&password=${env:A}, ''",
+    "url, ${env:URL_WITH_USER}&password=${env:A}, URL_WITH_USER",
+    "url, jdbc:postgresql://localhost/billing${env:PARAMETERS}, ''",
     "username, ${env:A}, ''",
     "password, ${env:A}, ''",
     "properties.sasl.jaas.config, ${env:A}, ''"
@@ -27,7 +28,13 @@ class LocationVariablesTest {
     List<LocationVariables.Reference> references =
         LocationVariables.listReferences(
             TableDefinition.newBuilder().putOptions(key, value).build(),
-            Map.of("A", "a", "URL_WITH_USER", "jdbc:postgresql://localhost/billing?user=u"));
+            Map.of(
+                "A",
+                "a",
+                "PARAMETERS",
+                "?user=u",
+                "URL_WITH_USER",
+                "jdbc:postgresql://localhost/billing?user=u"));
 
     assertThat(
             references.stream()

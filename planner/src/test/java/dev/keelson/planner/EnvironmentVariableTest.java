@@ -44,6 +44,13 @@ class EnvironmentVariableTest {
         .allMatch(plan -> plan.getSinksCount() == 1);
   }
 
+  @Test
+  void resumesUnchangedScriptWithUnresolvedVariables() {
+    String script = "CREATE TABLE t %s AS SELECT '${day:-x}' AS a, '${env:DIRECTORY}' AS b";
+
+    assertThat(planScript(script, Map.of(), true).getSinksCount()).isEqualTo(1);
+  }
+
   private JobPlan planScript(
       String script, Map<String, String> definitions, boolean resumesUnchangedScript) {
     String options = "WITH ('connector' = 'delta', 'path' = 'tables/${env:DIRECTORY}')";

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptPlannerTest {
   private static final String NUMBERS =
@@ -150,7 +151,7 @@ class ScriptPlannerTest {
 
   @Test
   void substitutesVariablesOnlyAsTextInStringLiterals() {
-    String script = "\uFEFFSELECT 'a;${name}', '${env:HOME}' AS `x;${y}` -- ${z}";
+    String script = "\uFEFFSELECT 'a;${name}', '$' || '{env:HOME}' AS `x;${y}` -- ${z}";
 
     var job =
         LocalJobRunner.runScript(
@@ -159,6 +160,44 @@ class ScriptPlannerTest {
     assertThat(job.getRows()).containsExactly(List.of("a;'; $1 --", "${env:HOME}"));
     assertThat(job.plan().getResults(0).getColumns(1).getName()).isEqualTo("x;${y}");
     assertThat(job.plan().getSettings().getOptionsMap()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'${day:-x}'",
+        "'${hivevar:day}'",
+        "'${größe}'",
+        "'${ day }'",
+        "'${day'",
+        "'${a:-${path}}'",
+        "'${env:HOME}'",
+        "E'${path}'",
+        "U&'${path}'",
+        "U&'a'\n'${path}'",
+        "U&'${mark}' UESCAPE '!'"
+      })
+  void refusesVariableThatWouldNotGiveItsValue(String literal) {
+    assertThatThrownBy(
+            () ->
+                planScript(
+                    "SELECT '${path}${mark}', " + literal,
+                    Map.of("path", "a\\0041", "mark", "!0041")))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_OPTION);
+  }
+
+  @Test
+  void keepsTextThatIsNoVariable() {
+    var job =
+        LocalJobRunner.runScript(
+            "SELECT '[${}]', '${\"a\": 1}', E'${day}\\t', U&'${day}\\0041', N'${text}', U&'!0041' UESCAPE '!'",
+            Map.of("day", "7", "text", "\\n${a:-x}"),
+            directory,
+            LocalJobRunner.DEFAULT_CLUSTER,
+            0);
+
+    assertThat(job.getRows())
+        .containsExactly(List.of("[${}]", "${\"a\": 1}", "7\t", "7A", "\\n${a:-x}", "A"));
   }
 
   @Test

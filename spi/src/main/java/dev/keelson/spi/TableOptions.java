@@ -1,5 +1,6 @@
 package dev.keelson.spi;
 
+import com.google.common.base.Splitter;
 import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -50,6 +51,25 @@ public final class TableOptions {
   /** Returns whether the declared value of {@code key} reads an environment variable. */
   public boolean hasVariable(String key) {
     return table.getOptionsOrDefault(key, "").contains(VARIABLE_PREFIX);
+  }
+
+  /**
+   * Returns {@code message} with asterisks in place of each value that option {@code key} reads
+   * from the environment. A library may quote only one element of a list, or change its case.
+   */
+  public String redactVariables(String key, String message) {
+    String redactedMessage = message;
+    Matcher variable = VARIABLE.matcher(table.getOptionsOrDefault(key, ""));
+    while (variable.find()) {
+      for (String element :
+          Splitter.on(',')
+              .trimResults()
+              .omitEmptyStrings()
+              .split(getVariable(key, variable.group(1)))) {
+        redactedMessage = redactedMessage.replaceAll("(?iu)" + Pattern.quote(element), "***");
+      }
+    }
+    return redactedMessage;
   }
 
   public String getString(String key) {

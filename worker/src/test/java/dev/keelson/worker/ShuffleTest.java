@@ -15,6 +15,10 @@ import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StoredOutput;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Task;
+import dev.keelson.protocol.plan.UnionNode;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -607,6 +611,41 @@ class ShuffleTest {
 
       assertHasAllRows(workers, List.of(workers.assignReducer(1, job)), job);
       workers.leader.waitUntilDeleted(cachedFile);
+    }
+  }
+
+  @Test
+  void keepsIntactBroadcastWhenASliceIsDamaged() throws Exception {
+    TestStages job = new TestStages(1, 500_000, 1, true);
+    StageDefinition.Builder stage = job.createReduceStage().toBuilder();
+    PlanNode broadcastRead = stage.getFragment().getNodes(0);
+    TestStages sliceJob = new TestStages(1, 500_000, 1, false);
+    stage.setFragment(
+        Fragment.newBuilder()
+            .addNodes(sliceJob.createReduceStage().getFragment().getNodes(0))
+            .addNodes(broadcastRead)
+            .addNodes(
+                broadcastRead.toBuilder()
+                    .addInputNodes(0)
+                    .addInputNodes(1)
+                    .setUnion(UnionNode.getDefaultInstance()))
+            .addNodes(stage.getFragment().getNodes(1).toBuilder().setInputNodes(0, 2)));
+    try (TestWorkers workers = new TestWorkers(directory, 2)) {
+      AttemptId damagedMap = workers.runMap(0, job, 0);
+      workers.sendSources(1, 0);
+      assertHasAllRows(
+          workers,
+          List.of(workers.assignTask(1, stage.build(), 0, Task.getDefaultInstance())),
+          job);
+      Path broadcastFile = workers.listFiles("worker-1/temporary").getFirst();
+
+      Damage.FLIPPED_BIT.applyDamage(workers.listFiles("worker-0/shuffle").getFirst());
+      AttemptId reducer = workers.assignTask(1, stage.build(), 1, sliceJob.createReduceTask(0, 1));
+      workers.leader.waitUntilLost(damagedMap);
+      workers.runMap(0, job, 0);
+
+      assertThat(workers.waitForRows(List.of(reducer))).hasSize(2 * job.rowsPerMap());
+      assertThat(broadcastFile).exists();
     }
   }
 

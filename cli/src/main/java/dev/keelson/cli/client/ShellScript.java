@@ -25,7 +25,7 @@ final class ShellScript {
   /** Of a block comment, this matches only the opening delimiter. */
   private static final Pattern QUOTED_TEXT_OR_COMMENT =
       Pattern.compile(
-          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\n]*+|/\\*");
+          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\r\n]*+|/\\*");
 
   /** The group is the declaration, from TABLE to the end of the options. */
   private static final Pattern TABLE_DECLARATION =

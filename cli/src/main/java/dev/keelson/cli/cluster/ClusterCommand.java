@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,11 +146,16 @@ public final class ClusterCommand {
       sortOptions = false)
   void startCluster(@Mixin DirectoryOption location, @Mixin StartOptions options)
       throws IOException {
+    Optional<LocalCluster> existingCluster = LocalCluster.find(location.directory);
     ClusterSettings settings =
         options.applyTo(
-            LocalCluster.find(location.directory)
+            existingCluster
                 .map(cluster -> cluster.getDefinition().settings())
                 .orElseGet(() -> ClusterSettings.create(3, 4)));
+    // A new cluster has no job that could fail.
+    if (existingCluster.isPresent()) {
+      requireAllowedVariables(settings);
+    }
     LocalCluster cluster =
         LocalCluster.start(location.directory, settings, LocalCluster.LaunchOptions.DETACHED);
     getOutput()
@@ -210,13 +216,7 @@ public final class ClusterCommand {
       @Mixin DirectoryOption location, @Parameters(paramLabel = "NODE_ID") String nodeId)
       throws IOException {
     LocalCluster cluster = LocalCluster.open(location.directory);
-    for (String name : cluster.getDefinition().settings().allowedVariableNames()) {
-      if (System.getenv(name) == null) {
-        throw CommandException.createUsageError(
-            "The node would start without the variable %s of --allow-env, which fails the jobs that read it; export it first"
-                .formatted(name));
-      }
-    }
+    requireAllowedVariables(cluster.getDefinition().settings());
     cluster.restartNode(nodeId);
     getOutput().println("Restarted " + nodeId + ".");
   }
@@ -225,6 +225,16 @@ public final class ClusterCommand {
   void stopCluster(@Mixin DirectoryOption location) throws IOException {
     LocalCluster.open(location.directory).stop();
     getOutput().println("Stopped the cluster in " + location.directory + ".");
+  }
+
+  private static void requireAllowedVariables(ClusterSettings settings) {
+    for (String name : settings.allowedVariableNames()) {
+      if (!name.isEmpty() && System.getenv(name) == null) {
+        throw CommandException.createUsageError(
+            "A node would start without the variable %s of --allow-env, which fails the jobs that read it; export it first"
+                .formatted(name));
+      }
+    }
   }
 
   private Map<String, NodeStatus> fetchLeaderView(LocalCluster cluster) throws IOException {

@@ -8,11 +8,14 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.StatementParser;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,59 @@ class ShellScriptTest {
     assertThat(ShellScript.isComplete("SELECT E'\\\\', a LIKE b ESCAPE'\\';")).isTrue();
     assertThat(ShellScript.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
         .containsExactly("SELECT 'it''s;';", " SELECT \"a;b\";");
+  }
+
+  @Test
+  void splitsRandomTextAsThePlannerDoes() {
+    List<String> parts =
+        List.of(
+            " a",
+            " ",
+            "\n",
+            "\r",
+            "'",
+            " E'",
+            " N'",
+            " U&'",
+            "\\",
+            "\"",
+            "`",
+            "--",
+            "/*",
+            " /*",
+            "*/",
+            ".csv",
+            "; SELECT 1 ",
+            "; SELECT 2 ");
+    Random random = new Random(1);
+    int comparedCount = 0;
+    for (int count = 0; count < 50_000; count++) {
+      String text =
+          random
+              .ints(random.nextInt(12), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining("", "SELECT 0 ", "\n;"));
+      List<String> expectedQueries;
+      try {
+        expectedQueries = parseQueries(text);
+      } catch (KeelsonException _) {
+        continue;
+      }
+      if (ShellScript.isComplete(text)) {
+        comparedCount++;
+        assertThat(ShellScript.splitStatements(text))
+            .as(text)
+            .flatMap(ShellScriptTest::parseQueries)
+            .isEqualTo(expectedQueries);
+      }
+    }
+    assertThat(comparedCount).isGreaterThan(5_000);
+  }
+
+  private static List<String> parseQueries(String text) {
+    return StatementParser.parseScript(text, _ -> Optional.empty()).stream()
+        .map(statement -> ((Statement.Select) statement).query().getSql())
+        .toList();
   }
 
   @Test

@@ -1,13 +1,17 @@
 package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.assertFailure;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
+import dev.keelson.testservices.LoopbackPorts;
+import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -50,6 +54,33 @@ class KafkaProtocolTest {
           source::resolveStartPositions,
           "does not answer in Kafka's protocol");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "request.timeout.ms",
+        "security.protocol",
+        "ssl.truststore.location",
+        "ssl.protocol",
+        "ssl.engine.factory.class"
+      })
+  void omitsVariableFromErrorOfInvalidProperty(String key) {
+    TableDefinition table =
+        TestTables.defineTable(
+                List.of(new Field("id", DataType.BIGINT)), "connector", "kafka", "topic", "events")
+            .toBuilder()
+            .putOptions("properties.bootstrap.servers", "127.0.0.1:" + LoopbackPorts.findFreePort())
+            .putOptions("properties.security.protocol", "SSL")
+            .putOptions("properties." + key, "${env:PASSWORD}")
+            .build();
+    var source = (TableSource.Unbounded) new TestTables(directory).createSource(table);
+
+    assertThatThrownBy(source::resolveStartPositions)
+        .hasMessageContaining("***")
+        .extracting(Throwables::getStackTraceAsString)
+        .asString()
+        .doesNotContain(PostgresServer.PASSWORD);
   }
 
   private static void sendAlert(ServerSocket server) {

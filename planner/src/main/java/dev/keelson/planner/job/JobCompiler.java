@@ -103,7 +103,8 @@ public final class JobCompiler {
             key -> {
               variableKeys.add(key);
               return Optional.ofNullable(request.definitions().get(key));
-            });
+            },
+            !request.resumesUnchangedScript());
     Map<String, String> overrides = new TreeMap<>(request.definitions());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
     overrides.forEach(options::addOverride);

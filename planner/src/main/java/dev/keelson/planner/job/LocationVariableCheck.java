@@ -57,7 +57,7 @@ final class LocationVariableCheck {
             .subject()
             .createError(
                 ErrorCode.INVALID_OPTION,
-                "Option '%s' reads environment variable %s, but a table's location is stored and shown in plain text; if the value is no secret, pass -D %s=%s"
+                "Option '%s' reads environment variable %s, but a table's location, without the parameters of a JDBC URL, is stored and shown in plain text; if it is no secret, pass -D %s=%s"
                     .formatted(
                         reference.optionKey(),
                         reference.name(),

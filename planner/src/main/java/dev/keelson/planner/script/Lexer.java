@@ -15,11 +15,19 @@ import java.util.regex.Pattern;
 /** Splits a script into tokens, and replaces {@code ${key}} in its string literals. */
 final class Lexer {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
+
+  /** The start of a reference in another tool's syntax, such as one with a default value. */
+  private static final Pattern MALFORMED_VARIABLE =
+      Pattern.compile("\\$\\{(?!env:|[\\w.-]++})\\s*+[\\p{L}\\p{N}_]");
+
   private static final Pattern NUMBER_PART = Pattern.compile("\\d+([eE]\\d*)?");
 
   /** The query parser would keep an unknown escape's backslash, and decode a byte as Latin-1. */
   private static final Pattern UNSUPPORTED_ESCAPE =
       Pattern.compile("\\\\([^bfnrtuUx0-7]|x(?!\\p{XDigit})|x[89a-fA-F]\\p{XDigit}|[2-7][0-7]{2})");
+
+  private static final String ESCAPED_VARIABLE_REASON =
+      "The escapes of this string would change the value of its variable; put the variable in a plain string, and join the two with ||";
 
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final int MAX_NESTING_DEPTH = 200;
@@ -31,23 +39,31 @@ final class Lexer {
 
   private final String script;
   private final Function<String, Optional<String>> variables;
+  private final boolean validatesVariables;
   private int offset;
   private int line = 1;
   private int column = 1;
   private int nestingDepth;
   private int caseAndBracketDepth;
   private boolean hasUnbalancedComment;
+  // These describe the latest string literal, which may consist of several quoted parts.
+  private boolean followsString;
+  private boolean isUnicodeLiteral;
+  private boolean hasReplacedVariable;
   private final int[] operatorCountsByDepth = new int[MAX_NESTING_DEPTH + 1];
 
-  private Lexer(String script, Function<String, Optional<String>> variables) {
+  private Lexer(
+      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
+    this.validatesVariables = validatesVariables;
     this.script = script;
     this.variables = variables;
     this.offset = !script.isEmpty() && script.charAt(0) == BYTE_ORDER_MARK ? 1 : 0;
   }
 
   /** Returns the tokens of {@code script}. The last has the kind END. */
-  static List<Token> readTokens(String script, Function<String, Optional<String>> variables) {
-    Lexer lexer = new Lexer(script, variables);
+  static List<Token> readTokens(
+      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
+    Lexer lexer = new Lexer(script, variables, validatesVariables);
     List<Token> tokens = new ArrayList<>();
     while (lexer.offset < script.length()) {
       tokens.add(lexer.readToken());
@@ -120,6 +136,9 @@ final class Lexer {
       throw createError(
           ErrorCode.SYNTAX_ERROR, "A letter or an underscore directly follows a number");
     }
+    if (followsString && hasReplacedVariable && text.equalsIgnoreCase("UESCAPE")) {
+      refuseVariable(ESCAPED_VARIABLE_REASON);
+    }
     countOperator(text);
     countCaseOrBracket(text);
     // Most tokens of a long VALUES list are symbols, so they share their strings.
@@ -181,6 +200,10 @@ final class Lexer {
     if (quote != '\'') {
       return consumeToken(Kind.QUOTED_IDENTIFIER, value, addQuotes(value, "\""), end);
     }
+    if (!followsString) {
+      isUnicodeLiteral = script.regionMatches(true, offset - 2, "U&", 0, 2);
+      hasReplacedVariable = false;
+    }
     String resolvedValue = replaceVariables(value);
     if (isEscapeString() && (resolvedValue + "'").replace("\\\\", "").contains("\\'")) {
       // The query parser would end this string at another quote.
@@ -209,9 +232,27 @@ final class Lexer {
   }
 
   private String replaceVariables(String value) {
+    if (MALFORMED_VARIABLE.matcher(value).find()) {
+      refuseVariable(
+          "A variable is malformed; expected ${key}, whose key has only ASCII letters, digits, '_', '.' and '-'. If it is plain text, pass that text with -D");
+    }
     return VARIABLE
         .matcher(value)
-        .replaceAll(match -> Matcher.quoteReplacement(getVariable(match.group(1))));
+        .replaceAll(
+            match -> {
+              String replacement = getVariable(match.group(1));
+              hasReplacedVariable = true;
+              if (replacement.contains("\\") && (isUnicodeLiteral || isEscapeString())) {
+                refuseVariable(ESCAPED_VARIABLE_REASON);
+              }
+              return Matcher.quoteReplacement(replacement);
+            });
+  }
+
+  private void refuseVariable(String reason) {
+    if (validatesVariables) {
+      throw createError(ErrorCode.INVALID_OPTION, reason);
+    }
   }
 
   private String getVariable(String key) {
@@ -232,6 +273,9 @@ final class Lexer {
 
   private Token consumeToken(Kind kind, String value, String sqlText, int end) {
     Token token = new Token(kind, value, sqlText, line, column);
+    if (kind != Kind.TRIVIA) {
+      followsString = kind == Kind.STRING;
+    }
     for (; offset < end; offset++) {
       char character = script.charAt(offset);
       if (character == '\n' || (character == '\r' && !script.startsWith("\n", offset + 1))) {

@@ -23,14 +23,25 @@ public final class StatementParser {
   /** Parses {@code script}, in which {@code variables} gives the value of each {@code ${key}}. */
   public static List<Statement> parseScript(
       String script, Function<String, Optional<String>> variables) {
+    return parseScript(script, variables, true);
+  }
+
+  /**
+   * Parses {@code script}.
+   *
+   * @param validatesVariables false keeps the text of a malformed or misplaced variable, as the
+   *     releases f316c2a and 272d3c3b did
+   */
+  public static List<Statement> parseScript(
+      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
     if (script.length() > MAX_SCRIPT_LENGTH) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
           "The script has %d characters; expected at most %d"
               .formatted(script.length(), MAX_SCRIPT_LENGTH));
     }
-    return new StatementParser(new TokenCursor(Lexer.readTokens(script, variables)))
-        .parseStatements();
+    List<Token> tokens = Lexer.readTokens(script, variables, validatesVariables);
+    return new StatementParser(new TokenCursor(tokens, validatesVariables)).parseStatements();
   }
 
   private List<Statement> parseStatements() {

@@ -4,6 +4,7 @@ import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.Token.Kind;
+import dev.keelson.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,10 +12,12 @@ import java.util.function.Supplier;
 /** A position in a script's tokens, with the primitives of a recursive-descent parser. */
 final class TokenCursor {
   private final List<Token> tokens;
+  private final boolean validatesVariables;
   private int index;
   private boolean hidesTokenText;
 
-  TokenCursor(List<Token> tokens) {
+  TokenCursor(List<Token> tokens, boolean validatesVariables) {
+    this.validatesVariables = validatesVariables;
     this.tokens = tokens;
     skipTrivia();
   }
@@ -123,7 +126,14 @@ final class TokenCursor {
     }
     int startIndex = index;
     while (!isAtStatementEnd()) {
-      readToken();
+      Token token = readToken();
+      if (validatesVariables
+          && token.kind() == Kind.STRING
+          && token.value().contains(TableOptions.VARIABLE_PREFIX)) {
+        throw token.createError(
+            ErrorCode.INVALID_OPTION,
+            "Only a table's options can read ${env:NAME}; in a query, write ${key} and pass -D key=VALUE. For plain text, write '$' || '{env:NAME}'");
+      }
     }
     return new QueryText(tokens.subList(startIndex, index));
   }

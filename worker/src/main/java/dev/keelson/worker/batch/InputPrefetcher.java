@@ -246,9 +246,14 @@ final class InputPrefetcher {
     attempt.hasOpenedInputs = false;
   }
 
-  /** Drops all that the attempt has read, broadcasts included, and fetches it again. */
+  /**
+   * Fetches the attempt's slices and its invalid broadcasts again. Closing an intact broadcast
+   * would delete its files, and so fail the runs of the other tasks that are reading them.
+   */
   void refetchInputs(Attempt attempt) {
-    attempt.broadcastInputs.values().forEach(fetcher::closeInput);
+    attempt.broadcastInputs.values().stream()
+        .filter(ExchangeInput::hasInvalidData)
+        .forEach(fetcher::closeInput);
     closeInputs(attempt);
     openInputs(attempt);
   }

@@ -70,6 +70,8 @@ public final class ExchangeInput {
   List<String> unreachableSources = List.of();
   @Nullable Throwable failure;
 
+  private volatile boolean hasInvalidData;
+
   ExchangeInput(SliceRead slice, FetchPlan plan, ChunkStore chunkStore) {
     this.slice = slice;
     this.plan = plan;
@@ -166,7 +168,21 @@ public final class ExchangeInput {
    * @throws InvalidInputException if a checksum or the row count is wrong, or a file is gone
    */
   public void readRows(BatchConsumer output) {
-    BlockReader.decodeRows(data, output);
+    decodeRows(data, output);
+  }
+
+  private void decodeRows(SliceData rows, BatchConsumer output) {
+    try {
+      BlockReader.decodeRows(rows, output);
+    } catch (InvalidInputException e) {
+      hasInvalidData = true;
+      throw e;
+    }
+  }
+
+  /** Returns whether a task has found this input's data invalid. */
+  public boolean hasInvalidData() {
+    return hasInvalidData;
   }
 
   /** Returns whether several tasks share the input, and each uses {@link #readPartition}. */
@@ -176,7 +192,7 @@ public final class ExchangeInput {
 
   /** Like {@link #readRows}, for one partition of a divided input. */
   public void readPartition(int partition, BatchConsumer output) {
-    BlockReader.decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
+    decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
   }
 
   /** Returns the mean size of what one task reads. */

@@ -62,10 +62,12 @@ public final class KafkaTable {
       Pattern.compile(
           "isolation\\.level|enable\\.auto\\.commit|transactional\\.id|enable\\.idempotence|acks|config\\.providers.*|.*serializer");
 
+  private final TableOptions options;
   private final String topic;
   private final Map<String, String> properties;
 
   public KafkaTable(TableOptions options) {
+    this.options = options;
     topic = options.getString("topic");
     if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
       throw options.createValueError("topic", "the name of one topic");
@@ -300,7 +302,24 @@ public final class KafkaTable {
       return new KeelsonException(
           ErrorCode.INVALID_OPTION, this + ": 'properties.sasl.jaas.config' is missing or invalid");
     }
-    return new KeelsonException(code, "%s: %s".formatted(this, message), failure);
+    // The client quotes an invalid property's value, and the causes are stored with a job's error.
+    String stackTrace = Throwables.getStackTraceAsString(failure);
+    return new KeelsonException(
+        code,
+        "%s: %s".formatted(this, redactVariables(message)),
+        redactVariables(stackTrace).equals(stackTrace) ? failure : null);
+  }
+
+  private String redactVariables(String message) {
+    String redactedMessage = message;
+    for (String key : properties.keySet()) {
+      // The client hides passwords itself. Redacting one that equals a word of the message would
+      // disclose it.
+      if (!key.matches("bootstrap\\.servers|sasl\\.jaas\\.config|.*\\.password")) {
+        redactedMessage = options.redactVariables(PROPERTY_PREFIX + key, redactedMessage);
+      }
+    }
+    return redactedMessage;
   }
 
   @Override
