@@ -15,6 +15,7 @@ import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.security.CredentialsDirectory;
+import dev.keelson.cli.security.TlsCertificates;
 import dev.keelson.master.MasterNode;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.raft.RaftMember;
@@ -25,6 +26,10 @@ import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -217,6 +222,35 @@ class MasterRecoveryTest {
 
     resumption.join();
     assertThat(answeringEpoch).isGreaterThan(epoch);
+  }
+
+  @Test
+  void leaderWithoutAQuorumReportsNoLeadershipInItsMetrics() throws Exception {
+    CredentialsDirectory credentials = cluster.getLocalCluster().getCredentials();
+    List<String> followerIds = listFollowerIds();
+    URI leaderUrl =
+        cluster.getLocalCluster().getServerUrls().get(MASTER_IDS.indexOf(cluster.getLeaderId()));
+    HttpRequest request =
+        HttpRequest.newBuilder(leaderUrl.resolve("/metrics"))
+            .header("Authorization", "Bearer " + credentials.readNodeToken())
+            .build();
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(
+                TlsCertificates.createClientContext(
+                    credentials.findTlsFiles().orElseThrow().authorityCertificateFile()))
+            .build()) {
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+          .isEqualTo(200);
+      cluster.pauseNodes(followerIds);
+
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("\nkeelson_master_leader 0")
+          .doesNotContain("keelson_workers");
+    } finally {
+      cluster.resumeNodes(followerIds);
+    }
+    cluster.restoreAllNodes();
   }
 
   private static MasterConfiguration createConfiguration(List<RaftMember> members)

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@code master} or {@code worker}
  * @param state {@code ALIVE}, {@code SUSPECT}, {@code LOST}, {@code DRAINING}, {@code DRAINED},
- *     {@code REMOVED} (lost after a drain) or {@code EXCLUDED}
+ *     {@code REMOVED} (lost after a drain), {@code EXCLUDED} or {@code UNKNOWN} (not yet registered
+ *     with this leader)
  */
 public record NodeStatus(
     String id,

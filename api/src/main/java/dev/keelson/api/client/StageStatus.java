@@ -10,6 +10,7 @@ import java.util.List;
  * @param startSeconds from the job's start under the current leader to the stage's first assignment
  * @param endSeconds from the same moment to the stage's latest result that is not a recomputation
  * @param checkpointed whether a lineage checkpoint holds or held the output of the stage
+ * @param partial whether the sizes and times omit finished tasks that only an earlier leader saw
  */
 public record StageStatus(
     int id,
@@ -25,4 +26,5 @@ public record StageStatus(
     double maxTaskSeconds,
     double startSeconds,
     double endSeconds,
-    boolean checkpointed) {}
+    boolean checkpointed,
+    boolean partial) {}

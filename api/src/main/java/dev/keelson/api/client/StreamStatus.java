@@ -1,6 +1,7 @@
 package dev.keelson.api.client;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableReaderCount the source tasks that cannot reach their table
  * @param deadLetterCount the malformed and late events, and the rows that a sink has rejected
  * @param stateBytes the size of the checkpoint's state files
+ * @param unknownFields the names of the components that hold no measured value, as shortly after a
+ *     failover
  */
 public record StreamStatus(
     long checkpointId,
@@ -32,7 +35,13 @@ public record StreamStatus(
     @Nullable Long backlogEventCount,
     int unreachableReaderCount,
     long deadLetterCount,
-    long stateBytes) {
+    long stateBytes,
+    List<String> unknownFields) {
+  public StreamStatus {
+    // The responses and the stored summaries of earlier releases lack this component.
+    unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
+  }
+
   /** Returns this status with {@code count} added to {@code deadLetterCount}. */
   public StreamStatus withAddedDeadLetters(long count) {
     return new StreamStatus(
@@ -48,6 +57,7 @@ public record StreamStatus(
         backlogEventCount,
         unreachableReaderCount,
         deadLetterCount + count,
-        stateBytes);
+        stateBytes,
+        unknownFields);
   }
 }

@@ -7,6 +7,7 @@ package dev.keelson.api.client;
  * @param recomputedTaskCount attempts that reran a task whose finished output was lost
  * @param recomputedTaskSeconds the run time of those attempts
  * @param failedAttemptCount attempts that ended with an error or with the loss of their worker
+ * @param partial whether the totals are only lower bounds, as after a failover
  */
 public record TaskTotals(
     long finishedTaskCount,
@@ -14,6 +15,7 @@ public record TaskTotals(
     long recomputedTaskCount,
     double recomputedTaskSeconds,
     long failedAttemptCount,
-    long spilledBytes) {
-  public static final TaskTotals EMPTY = new TaskTotals(0, 0, 0, 0, 0, 0);
+    long spilledBytes,
+    boolean partial) {
+  public static final TaskTotals EMPTY = new TaskTotals(0, 0, 0, 0, 0, 0, false);
 }

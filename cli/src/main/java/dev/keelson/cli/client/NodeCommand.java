@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "node", description = "Lists, drains and replaces the nodes of a cluster.")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-  // A new leader lists a worker only after its registration. This is the default lost timeout.
+  // A worker is UNKNOWN until it registers with a new leader. This is the default lost timeout.
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(35);
 
   @Spec
@@ -53,7 +53,9 @@ public final class NodeCommand {
             node.address(),
             node.state(),
             node.slotCount() == 0 ? "" : Integer.toString(node.slotCount()),
-            node.slotCount() == 0 ? "" : Integer.toString(node.runningTaskCount()));
+            node.slotCount() == 0 || node.state().equals("UNKNOWN")
+                ? ""
+                : Integer.toString(node.runningTaskCount()));
       }
       table.print(getOutput());
     }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 /** Formats the status of jobs for people. */
 public final class JobReport {
   private static final int PROGRESS_BAR_WIDTH = 20;
+  private static final String UNKNOWN = "unknown";
 
   private JobReport() {}
 
@@ -30,11 +31,11 @@ public final class JobReport {
       line.append(
           String.format(
               Locale.ROOT,
-              "  checkpoint %d, %,d events, %,.0f/s, lag %d ms",
+              "  checkpoint %d, %s events, %s/s, lag %s ms",
               stream.checkpointId(),
-              stream.eventCount(),
-              stream.eventsPerSecond(),
-              stream.lagMillis()));
+              formatField(stream, "eventCount", "%,d", stream.eventCount()),
+              formatField(stream, "eventsPerSecond", "%,.0f", stream.eventsPerSecond()),
+              formatField(stream, "lagMillis", "%d", stream.lagMillis())));
     } else if (progress != null) {
       int filledWidth =
           Math.clamp(Math.round(progress * PROGRESS_BAR_WIDTH), 0, PROGRESS_BAR_WIDTH);
@@ -93,18 +94,19 @@ public final class JobReport {
     if (stream != null) {
       output.printf(
           Locale.ROOT,
-          "Checkpoint %d took %d ms and covers %,d events. Restarts: %d. Workers: %s%n",
+          "Checkpoint %d took %s ms and covers %s events. Restarts: %s. Workers: %s%n",
           stream.checkpointId(),
-          stream.checkpointDurationMillis(),
-          stream.eventCount(),
-          stream.restartCount(),
-          String.join(", ", stream.workerIds()));
+          formatField(stream, "checkpointDurationMillis", "%d", stream.checkpointDurationMillis()),
+          formatField(stream, "eventCount", "%,d", stream.eventCount()),
+          formatField(stream, "restartCount", "%d", stream.restartCount()),
+          formatField(stream, "workerIds", "%s", String.join(", ", stream.workerIds())));
       return;
     }
     TaskTotals tasks = job.tasks();
     output.printf(
         Locale.ROOT,
-        "Tasks: %,d finished (%.1f s), %,d recomputed (%.1f s), %,d failed attempts, %s spilled%n",
+        "Tasks%s: %,d finished (%.1f s), %,d recomputed (%.1f s), %,d failed attempts, %s spilled%n",
+        tasks.partial() ? ", at least" : "",
         tasks.finishedTaskCount(),
         tasks.taskSeconds(),
         tasks.recomputedTaskCount(),
@@ -122,18 +124,29 @@ public final class JobReport {
             "stage", "tasks", "running", "rows", "output", "spilled", "task s", "max s", "name");
     IntStream.range(0, 8).forEach(table::alignRight);
     for (StageStatus stage : stages) {
+      // A running task reports its figures only when it finishes.
+      boolean isUnknown =
+          stage.partial()
+              || (stage.taskSeconds() == 0
+                  && stage.runningTaskCount() + stage.finishedTaskCount() > 0);
       table.addRow(
           Integer.toString(stage.id()),
           stage.finishedTaskCount() + "/" + stage.taskCount(),
           Integer.toString(stage.runningTaskCount()),
-          String.format(Locale.ROOT, "%,d", stage.outputRowCount()),
-          formatBytes(stage.outputBytes()),
-          formatBytes(stage.spilledBytes()),
-          String.format(Locale.ROOT, "%.2f", stage.taskSeconds()),
-          String.format(Locale.ROOT, "%.2f", stage.maxTaskSeconds()),
+          isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%,d", stage.outputRowCount()),
+          isUnknown ? UNKNOWN : formatBytes(stage.outputBytes()),
+          isUnknown ? UNKNOWN : formatBytes(stage.spilledBytes()),
+          isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.taskSeconds()),
+          isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.maxTaskSeconds()),
           stage.name() + (stage.checkpointed() ? " (checkpointed)" : ""));
     }
     table.print(output);
+  }
+
+  private static String formatField(StreamStatus stream, String name, String format, Object value) {
+    return stream.unknownFields().contains(name)
+        ? UNKNOWN
+        : String.format(Locale.ROOT, format, value);
   }
 
   private static String escapeLines(String text) {

@@ -160,7 +160,10 @@ final class BatchJobManager {
     return scheduler
         .getProgress(jobId)
         .map(JobSummary::createForBatch)
-        .orElse(job != null ? job.finalSummary : JobSummary.EMPTY);
+        .orElse(
+            job != null
+                ? job.finalSummary
+                : isQueued(jobId) ? JobSummary.EMPTY : JobSummary.UNKNOWN);
   }
 
   void runScheduler(long nowMillis) {

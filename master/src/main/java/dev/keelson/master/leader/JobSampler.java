@@ -22,17 +22,18 @@ final class JobSampler {
       new LinkedHashMap<>();
 
   synchronized void addSample(String jobId, long timeMillis, JobSummary summary) {
+    StreamStatus stream = summary.stream();
     Deque<JobSamples.Sample> samples = samplesByJobId.getOrDefault(jobId, new ArrayDeque<>());
     samplesByJobId.putLast(jobId, samples);
-    StreamStatus stream = summary.getStreamOrEmpty();
+
     samples.addLast(
         new JobSamples.Sample(
             timeMillis,
             summary.progress(),
             summary.tasks().recomputedTaskSeconds(),
-            stream.eventsPerSecond(),
-            stream.lagMillis(),
-            stream.checkpointDurationMillis()));
+            stream == null ? 0 : stream.eventsPerSecond(),
+            stream == null ? 0 : stream.lagMillis(),
+            stream == null ? 0 : stream.checkpointDurationMillis()));
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }

@@ -7,9 +7,13 @@ import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
 import dev.keelson.master.scheduler.JobProgress;
 import dev.keelson.master.scheduler.JobProgress.StageProgress;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.log.JobRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a job: from the state machines while it runs, and from the log afterwards. */
@@ -20,6 +24,16 @@ public record JobSummary(
     List<StageStatus> stages,
     @Nullable StreamStatus stream) {
   static final JobSummary EMPTY = new JobSummary(0, List.of(), TaskTotals.EMPTY, List.of(), null);
+
+  /** For a job that has not been read yet, or that has ended without a summary. */
+  static final JobSummary UNKNOWN =
+      new JobSummary(0, List.of(), new TaskTotals(0, 0, 0, 0, 0, 0, true), List.of(), null);
+
+  private static final List<String> UNLOGGED_STREAM_FIELDS =
+      Stream.of(StreamStatus.class.getRecordComponents())
+          .map(RecordComponent::getName)
+          .filter(name -> !name.equals("checkpointId") && !name.equals("unknownFields"))
+          .toList();
 
   // Bounds the job's last log record and the history.
   private static final int MAX_STORED_STAGE_COUNT = 500;
@@ -33,7 +47,8 @@ public record JobSummary(
             progress.recomputedTaskCount(),
             progress.recomputedTaskSeconds(),
             progress.failedAttemptCount(),
-            stages.stream().mapToLong(StageProgress::spilledBytes).sum());
+            stages.stream().mapToLong(StageProgress::spilledBytes).sum(),
+            progress.isInherited());
     return new JobSummary(
         progress.fraction(),
         progress.waitCauses(),
@@ -57,13 +72,40 @@ public record JobSummary(
         stage.maxTaskSeconds(),
         stage.startSeconds(),
         stage.endSeconds(),
-        stage.isCheckpointed());
+        stage.isCheckpointed(),
+        stage.isPartial());
   }
 
-  StreamStatus getStreamOrEmpty() {
-    return stream != null
-        ? stream
-        : new StreamStatus(0, 0, 0, 0, 0, 0, 0, List.of(), 0, null, 0, 0, 0);
+  /** Returns {@code stream}, or else the little that the record of the {@code job} shows. */
+  StreamStatus getStreamStatus(JobRecord job) {
+    if (stream != null) {
+      return stream;
+    }
+    long checkpointId =
+        job.getLastCommit().getCheckpointId()
+            - job.getPendingCommitsCount()
+            - job.getUnpublishedCommitsCount();
+    // A client that ignores unknownFields must not take the sinks for up to date.
+    long lagMillis =
+        Math.max(
+            0,
+            (JobRecords.isFinished(job) ? job.getEndTimeMillis() : System.currentTimeMillis())
+                - job.getSubmitTimeMillis());
+    return new StreamStatus(
+        checkpointId,
+        0,
+        0,
+        0,
+        0,
+        lagMillis,
+        0,
+        List.of(),
+        0,
+        null,
+        0,
+        0,
+        0,
+        UNLOGGED_STREAM_FIELDS);
   }
 
   /** Returns the form that the log keeps once the job has ended. */
@@ -75,7 +117,7 @@ public record JobSummary(
 
   public static JobSummary decode(ByteString json) {
     try {
-      return json.isEmpty() ? EMPTY : ApiJson.decode(json.toByteArray(), JobSummary.class);
+      return json.isEmpty() ? UNKNOWN : ApiJson.decode(json.toByteArray(), JobSummary.class);
     } catch (IOException e) {
       throw new UncheckedIOException("a job summary in the log is malformed", e);
     }

@@ -191,6 +191,11 @@ public final class Leader {
     context.log().confirmLeadership();
   }
 
+  /** Returns whether {@link #confirmLeadership} succeeds within {@code timeout}. */
+  public boolean tryConfirmLeadership(Duration timeout) {
+    return context.log().tryConfirmLeadership(timeout);
+  }
+
   public long getEpoch() {
     return context.epoch();
   }

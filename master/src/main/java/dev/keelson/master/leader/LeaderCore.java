@@ -43,6 +43,7 @@ public final class LeaderCore {
         new WorkerManager(
             machines,
             context.state(),
+            new WorkerLog(context, settings.membership().lostTimeoutMillis()),
             timeline,
             jobs::logTaskFailure,
             endedJobListener,

@@ -5,9 +5,9 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.master.commit.CommitRecords;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
-import dev.keelson.master.membership.Member;
 import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
@@ -47,7 +47,7 @@ public final class OperatorCommands {
   public JobStatus cancelJob(String jobId) throws InterruptedException {
     JobRecord job = statusReporter.getJob(jobId);
     if (JobRecords.isLive(job)) {
-      JobSummary summary = loop.tryCall(() -> jobs.getSummary(job)).orElse(JobSummary.EMPTY);
+      JobSummary summary = loop.tryCall(() -> jobs.getSummary(job)).orElse(JobSummary.UNKNOWN);
       context
           .log()
           .appendJobEnd(
@@ -98,16 +98,14 @@ public final class OperatorCommands {
 
   /** Drains the worker's current incarnation; a restart ends the drain. */
   public void drainWorker(String workerId) {
-    Member member =
-        loop.call(() -> workers.findMember(workerId))
+    WorkerDescriptor worker =
+        loop.call(() -> workers.getWorkerLog().findWorker(workerId))
             .orElseThrow(
                 () ->
                     new RequestRefusedException(
                         Reason.NOT_FOUND, "Worker '%s' is not registered".formatted(workerId)));
     WorkerDrain.Builder drain =
-        WorkerDrain.newBuilder()
-            .setWorkerId(workerId)
-            .setIncarnation(member.descriptor().getIncarnation());
+        WorkerDrain.newBuilder().setWorkerId(workerId).setIncarnation(worker.getIncarnation());
     context.log().appendRecord(LogRecord.newBuilder().setWorkerDrain(drain));
     loop.execute(() -> workers.findMember(workerId).ifPresent(workers::updateDraining));
   }

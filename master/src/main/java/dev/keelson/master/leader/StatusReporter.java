@@ -134,7 +134,7 @@ public final class StatusReporter {
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),
         isStream
-            ? summary.getStreamOrEmpty().withAddedDeadLetters(job.getRejectedRowCount())
+            ? summary.getStreamStatus(job).withAddedDeadLetters(job.getRejectedRowCount())
             : null);
   }
 
@@ -179,6 +179,7 @@ public final class StatusReporter {
   }
 
   public List<NodeStatus> listWorkers() {
-    return loop.tryCall(workers::listWorkers).orElse(List.of());
+    return loop.tryCall(workers::listWorkers)
+        .orElseGet(workers.getWorkerLog()::listUnregisteredWorkers);
   }
 }

@@ -25,6 +25,7 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,8 @@ final class StreamJobManager {
    * The figures that the manager keeps beside the coordinator's, which end with its last action.
    */
   private static final class ManagedJob {
+    // An earlier leader may have sent the barrier of the next checkpoint, and a rate needs two.
+    long firstMeasuredCheckpointId;
     long publicationTimeMillis;
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
@@ -73,7 +76,10 @@ final class StreamJobManager {
     String jobId = job.getJobId();
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
-    jobs.put(jobId, new ManagedJob());
+    ManagedJob managedJob = new ManagedJob();
+    managedJob.firstMeasuredCheckpointId =
+        checkpoint.getCheckpointId() == 0 ? 1 : checkpoint.getCheckpointId() + 2;
+    jobs.put(jobId, managedJob);
     coordinator.addJob(
         new StreamJobDefinition(
             jobId,
@@ -159,6 +165,13 @@ final class StreamJobManager {
   }
 
   private static JobSummary createSummary(ManagedJob job, StreamJobStatus status) {
+    List<String> unknownFields = new ArrayList<>();
+    if (job.publicationTimeMillis == 0) {
+      unknownFields.add("checkpointTimeMillis");
+    }
+    if (status.publishedCheckpointId() < job.firstMeasuredCheckpointId) {
+      unknownFields.addAll(List.of("checkpointDurationMillis", "eventsPerSecond"));
+    }
     StreamStatus stream =
         new StreamStatus(
             status.publishedCheckpointId(),
@@ -175,7 +188,8 @@ final class StreamJobManager {
                 : null,
             status.unreachableReaderCount(),
             status.deadLetterCount(),
-            status.stateBytes());
+            status.stateBytes(),
+            unknownFields);
     return new JobSummary(
         0,
         Optional.ofNullable(status.waitCause()).stream().toList(),

@@ -43,6 +43,7 @@ public final class WorkerManager {
   private final EventLoop streamLoop;
   private final CommitCoordinator commits;
   private final ClusterTimeline timeline;
+  private final WorkerLog workerLog;
   private final BiConsumer<String, AttemptFailure> failureListener;
   private final Consumer<List<String>> endedJobListener;
   private final BiConsumer<WorkerDescriptor, Runnable> exitProbe;
@@ -56,6 +57,7 @@ public final class WorkerManager {
   WorkerManager(
       StateMachines machines,
       ReplicatedState state,
+      WorkerLog workerLog,
       ClusterTimeline timeline,
       BiConsumer<String, AttemptFailure> failureListener,
       Consumer<List<String>> endedJobListener,
@@ -71,9 +73,14 @@ public final class WorkerManager {
     this.commits = machines.commits();
     this.state = state;
     this.timeline = timeline;
+    this.workerLog = workerLog;
     this.exitProbe = exitProbe;
     tableCopies =
         new TableCopyTracker(this::listAvailableWorkerIds, sessions::sendWithoutDirectory);
+  }
+
+  WorkerLog getWorkerLog() {
+    return workerLog;
   }
 
   TableCopyTracker getTableCopies() {
@@ -138,6 +145,7 @@ public final class WorkerManager {
       return;
     }
     Member member = registered.get();
+    workerLog.updateWorker(member);
     lastProblemsByWorkerId.remove(worker.getWorkerId());
     silentWorkerIds.remove(worker.getWorkerId());
     tableCopies.abandonCopies(worker.getWorkerId());
@@ -232,6 +240,7 @@ public final class WorkerManager {
     if (nowMillis >= nextTickMillis) {
       nextTickMillis = nowMillis + Membership.TICK_INTERVAL_MILLIS / 2;
       membership.advanceTime(nowMillis).forEach(this::applyChange);
+      workerLog.advanceTime(nowMillis);
       updateSilentWorkers();
       sessions.setSuspectTimeout(membership.getSuspectTimeoutMillis());
       scheduler.setOverloadDelayMillis(membership.getOverloadDelayMillis());
@@ -267,6 +276,7 @@ public final class WorkerManager {
     }
     if (member.state() == WorkerState.LOST) {
       sessions.closeSession(member.getWorkerId());
+      workerLog.updateWorker(member);
     }
     sessions.addDirectoryChange(member);
     scheduler.updateWorker(member);
@@ -326,8 +336,11 @@ public final class WorkerManager {
                 .orElse(0)));
   }
 
-  List<NodeStatus> listWorkers() {
-    return listMembers().stream().map(this::createStatus).toList();
+  public List<NodeStatus> listWorkers() {
+    return Stream.concat(
+            listMembers().stream().map(this::createStatus),
+            workerLog.listUnregisteredWorkers().stream())
+        .toList();
   }
 
   public NodeStatus createStatus(Member member) {

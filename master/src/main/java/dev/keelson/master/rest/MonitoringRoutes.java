@@ -10,6 +10,7 @@ import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.log.JobRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 /** Health checks and Prometheus metrics, which every master serves. */
 final class MonitoringRoutes {
   private static final double MILLIS_PER_SECOND = 1000;
+
+  /** Below the default timeout of a Prometheus scrape. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final MasterGroup masters;
 
@@ -47,7 +51,11 @@ final class MonitoringRoutes {
   }
 
   private String formatMetrics() {
-    Optional<Leader> leader = masters.leadership().findLeader();
+    Optional<Leader> leader =
+        masters
+            .leadership()
+            .findLeader()
+            .filter(own -> own.tryConfirmLeadership(CONFIRMATION_TIMEOUT));
     MetricsPage page = new MetricsPage().addProcessMetrics();
     page.addGauge("keelson_master_leader", "1 if this master leads", leader.isPresent() ? 1 : 0);
     page.addGauge(
@@ -71,10 +79,10 @@ final class MonitoringRoutes {
 
   private static void addWorkerMetrics(MetricsPage page, List<NodeStatus> workers) {
     for (String state :
-        List.of("ALIVE", "SUSPECT", "LOST", "DRAINING", "DRAINED", "REMOVED", "EXCLUDED")) {
+        List.of(
+            "ALIVE", "SUSPECT", "LOST", "DRAINING", "DRAINED", "REMOVED", "EXCLUDED", "UNKNOWN")) {
       long workerCount = workers.stream().filter(worker -> worker.state().equals(state)).count();
-      page.addGauge(
-          "keelson_workers", "Registered workers by state", Map.of("state", state), workerCount);
+      page.addGauge("keelson_workers", "Workers by state", Map.of("state", state), workerCount);
     }
     page.addGauge(
         "keelson_slots",
@@ -87,6 +95,13 @@ final class MonitoringRoutes {
         "keelson_assigned_tasks",
         "Attempts that are queued or running on workers",
         workers.stream().mapToInt(NodeStatus::runningTaskCount).sum());
+  }
+
+  private static Number maskUnknown(StreamStatus stream, String fieldName, Number value) {
+    if (stream.unknownFields().contains(fieldName)) {
+      return Double.NaN;
+    }
+    return value;
   }
 
   private void addJobMetrics(MetricsPage page, List<JobStatus> unfinishedJobs) {
@@ -116,17 +131,20 @@ final class MonitoringRoutes {
             "keelson_stream_lag_seconds",
             "Age of the oldest event that is not yet visible, at most",
             labels,
-            stream.lagMillis() / MILLIS_PER_SECOND);
+            maskUnknown(stream, "lagMillis", stream.lagMillis() / MILLIS_PER_SECOND));
         page.addGauge(
             "keelson_stream_checkpoint_seconds",
             "Barrier to publication, last checkpoint",
             labels,
-            stream.checkpointDurationMillis() / MILLIS_PER_SECOND);
+            maskUnknown(
+                stream,
+                "checkpointDurationMillis",
+                stream.checkpointDurationMillis() / MILLIS_PER_SECOND));
         page.addCounter(
             "keelson_stream_events_total",
             "Input events in decided checkpoints",
             labels,
-            stream.eventCount());
+            maskUnknown(stream, "eventCount", stream.eventCount()));
         page.addGauge(
             "keelson_stream_backlog_events",
             "Unread events; NaN if unknown",
@@ -136,22 +154,22 @@ final class MonitoringRoutes {
             "keelson_stream_unreachable_readers",
             "Source tasks that cannot reach their table",
             labels,
-            stream.unreachableReaderCount());
+            maskUnknown(stream, "unreachableReaderCount", stream.unreachableReaderCount()));
         page.addGauge(
             "keelson_stream_state_bytes",
             "Size of the last checkpoint's state",
             labels,
-            stream.stateBytes());
+            maskUnknown(stream, "stateBytes", stream.stateBytes()));
         page.addCounter(
             "keelson_stream_dead_letters_total",
             "Malformed and late events, and rows that a sink has rejected",
             labels,
-            stream.deadLetterCount());
+            maskUnknown(stream, "deadLetterCount", stream.deadLetterCount()));
         page.addCounter(
             "keelson_stream_restarts_total",
-            "Restores under this leader",
+            "Restores from a checkpoint",
             labels,
-            stream.restartCount());
+            maskUnknown(stream, "restartCount", stream.restartCount()));
       } else if (job.progress() != null) {
         page.addGauge(
             "keelson_job_progress_ratio",

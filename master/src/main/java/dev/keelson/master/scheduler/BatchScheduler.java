@@ -110,6 +110,7 @@ public final class BatchScheduler {
       String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {
     ScheduledJob job = new ScheduledJob(jobId, settings, nowMillis);
     job.isRecovered = isRecovering;
+    job.isInherited = inheritedJobs.containsJob(jobId);
     steps.forEach(job::addPlanStep);
     decisions.forEach(decision -> results.applyDecision(job, decision, nowMillis));
     jobs.put(jobId, job);

@@ -7,7 +7,8 @@ import java.util.BitSet;
 
 /**
  * Logs which tasks have finished, so that a new leader counts the reruns of lost outputs toward the
- * recovery budget. {@link InheritedJobs#markLostTasks} estimates the tasks since the last record.
+ * recovery budget, and reports their totals. {@link InheritedJobs#markLostTasks} estimates the
+ * tasks since the last record.
  */
 final class FinishedTaskLog {
   private static final int MAX_RECORDS_PER_STAGE = 8;
@@ -32,6 +33,7 @@ final class FinishedTaskLog {
         FinishedTasks.Builder tasks =
             FinishedTasks.newBuilder()
                 .setStage(stage.key)
+                .setTotals(stage.statistics.getTotals())
                 .setTaskIndexes(ByteString.copyFrom(taskIndexes.toByteArray()));
         outbox.addCommand(
             new SchedulerCommand.LogDecision(
@@ -44,6 +46,7 @@ final class FinishedTaskLog {
   static void applyDecision(ScheduledJob job, FinishedTasks tasks) {
     ScheduledStage stage = job.findStage(tasks.getStage());
     if (stage != null) {
+      stage.statistics.setLoggedTotals(tasks.getTotals());
       BitSet taskIndexes = BitSet.valueOf(tasks.getTaskIndexes().toByteArray());
       taskIndexes.stream().forEach(index -> stage.tasks[index].hasFinishedEarlier = true);
       stage.loggedFinishedTaskCount =

@@ -9,6 +9,7 @@ import java.util.List;
  * @param fraction the estimated share of the work that is done; it never decreases
  * @param recomputedTaskSeconds the part of {@code taskSeconds} spent on tasks that had finished
  * @param waitCauses why the job is not using the cluster, in words for the operator
+ * @param isInherited whether an earlier leader may have seen attempts that the counters omit
  */
 public record JobProgress(
     double fraction,
@@ -18,13 +19,15 @@ public record JobProgress(
     int failedAttemptCount,
     int backupAttemptCount,
     List<String> waitCauses,
-    List<StageProgress> stages) {
+    List<StageProgress> stages,
+    boolean isInherited) {
   /**
    * The status of one stage.
    *
    * @param maxTaskSeconds the longest run time of a task, which shows skew
    * @param startSeconds from the job's start under this leader to the first assignment, or 0
    * @param endSeconds from the same moment to the latest first result of a task, or 0
+   * @param isPartial whether the sizes and times omit some of the finished tasks
    */
   public record StageProgress(
       int stageId,
@@ -41,5 +44,6 @@ public record JobProgress(
       long spilledBytes,
       boolean isCheckpointed,
       double startSeconds,
-      double endSeconds) {}
+      double endSeconds,
+      boolean isPartial) {}
 }

@@ -35,7 +35,8 @@ final class ProgressReporter {
         job.failedAttemptCount,
         job.backupAttemptCount,
         job.isRemoved ? List.of() : listWaitCauses(job),
-        stages);
+        stages,
+        job.isInherited);
   }
 
   /**

@@ -47,6 +47,8 @@ final class ScheduledJob {
   boolean isLineageStale = true;
   // Whether the job waits until the workers have reported the tasks of earlier epochs.
   boolean isRecovered;
+  // Whether an earlier leader may have run its tasks.
+  boolean isInherited;
   int slotAttemptCount;
   int lostAttemptCount;
   int failedAttemptCount;

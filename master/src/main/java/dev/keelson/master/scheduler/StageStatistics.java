@@ -4,6 +4,7 @@ import dev.keelson.execution.hash.BoundsSampler;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.PartitionHistogram;
+import dev.keelson.protocol.control.StageTotals;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
@@ -52,6 +53,7 @@ final class StageStatistics {
   private long spilledBytes;
   private long startMillis = Attempt.NEVER;
   private long endMillis;
+  private StageTotals loggedTotals = StageTotals.getDefaultInstance();
 
   StageStatistics(Stage stage) {
     stageId = stage.getStageId();
@@ -190,23 +192,48 @@ final class StageStatistics {
     return exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.byteCount).sum();
   }
 
+  void setLoggedTotals(StageTotals totals) {
+    loggedTotals = totals;
+  }
+
+  /**
+   * Returns the totals of the results that this leader has, or the logged ones if they cover more
+   * tasks.
+   */
+  StageTotals getTotals() {
+    if (loggedTotals.getFinishedTaskCount() > finishedTaskCount) {
+      return loggedTotals;
+    }
+    return StageTotals.newBuilder()
+        .setFinishedTaskCount(finishedTaskCount)
+        .setFirstRunMicros(firstRunMicros)
+        .setMaxRunMicros(maxRunMicros)
+        .setOutputRowCount(
+            exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.rowCount).sum())
+        .setOutputBytes(getByteCount())
+        .setSpilledBytes(spilledBytes)
+        .build();
+  }
+
   JobProgress.StageProgress createProgress(ScheduledStage stage, boolean hasFinished) {
+    StageTotals totals = getTotals();
     return new JobProgress.StageProgress(
         stageId,
         stage.definition.getName(),
         stage.producerIds,
         stage.tasks.length,
-        hasFinished ? stage.tasks.length : finishedTaskCount,
+        hasFinished ? stage.tasks.length : totals.getFinishedTaskCount(),
         stage.attemptCount,
         recomputedTaskCount,
-        getFirstRunSeconds() + getRecomputationSeconds(),
-        maxRunMicros / 1e6,
-        exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.rowCount).sum(),
-        getByteCount(),
-        spilledBytes,
+        totals.getFirstRunMicros() / 1e6 + getRecomputationSeconds(),
+        totals.getMaxRunMicros() / 1e6,
+        totals.getOutputRowCount(),
+        totals.getOutputBytes(),
+        totals.getSpilledBytes(),
         stage.hasHadCheckpoint,
         Math.max(0, startMillis - stage.job.startMillis) / 1e3,
-        Math.max(0, endMillis - stage.job.startMillis) / 1e3);
+        Math.max(0, endMillis - stage.job.startMillis) / 1e3,
+        hasFinished && totals.getFinishedTaskCount() < stage.tasks.length);
   }
 
   private static long getRowCount(ScheduledTask task, Exchange exchange) {

@@ -5,9 +5,11 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.LogRecord;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -53,6 +55,15 @@ public final class DecisionLog {
   /** Blocks until a quorum has confirmed that the state was up to date at the time of the call. */
   public void confirmLeadership() {
     awaitAppend(appender.apply(ByteString.EMPTY));
+  }
+
+  /** Returns whether {@link #confirmLeadership} succeeds within {@code timeout}. */
+  public boolean tryConfirmLeadership(Duration timeout) {
+    return appender
+        .apply(ByteString.EMPTY)
+        .handle((_, error) -> error == null)
+        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private CompletableFuture<Void> submitRecord(LogRecord.Builder record) {

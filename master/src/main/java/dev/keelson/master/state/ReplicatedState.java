@@ -13,6 +13,7 @@ import dev.keelson.protocol.log.EpochProgress;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.KnownWorker;
 import dev.keelson.protocol.log.LargePlanning;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
@@ -47,6 +48,7 @@ public final class ReplicatedState implements LogApplication {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_LARGE_PLANNING_COUNT = 100;
   private static final int MAX_EPOCH_COUNT = 10_000;
+  private static final Duration LOST_WORKER_RETENTION = Duration.ofDays(1);
 
   private final Queue<LargePlanning> largePlannings =
       EvictingQueue.create(MAX_LARGE_PLANNING_COUNT);
@@ -56,6 +58,7 @@ public final class ReplicatedState implements LogApplication {
   private final ExpiredRequests expiredRequests = new ExpiredRequests();
   private final Map<Long, Garbage> garbage = new LinkedHashMap<>();
   private final Map<String, WorkerDrain> workerDrains = new LinkedHashMap<>();
+  private final Map<String, KnownWorker> knownWorkers = new LinkedHashMap<>();
   private final Map<String, String> addedMasterAddresses = new LinkedHashMap<>();
   // Read for every heartbeat, so it needs no lock.
   private volatile List<String> addedMasterAddressList = List.of();
@@ -131,6 +134,13 @@ public final class ReplicatedState implements LogApplication {
     return addedMasterAddressList;
   }
 
+  /**
+   * Returns the workers that have registered, without those that were lost a day before the epoch.
+   */
+  public synchronized List<KnownWorker> listKnownWorkers() {
+    return List.copyOf(knownWorkers.values());
+  }
+
   public synchronized boolean isWorkerDraining(String workerId, long incarnation) {
     WorkerDrain drain = workerDrains.get(workerId);
     return drain != null && drain.getIncarnation() == incarnation;
@@ -185,13 +195,29 @@ public final class ReplicatedState implements LogApplication {
       case LEADER -> {
         leader = record.getLeader();
         addEpoch(leader);
+        knownWorkers
+            .values()
+            .removeIf(
+                worker ->
+                    worker.hasLossTimeMillis()
+                        && record.getTimeMillis() - worker.getLossTimeMillis()
+                            > LOST_WORKER_RETENTION.toMillis());
         listUnfinishedJobs().forEach(job -> updateJob(job, record));
       }
+      case SUMMARY_JSON ->
+          findJob(record.getJobId())
+              .ifPresent(
+                  job -> putJob(job.toBuilder().setSummaryJson(record.getSummaryJson()).build()));
+      case KNOWN_WORKER -> putWorker(record.getKnownWorker());
       case WORKER_DRAIN ->
           workerDrains.put(record.getWorkerDrain().getWorkerId(), record.getWorkerDrain());
       default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
     }
     notifyAll();
+  }
+
+  private void putWorker(KnownWorker worker) {
+    knownWorkers.put(worker.getWorker().getWorkerId(), worker);
   }
 
   private void archiveCommit(JobRecord job, Commit archived) {
@@ -339,6 +365,7 @@ public final class ReplicatedState implements LogApplication {
           .setLeader(leader)
           .setStorage(storage)
           .addAllEpochs(epochs)
+          .addAllKnownWorkers(knownWorkers.values())
           .addAllLargePlannings(largePlannings)
           .putAllAddedMasterAddresses(addedMasterAddresses)
           .addAllWorkerDrains(workerDrains.values());
@@ -355,11 +382,19 @@ public final class ReplicatedState implements LogApplication {
       throw new IllegalArgumentException("the log snapshot is malformed", e);
     }
     checkFormatVersion(snapshot.getFormatVersion());
-    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, garbage, workerDrains, addedMasterAddresses)
+    Stream.of(
+            jobs,
+            unfinishedJobs,
+            jobIdsByRequestId,
+            garbage,
+            workerDrains,
+            knownWorkers,
+            addedMasterAddresses)
         .forEach(Map::clear);
     addedMasterAddresses.putAll(snapshot.getAddedMasterAddressesMap());
     addedMasterAddressList = List.copyOf(addedMasterAddresses.values());
     snapshot.getJobsList().forEach(this::putJob);
+    snapshot.getKnownWorkersList().forEach(this::putWorker);
     snapshot.getGarbageList().forEach(entry -> garbage.put(entry.getGarbageId(), entry));
     snapshot.getWorkerDrainsList().forEach(drain -> workerDrains.put(drain.getWorkerId(), drain));
     lastSequenceNumber = snapshot.getLastSequenceNumber();

@@ -44,6 +44,11 @@ final class ProgressTracker {
     }
   }
 
+  /** Adds the restarts that an earlier leader has logged after the last checkpoint. */
+  void restoreRestartCount(int loggedCount) {
+    restartCount = Math.max(restartCount, loggedCount);
+  }
+
   void recordRestart() {
     restartCount++;
   }

@@ -128,6 +128,7 @@ final class StreamJob {
     this.loggedFailures = definition.failures();
     this.spareWarmer = new SpareWarmer(workers, actions);
     this.checkpoints = new CheckpointCoordinator(definition, nowMillis);
+    checkpoints.getProgress().restoreRestartCount(loggedFailures.getRestartCount());
     this.parallelismPolicy =
         new ParallelismPolicy(settings, definition.checkpoint().getParallelism());
     this.state = definition.isRecovered() ? State.ADOPTING : State.WAITING;
@@ -291,7 +292,10 @@ final class StreamJob {
           .filter(workerId -> !workers.isRegistered(workerId))
           .forEach(this::handleWorkerLoss);
     }
-    StreamFailures failures = restartPolicy.getFailures();
+    StreamFailures failures =
+        restartPolicy.getFailures().toBuilder()
+            .setRestartCount(checkpoints.getProgress().getRestartCount())
+            .build();
     if (!failures.equals(loggedFailures)) {
       loggedFailures = failures;
       actions.accept(new StreamAction.LogFailures(definition.jobId(), failures));

@@ -215,6 +215,7 @@ components:
         recomputedTaskSeconds: { type: number }
         failedAttemptCount: { type: integer }
         spilledBytes: { type: integer }
+        partial: { type: boolean, description: "The totals are only lower bounds, as after a failover." }
     StageStatus:
       type: object
       properties:
@@ -232,6 +233,7 @@ components:
         startSeconds: { type: number }
         endSeconds: { type: number }
         checkpointed: { type: boolean }
+        partial: { type: boolean, description: The sizes and times omit finished tasks that only an earlier leader saw. }
     StreamStatus:
       type: object
       properties:
@@ -248,6 +250,7 @@ components:
         unreachableReaderCount: { type: integer }
         deadLetterCount: { type: integer }
         stateBytes: { type: integer }
+        unknownFields: { type: array, items: { type: string }, description: The properties that hold no measured value. }
     JobLog:
       type: object
       properties:
@@ -296,7 +299,7 @@ components:
         role: { enum: [master, worker] }
         rack: { type: [string, "null"] }
         address: { type: string }
-        state: { enum: [ALIVE, SUSPECT, LOST, DRAINING, DRAINED, REMOVED, EXCLUDED] }
+        state: { enum: [ALIVE, SUSPECT, LOST, DRAINING, DRAINED, REMOVED, EXCLUDED, UNKNOWN] }
         leader: { type: boolean }
         slotCount: { type: integer }
         runningTaskCount: { type: integer }

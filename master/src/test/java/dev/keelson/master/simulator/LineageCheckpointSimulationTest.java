@@ -3,6 +3,7 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.StageStatus;
+import dev.keelson.master.leader.JobSummary;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.List;
@@ -45,6 +46,24 @@ class LineageCheckpointSimulationTest {
     assertThat(stages.subList(0, 8))
         .allMatch(stage -> stage.finishedTaskCount() == stage.taskCount());
     assertThat(stages.getLast().finishedTaskCount()).isLessThan(stages.getLast().taskCount());
+  }
+
+  @Test
+  void keepsTotalsOfReleasedStagesAfterAFailover() {
+    SimulatedJob job = submitCheckpointedChain();
+    cluster.waitForProgress(job, 6.5 / STAGE_COUNT);
+    JobSummary earlierSummary = cluster.leader.getProgress(job).orElseThrow();
+
+    cluster.killLeader();
+    cluster.waitForProgress(job, 8.2 / STAGE_COUNT);
+
+    JobSummary summary = cluster.leader.getProgress(job).orElseThrow();
+    assertThat(summary.stages().subList(0, 6))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
+            "startSeconds", "endSeconds", "checkpointed", "runningTaskCount")
+        .isEqualTo(earlierSummary.stages().subList(0, 6));
+    assertThat(earlierSummary.tasks().partial()).isFalse();
+    assertThat(summary.tasks().partial()).isTrue();
   }
 
   @Test

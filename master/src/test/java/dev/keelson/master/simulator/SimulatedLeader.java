@@ -1,6 +1,8 @@
 package dev.keelson.master.simulator;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.protobuf.ByteString;
+import dev.keelson.api.client.NodeStatus;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.master.MasterOptions;
@@ -176,6 +178,13 @@ final class SimulatedLeader extends SimulatedProcess {
         .filter(member -> core.getWorkers().createStatus(member).state().equals("EXCLUDED"))
         .map(Member::getWorkerId)
         .toList();
+  }
+
+  Optional<String> findWorkerState(SimulatedHost host) {
+    return core.getWorkers().listWorkers().stream()
+        .filter(worker -> worker.id().equals(host.workerId))
+        .map(NodeStatus::state)
+        .collect(MoreCollectors.toOptional());
   }
 
   boolean isWorkerDrained(SimulatedHost host) {

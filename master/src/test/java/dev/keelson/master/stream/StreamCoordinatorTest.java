@@ -193,6 +193,18 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void keepsRestartAfterLastCheckpointThroughFailover() {
+    cluster.workers.forEach(worker -> cluster.killWorker(worker, 60_000));
+    cluster.runFor(10_000);
+    int expectedCount = cluster.getStatus().restartCount();
+
+    cluster.replaceLeader();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getStatus().restartCount()).isPositive().isEqualTo(expectedCount);
+  }
+
+  @Test
   void movesOffSuspectWorker() {
     cluster.pauseWorker(cluster.findBusyWorker(), 20_000);
     cluster.runFor(30_000);

@@ -2,7 +2,7 @@
 
 import {
   createBadge, createElement, createEventTable, createFigures, createSection, createTable,
-  formatCount, formatJobDuration, formatSeconds, formatTime,
+  formatCount, formatJobDuration, formatLag, formatStreamField, formatTime,
 } from "./dom.js";
 
 const MAX_FINISHED_JOB_COUNT = 15;
@@ -34,7 +34,7 @@ function createProgress(job) {
     const checkpoint = `checkpoint ${job.stream.checkpointId}`;
     return job.endTimeMillis
       ? checkpoint
-      : `${checkpoint}, ${formatCount(job.stream.eventsPerSecond)} events/s, lag ${formatSeconds(job.stream.lagMillis / 1000)}`;
+      : `${checkpoint}, ${formatStreamField(job.stream, "eventsPerSecond", formatCount)} events/s, lag ${formatLag(job.stream)}`;
   }
   return [createElement("progress", { value: job.progress }), ` ${Math.floor(100 * job.progress)}%`];
 }

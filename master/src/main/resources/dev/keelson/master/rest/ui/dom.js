@@ -94,6 +94,14 @@ export function formatCount(count) {
   return COUNT_FORMAT.format(count);
 }
 
+export function formatStreamField(stream, name, formatValue = String) {
+  return stream.unknownFields.includes(name) || stream[name] == null ? "unknown" : formatValue(stream[name]);
+}
+
+export function formatLag(stream) {
+  return formatStreamField(stream, "lagMillis", (millis) => formatSeconds(millis / 1000));
+}
+
 export function formatBytes(byteCount) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
   const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));

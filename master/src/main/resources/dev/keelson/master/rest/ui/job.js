@@ -3,7 +3,7 @@
 import { createLineChart, createStageGraph } from "./charts.js";
 import {
   createBadge, createElement, createEventTable, createFigures, createSection, createTable,
-  formatBytes, formatCount, formatJobDuration, formatSeconds, formatTime,
+  formatBytes, formatCount, formatJobDuration, formatLag, formatSeconds, formatStreamField, formatTime,
 } from "./dom.js";
 
 // Events within this time of the first, such as the workers of one rack, count as one fault.
@@ -11,12 +11,12 @@ const FAULT_GROUP_MILLIS = 2000;
 
 function formatSkew(stage) {
   const meanSeconds = stage.taskSeconds / stage.finishedTaskCount;
-  return meanSeconds > 0 ? `${(stage.maxTaskSeconds / meanSeconds).toFixed(1)}×` : "";
+  return meanSeconds > 0 && !stage.partial ? `${(stage.maxTaskSeconds / meanSeconds).toFixed(1)}×` : "";
 }
 
-/** The figures come from task results, which a new leader lacks for a released stage. */
+/** The figures come from task results, which a new leader may lack for a released stage. */
 function formatIfMeasured(stage, text) {
-  return stage.taskSeconds > 0 || stage.runningTaskCount + stage.finishedTaskCount === 0 ? text : "unknown";
+  return (stage.taskSeconds > 0 && !stage.partial) || stage.runningTaskCount + stage.finishedTaskCount === 0 ? text : "unknown";
 }
 
 function createStageTable(stages) {
@@ -72,15 +72,16 @@ function createFaultTable(job, samples, faultEntries) {
 
 function createBatchSections(job, samples, faultEntries) {
   const createChart = (title, getValue, formatValue) => createLineChart(title, samples, getValue, formatValue, faultEntries);
+  const prefix = job.tasks.partial ? "≥ " : "";
   return [
     createFigures({
       Progress: `${Math.floor(100 * job.progress)}%`,
       Duration: formatJobDuration(job),
-      "Finished tasks": formatCount(job.tasks.finishedTaskCount),
-      "Task time": job.tasks.taskSeconds > 0 ? formatSeconds(job.tasks.taskSeconds) : "unknown",
-      Recomputed: `${job.tasks.recomputedTaskCount} tasks, ${formatSeconds(job.tasks.recomputedTaskSeconds)}`,
-      "Failed attempts": job.tasks.failedAttemptCount,
-      Spilled: formatBytes(job.tasks.spilledBytes),
+      "Finished tasks": prefix + formatCount(job.tasks.finishedTaskCount),
+      "Task time": job.tasks.taskSeconds > 0 ? prefix + formatSeconds(job.tasks.taskSeconds) : "unknown",
+      Recomputed: `${prefix}${job.tasks.recomputedTaskCount} tasks, ${formatSeconds(job.tasks.recomputedTaskSeconds)}`,
+      "Failed attempts": prefix + job.tasks.failedAttemptCount,
+      Spilled: prefix + formatBytes(job.tasks.spilledBytes),
     }),
     samples.length > 1 &&
       createElement(
@@ -99,14 +100,14 @@ function createStreamSections(job, samples, faultEntries) {
   return [
     createFigures({
       Checkpoint: job.stream.checkpointId,
-      Events: formatCount(job.stream.eventCount),
-      "Events/s": formatCount(job.stream.eventsPerSecond),
-      Lag: formatSeconds(job.stream.lagMillis / 1000),
-      Restarts: job.stream.restartCount,
-      Parallelism: job.stream.parallelism,
-      Backlog: job.stream.backlogEventCount == null ? "unknown" : formatCount(job.stream.backlogEventCount),
-      "Dead letters": formatCount(job.stream.deadLetterCount),
-      State: formatBytes(job.stream.stateBytes),
+      Events: formatStreamField(job.stream, "eventCount", formatCount),
+      "Events/s": formatStreamField(job.stream, "eventsPerSecond", formatCount),
+      Lag: formatLag(job.stream),
+      Restarts: formatStreamField(job.stream, "restartCount"),
+      Parallelism: formatStreamField(job.stream, "parallelism"),
+      Backlog: formatStreamField(job.stream, "backlogEventCount", formatCount),
+      "Dead letters": formatStreamField(job.stream, "deadLetterCount", formatCount),
+      State: formatStreamField(job.stream, "stateBytes", formatBytes),
       Duration: formatJobDuration(job),
     }),
     samples.length > 1 &&
