@@ -13,4 +13,5 @@ restarted appender was ruled out by a test.
 **Fix.** While a change is pending, the leader appends an empty batch each second. That either commits the change's entries with it, or makes the leader
 resign after 15 s, which fails the change with a request to repeat it. Tests now log the failures of Ratis's appenders.
 
-**Test.** None shows the stall. `memberJoinsIfItFirstAnswersAfterTheElectionTimeout` covers a change that is pending for several seconds.
+**Test.** `ReplicatedLogTest.changeWhoseEntriesStallFailsAndTheGroupContinues` injects the stall: the followers answer, but get no entries.
+ `memberJoinsIfItFirstAnswersAfterTheElectionTimeout` covers a change that is pending for several seconds.

@@ -466,6 +466,21 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void changeWhoseEntriesStallFailsAndTheGroupContinues() throws Exception {
+    appendRecords(1);
+    assertConverged();
+    TestMember leader = waitForLeader();
+    long term = leader.leaderLog.orElseThrow().getEpoch();
+    List<RaftMember> newGroup = List.of(leader.identity, listFollowers().getFirst());
+    running.values().forEach(member -> member.stalledTerm = term);
+
+    assertThatThrownBy(() -> leader.log.setMembers(newGroup)).isInstanceOf(IOException.class);
+
+    waitUntil(() -> leader.leaderLog.filter(log -> log.getEpoch() == term).isEmpty());
+    appendRecords(1);
+  }
+
+  @Test
   void leaderResignsIfWorkersReachOnlyItsFollowers() throws Exception {
     TestMember leader = waitForLeader();
     List<TestMember> followers = listFollowers().stream().map(running::get).toList();

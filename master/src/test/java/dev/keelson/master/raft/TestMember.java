@@ -1,16 +1,27 @@
 package dev.keelson.master.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import dev.keelson.protocol.raft.RaftCall;
 import dev.keelson.protocol.transport.ClusterCredentials;
+import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 
 /** A running member whose replicated state is the list of its records, as text. */
 final class TestMember implements LogApplication, LeadershipListener, AutoCloseable {
@@ -21,6 +32,10 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
   volatile Optional<LeaderLog> leaderLog = Optional.empty();
   volatile Optional<Throwable> failure = Optional.empty();
   volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+
+  /** The appends of this term lose their entries, so they act as heartbeats. */
+  volatile long stalledTerm = -1;
+
   private final Transport transport;
 
   TestMember(
@@ -47,8 +62,43 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
             this);
     var _ =
         transport.listen(
-            identity.address(), Map.of(ConnectionKind.RAFT, _ -> log.getCallHandler()));
+            identity.address(), Map.of(ConnectionKind.RAFT, _ -> new StallingHandler()));
     log.start(this);
+  }
+
+  private final class StallingHandler implements FrameHandler<RaftCall> {
+    private final RaftCallHandler delegate = (RaftCallHandler) log.getCallHandler();
+
+    @Override
+    public Parser<RaftCall> getHeaderParser() {
+      return delegate.getHeaderParser();
+    }
+
+    @Override
+    public void handleFrame(Connection connection, RaftCall header, ByteBuf payload) {
+      boolean mayStall = stalledTerm >= 0 && header.getMethod() == RaftCall.Method.APPEND_ENTRIES;
+      delegate.handleFrame(connection, header, mayStall ? removeStalledEntries(payload) : payload);
+    }
+
+    private ByteBuf removeStalledEntries(ByteBuf payload) {
+      try {
+        AppendEntriesRequestProto request =
+            AppendEntriesRequestProto.parseFrom(ByteBufUtil.getBytes(payload));
+        if (request.getLeaderTerm() != stalledTerm) {
+          return payload;
+        }
+        // The leader sends the entries again at once.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        return Unpooled.wrappedBuffer(request.toBuilder().clearEntries().build().toByteArray());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void handleClose(Connection connection, Throwable cause) {
+      delegate.handleClose(connection, cause);
+    }
   }
 
   @Override
