@@ -6,7 +6,9 @@
 - **Fix:** It is reserved as it grows, as those of built-in functions are. The task fails with `OUT_OF_MEMORY` and the size.
   A Java aggregate is measured after its first row, and then about once per 2 MiB of growth.
   That missed sudden growth after many small rows, so it is also measured whenever its thread has allocated 1 MiB.
-- **Remaining:** Array caches are not reserved, and a new stream job may lack memory that a batch task holds. In one attempt, a stream with
+- **Array caches:** Each thread cached at least 800 KiB outside the budget, so 200 threads exhausted a small heap (`ThreadArrayCacheTest`). The caches are now softly referenced.
+- **A new stream's memory:** This was harmless. A refused stream task asks batch tasks to spill and moves its own state to disk. Only memory that cannot be spilled is
+  not returned, for which the manual promises `OUT_OF_MEMORY` after a minute. In one attempt, a stream with
   200,000 keys published all rows while a batch task held all but 600 KiB of the reservable memory.
 - **Test:** `ExpressionMemoryTest.failsForLargeResultsOfJavaFunctionThatFollowSmallOnes` and
   `OrderedAggregatesTest.reservesStateOfUserFunctionWithinABatch`.

@@ -1,5 +1,6 @@
 package dev.keelson.columnar;
 
+import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,8 +39,9 @@ public final class ArrayPool<A> {
   private final int maxThreadArrayCount;
 
   // Taking an array that another thread released would move it between the processors' caches.
+  // No budget bounds the number of threads, so the garbage collector may clear their caches.
   @SuppressWarnings("ThreadLocalUsage") // All instances of this class are static.
-  private final ThreadLocal<ArrayDeque<A>> threadArrays = ThreadLocal.withInitial(ArrayDeque::new);
+  private final ThreadLocal<SoftReference<ArrayDeque<A>>> threadArrays = new ThreadLocal<>();
 
   // The most recently released first. Its monitor also guards the next two fields.
   private final Deque<A> arrays = new ArrayDeque<>();
@@ -59,8 +61,18 @@ public final class ArrayPool<A> {
     if (length < MIN_LENGTH || length > maxElementCount) {
       return allocator.apply(length);
     }
-    A cachedArray = length <= BATCH_LENGTH ? threadArrays.get().pollFirst() : null;
+    A cachedArray = length <= BATCH_LENGTH ? getThreadArrays().pollFirst() : null;
     return cachedArray == null ? acquireSharedArray(length) : cachedArray;
+  }
+
+  private ArrayDeque<A> getThreadArrays() {
+    SoftReference<ArrayDeque<A>> reference = threadArrays.get();
+    ArrayDeque<A> cachedArrays = reference == null ? null : reference.get();
+    if (cachedArrays == null) {
+      cachedArrays = new ArrayDeque<>();
+      threadArrays.set(new SoftReference<>(cachedArrays));
+    }
+    return cachedArrays;
   }
 
   private A acquireSharedArray(int length) {
@@ -90,7 +102,7 @@ public final class ArrayPool<A> {
       releaseSharedArray(array);
       return;
     }
-    ArrayDeque<A> cachedArrays = threadArrays.get();
+    ArrayDeque<A> cachedArrays = getThreadArrays();
     cachedArrays.addFirst(array);
     if (cachedArrays.size() > maxThreadArrayCount) {
       releaseSharedArray(cachedArrays.removeLast());
