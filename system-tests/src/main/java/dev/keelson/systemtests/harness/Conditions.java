@@ -13,11 +13,16 @@ public final class Conditions {
   /** Polls {@code condition}, and fails with {@code description} if it does not become true. */
   public static void waitUntil(String description, BooleanSupplier condition)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    waitUntil(description, TIMEOUT, condition);
+  }
+
+  public static void waitUntil(String description, Duration timeout, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new AssertionError(
-            "Timed out after %d s waiting until %s".formatted(TIMEOUT.toSeconds(), description));
+            "Timed out after %d s waiting until %s".formatted(timeout.toSeconds(), description));
       }
       Thread.sleep(POLL_INTERVAL);
     }

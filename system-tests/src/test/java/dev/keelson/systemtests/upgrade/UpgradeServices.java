@@ -44,6 +44,9 @@ final class UpgradeServices implements AutoCloseable {
   static final int EVENTS_PER_FILE = 200;
   static final List<JobState> FIXTURE_STATES = List.of(JobState.RUNNING, JobState.STOPPED);
 
+  /** Covers several whole runs on a busy machine. */
+  private static final Duration PORT_TIMEOUT = Duration.ofMinutes(20);
+
   private static final LocalDateTime START_TIME = LocalDateTime.of(2020, 1, 1, 0, 0);
   private static final String OBJECT_PREFIX = "objects/";
   private static final String POSTGRES_FILE = "postgres.sql";
@@ -78,6 +81,7 @@ final class UpgradeServices implements AutoCloseable {
   private void startProxy(int port, String targetUri) throws InterruptedException {
     Conditions.waitUntil(
         "port %d is free".formatted(port),
+        PORT_TIMEOUT,
         () -> {
           try {
             return proxies.add(new TcpProxy(port, URI.create(targetUri).getPort()));
