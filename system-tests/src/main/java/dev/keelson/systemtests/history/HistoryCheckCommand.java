@@ -129,7 +129,7 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       description = "The faults of the local workers.")
-  private List<WorkerNemesis.Kind> workerFaults = List.of(WorkerNemesis.Kind.values());
+  private List<WorkerNemesis.Kind> workerFaults = WorkerNemesis.Kind.listDefaults();
 
   @Option(
       names = "--no-stale-writer",

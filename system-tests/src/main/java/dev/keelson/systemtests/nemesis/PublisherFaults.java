@@ -32,11 +32,17 @@ public record PublisherFaults(ProcessCluster cluster, KeelsonClient client, Kafk
    * Pauses a publisher until its replacement has published, and then lets it run for a while
    * without a connection to the leader, which would close it. Returns nothing unless all of that
    * has happened.
+   *
+   * @param replacesLeader whether the replacement must publish in a later epoch
    */
-  Optional<String> pausePublisher() throws IOException, InterruptedException {
+  Optional<String> pausePublisher(boolean replacesLeader) throws IOException, InterruptedException {
     ActivePublisher publisher = pauseDuringCommit().orElse(null);
     if (publisher == null) {
       return Optional.empty();
+    }
+    if (replacesLeader) {
+      // The leader needs seconds to notice the pause, so it has not replaced the publisher yet.
+      cluster.restartNode(cluster.getLeaderId());
     }
     Optional<JobStatus> advancedJob =
         findJob(REPLACEMENT_TIMEOUT, job -> hasAdvanced(publisher.job(), job));

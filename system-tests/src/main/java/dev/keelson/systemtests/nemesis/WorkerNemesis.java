@@ -4,6 +4,7 @@ import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.systemtests.harness.DiskImage;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -22,7 +23,13 @@ public final class WorkerNemesis implements Nemesis {
     BLOCK_CONTROL_LINKS,
     BLOCK_DATA_PORT,
     PAUSE_PUBLISHER,
-    KILL_PUBLISHER
+    KILL_PUBLISHER,
+    /** Also replaces the leader, so it is injected only on request. */
+    PAUSE_PUBLISHER_THROUGH_FAILOVER;
+
+    public static List<Kind> listDefaults() {
+      return List.copyOf(EnumSet.complementOf(EnumSet.of(PAUSE_PUBLISHER_THROUGH_FAILOVER)));
+    }
   }
 
   private static final Set<Kind> KILLS =
@@ -90,7 +97,7 @@ public final class WorkerNemesis implements Nemesis {
           faults.blockLinks(link -> link.sourceId().equals(workerId), durationMillis);
       case BLOCK_DATA_PORT ->
           faults.blockLinks(link -> link.targetId().equals(workerId), durationMillis);
-      case PAUSE_PUBLISHER, KILL_PUBLISHER -> {
+      case PAUSE_PUBLISHER, KILL_PUBLISHER, PAUSE_PUBLISHER_THROUGH_FAILOVER -> {
         return injectPublisherFault(kind);
       }
     }
@@ -103,9 +110,9 @@ public final class WorkerNemesis implements Nemesis {
       return Optional.empty();
     }
     Optional<String> workerId =
-        kind == Kind.PAUSE_PUBLISHER
-            ? publisherFaults.pausePublisher()
-            : publisherFaults.killPublisher();
+        kind == Kind.KILL_PUBLISHER
+            ? publisherFaults.killPublisher()
+            : publisherFaults.pausePublisher(kind == Kind.PAUSE_PUBLISHER_THROUGH_FAILOVER);
     return workerId.map(id -> new InjectedFault(kind.name(), id));
   }
 

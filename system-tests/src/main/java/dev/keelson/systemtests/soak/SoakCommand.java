@@ -212,7 +212,7 @@ public final class SoakCommand implements Callable<Integer> {
   private List<PeriodicTask> startFaults(
       ProcessCluster cluster, KeelsonClient client, KafkaServer kafka, Set<String> longLivedIds) {
     // A disk image of a worker with a batch job's shuffle files would not fit in this process.
-    List<WorkerNemesis.Kind> workerFaults = new ArrayList<>(List.of(WorkerNemesis.Kind.values()));
+    List<WorkerNemesis.Kind> workerFaults = new ArrayList<>(WorkerNemesis.Kind.listDefaults());
     workerFaults.remove(WorkerNemesis.Kind.ROLL_BACK_WORKER_DISK);
     // These need a Kafka sink.
     workerFaults.removeAll(
