@@ -8,6 +8,7 @@
 
 **Fix.** A batch job's plan has a random seed, from which each task derives its generators. A backup now has the same digest and replaces the output.
 The digest check is unchanged, so a rerun that differs is still safe. That remains the case for random Java functions, for jobs of earlier releases, and
-where a spill changes the order of the calls; such a job still waits, because a pause cannot be told from a loss sooner.
+where a spill changes the order of the calls; such a job still waits, because a pause cannot be told from a loss sooner. Readers may have consumed the old rows, so using other ones means
+discarding the stage, and a pause under 30 s must discard no output.
 
 **Test.** `TaskRandomTest`. `ShuffleFaultTest.readersOfRandomValuesAgreeAfterRecomputation` also runs with a Java function, so it still covers reruns that differ.

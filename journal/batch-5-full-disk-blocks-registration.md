@@ -12,7 +12,10 @@ whole sectors, so its length stays the same; earlier releases can read it. The s
 full copy-on-write file system can refuse the overwrite too.
 
 By reading, zstd-jni and snappy-java stay unusable if their first use finds the disk full, because they extract their code in a class initializer.
-A worker now loads them at its start, and retries until the disk has space. A use before that moment still fails for good.
+A worker now loads them at its start, and retries until the disk has space. A use before that moment still failed for good, so a worker with under 64 MiB free
+now loads them from files in memory (`NativeCodecsTest`).
+
+A disk that refuses even the overwrite cannot be handled: a worker that obeyed an epoch without storing it would obey an older leader after a restart.
 
 **Test.** `WorkerNodeTest.storesEpochAndRestartsWithoutCreatingAFile` and `FullDiskTest.workerLoadsNativeCodecsBeforeItsDiskFills`.
 `unwritable_disk_blocks_registration.py` is the expected failure.

@@ -1,7 +1,11 @@
 package dev.keelson.cli.node;
 
 import com.github.luben.zstd.util.Native;
+import com.github.luben.zstd.util.ZstdVersion;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +18,34 @@ final class NativeCodecs {
   private static final Logger logger = LoggerFactory.getLogger(NativeCodecs.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Leaves room for what the first tasks write before the libraries are extracted. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
   private NativeCodecs() {}
+
+  /**
+   * Points the libraries to copies in memory if the disk is nearly full. Must precede all tasks.
+   */
+  static void avoidFullDisk() {
+    if (new File(System.getProperty("java.io.tmpdir")).getUsableSpace() >= MIN_FREE_BYTES) {
+      return;
+    }
+    String architecture = System.getProperty("os.arch");
+    try {
+      Path zstd =
+          MemoryFiles.copyResource(
+              "/linux/%s/libzstd-jni-%s.so".formatted(architecture, ZstdVersion.VERSION));
+      System.setProperty("ZstdNativePath", zstd.toString());
+      Path snappy =
+          MemoryFiles.copyResource(
+              "/org/xerial/snappy/native/Linux/%s/libsnappyjava.so"
+                  .formatted(architecture.replace("amd64", "x86_64")));
+      System.setProperty("org.xerial.snappy.lib.path", String.valueOf(snappy.getParent()));
+      System.setProperty("org.xerial.snappy.lib.name", String.valueOf(snappy.getFileName()));
+    } catch (IOException e) {
+      logger.warn("Cannot copy the compression libraries to memory: {}", e.toString());
+    }
+  }
 
   static void startLoading() {
     Thread.ofPlatform().name("native-codecs").daemon().start(NativeCodecs::loadLibraries);

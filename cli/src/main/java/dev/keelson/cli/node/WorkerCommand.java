@@ -60,6 +60,7 @@ public final class WorkerCommand extends NodeLauncher {
     if (advertisedAddress == null) {
       checkBindAddress(bindAddress, parseMasters().stream().map(RaftMember::address).toList());
     }
+    NativeCodecs.avoidFullDisk();
     WorkerNode node =
         WorkerNode.start(
             new WorkerConfiguration(
