@@ -102,6 +102,51 @@ class BackupTest {
   }
 
   @Test
+  void batchJobContinuesFromACopyOfItsStagingDirectory() throws Exception {
+    Path barrier = Files.createDirectory(directory.resolve("barrier"));
+    Path exports = Files.createDirectory(directory.resolve("exports"));
+    String declaration =
+        "CREATE TABLE report WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s/report')"
+            .formatted(exports);
+    cluster.restoreAllNodes();
+    String jobId =
+        cluster
+            .getClient()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    FaultFunctions.buildDeclarations(directory.resolve("functions"))
+                        + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000');"
+                        + declaration
+                        + " AS SELECT id FROM numbers;"
+                        + "SELECT barrier(COUNT(*), '%s') FROM numbers".formatted(barrier)));
+    waitUntil(
+        "the files are staged",
+        () ->
+            cluster.getClient().getJob(jobId).tasks().finishedTaskCount() > 0
+                && Files.exists(exports.resolve(".report.job-" + jobId)));
+    cluster.getLocalCluster().stop();
+    List<String> copiedPaths =
+        List.of(
+            MASTER_PATH, "cluster/storage", "totals", "charges", "exports/.report.job-" + jobId);
+    backUpPaths(copiedPaths);
+    BlockedJob.openBarrier(barrier);
+    cluster.restoreAllNodes();
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).error()).isNull();
+    commitEvents();
+
+    cluster.getLocalCluster().stop();
+    runCommand("sh", "-c", "rm -rf exports/report exports/.report.*");
+    restorePaths(copiedPaths);
+    runCommand("touch", MASTER_PATH + "/raft/restored");
+    cluster.restoreAllNodes();
+
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).error()).isNull();
+    assertThat(cluster.getRunner().runQuery(declaration + "; SELECT COUNT(*), SUM(id) FROM report"))
+        .containsExactly(List.of("1000", "499500"));
+    commitEvents();
+  }
+
+  @Test
   void olderLogOverwritesNoCommittedFile() throws Exception {
     backUpPaths(List.of(MASTER_PATH));
     cluster.restoreAllNodes();
@@ -164,7 +209,7 @@ class BackupTest {
   private void restorePaths(List<String> paths) throws IOException, InterruptedException {
     cluster.destroyNodes(List.of("worker-1"));
     for (String path : paths) {
-      runCommand("rm", "-r", path);
+      runCommand("rm", "-rf", path);
       runCommand("cp", "-a", "backup/" + path, path);
     }
   }

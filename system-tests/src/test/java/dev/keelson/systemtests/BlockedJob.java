@@ -130,7 +130,7 @@ final class BlockedJob {
     return job.tasks();
   }
 
-  private static void openBarrier(Path barrier) throws IOException {
+  static void openBarrier(Path barrier) throws IOException {
     Files.writeString(barrier.resolve("open"), "");
   }
 
