@@ -11,3 +11,4 @@
 - **Test:** `FunctionTest` (instants), `QueryStructureTest` and `RefusalTest.keepsTimestampTypesOfResumedJob`.
 - **Flink's forms:** They keep their type, on which sinks depend. As the direct operand of AT TIME ZONE, a call whose pattern requires an offset
   is an instant, and a call without a pattern fails for an offset, as a cast does.
+  At first the offset `Z` was accepted and silently read as a local time, and the zone `'UTC'`, in which both readings agree, was refused.

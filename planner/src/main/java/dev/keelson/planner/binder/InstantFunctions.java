@@ -37,7 +37,7 @@ final class InstantFunctions {
   /**
    * AT TIME ZONE reads a TIMESTAMP as a local time, which the result of TO_TIMESTAMP is not if its
    * text has an offset. This makes such an operand of {@code call} an instant if the pattern
-   * requires an offset, and a cast that fails for one if there is no pattern.
+   * requires an offset, and the text itself, which fails for one, if there is no pattern.
    */
   static void convertZoneOperand(SqlCall call, QueryContext context) {
     BuiltInScalar function = BuiltInScalar.getBySqlName(call.getOperator().getName());
@@ -52,7 +52,7 @@ final class InstantFunctions {
     if (parser.operandCount() == 1
         && SqlTypeUtil.isCharacter(
             context.converter().convertExpression(parser.operand(0)).getType())) {
-      call.setOperand(index, createCast(parser.operand(0), SqlTypeName.TIMESTAMP));
+      call.setOperand(index, parser.operand(0));
     } else if (parser.operandCount() == 2
         && parser.operand(1) instanceof SqlCharStringLiteral pattern
         && DateTimeFormats.requiresZone(pattern.getValueAs(String.class))) {

@@ -217,8 +217,7 @@ final class CallTranslator {
   }
 
   /** PostgreSQL takes a DATE as midnight in UTC, and other engines as midnight in the zone. */
-  private static Expression translateZoneShift(
-      TypeDescriptor type, Expression zone, Expression time) {
+  private Expression translateZoneShift(TypeDescriptor type, Expression zone, Expression time) {
     if (Coercions.getType(time).kind() == TypeKind.DATE) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "AT TIME ZONE has a DATE; cast it to TIMESTAMP or TIMESTAMP_LTZ");
@@ -227,9 +226,20 @@ final class CallTranslator {
         BuiltInScalar.TIMEZONE,
         type,
         zone,
-        time.getType().equals(Expressions.VARCHAR)
-            ? Coercions.castImplicitly(time, TypeCodec.encodeType(DataType.TIMESTAMP))
-            : time);
+        time.getType().equals(Expressions.VARCHAR) ? parseLocalTime(time, zone) : time);
+  }
+
+  /** Text with an offset is an instant, which has the value of a local time only in UTC. */
+  private Expression parseLocalTime(Expression text, Expression zone) {
+    TypeDescriptor type = TypeCodec.encodeType(DataType.TIMESTAMP);
+    if (sqlVersion == SqlVersions.INITIAL) {
+      return Coercions.castImplicitly(text, type);
+    }
+    return Expressions.createCast(
+        Signatures.isUtcLiteral(zone)
+            ? text
+            : createCall(BuiltInScalar.REJECT_OFFSET, text.getType(), text),
+        type);
   }
 
   private static Expression extractField(String fieldName, Expression value) {

@@ -98,6 +98,10 @@ final class Signatures {
     };
   }
 
+  static boolean isUtcLiteral(Expression zone) {
+    return UTC_NAME.matcher(zone.getLiteral().getBytesValue().toStringUtf8()).matches();
+  }
+
   /** Applies the conversions that the parameter types of {@code function} declare. */
   static List<Expression> convertArguments(
       BuiltInScalar function, List<Expression> arguments, int sqlVersion) {
@@ -151,7 +155,7 @@ final class Signatures {
       // An offset and a source zone would both shift the value.
       case TO_UTC_TIMESTAMP, CONVERT_TIMEZONE -> {
         Expression sourceZone = arguments.get(function == BuiltInScalar.TO_UTC_TIMESTAMP ? 1 : 0);
-        yield UTC_NAME.matcher(sourceZone.getLiteral().getBytesValue().toStringUtf8()).matches()
+        yield isUtcLiteral(sourceZone)
             ? Expressions.createCast(text, type)
             : Expressions.createCall(BuiltInScalar.LOCAL_TIME_CAST, type, text);
       }

@@ -69,6 +69,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   LOCAL_TIME_CAST(declareInternal().setProperties(PARTIAL)),
   /** As {@link #LOCAL_TIME_CAST}, but invalid text gives NULL. */
   TRY_EXACT_CAST(declareInternal()),
+  /** Returns the text of a timestamp, and fails if it has an offset, even that of UTC. */
+  REJECT_OFFSET(declareInternal().setProperties(PARTIAL)),
   /** Rounds the text of a time or timestamp to six fractional digits. Other text is unchanged. */
   ROUND_TIME_TEXT(declareStandard()),
   /**

@@ -24,6 +24,7 @@ final class CastFunctions {
       case EXACT_CAST, LOCAL_TIME_CAST -> bindCall(call, true);
       case TRY_CAST -> bindTryCast(call, false);
       case TRY_EXACT_CAST -> bindTryCast(call, true);
+      case REJECT_OFFSET -> TextCasts.bindOffsetCheck(call);
       case ROUND_TIME_TEXT -> TextCasts.bindTimeRounding(call);
       case SATURATING_CAST -> ComparisonKeys.bindSaturatingCast(call);
       case NUMBER_KEY -> ComparisonKeys.bindNumberKey(call);

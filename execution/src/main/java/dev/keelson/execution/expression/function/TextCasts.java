@@ -35,6 +35,9 @@ final class TextCasts {
   private static final Pattern COMPACT_OFFSET =
       Pattern.compile("(:[\\d.]++ ?[+-]\\d\\d)(\\d\\d)\\s*$");
 
+  /** The end of a time with any offset. */
+  private static final Pattern ANY_OFFSET = Pattern.compile(":[\\d.]++\\s*+[-+Zz]");
+
   /** Group 1 is a time or timestamp up to its microseconds. The remaining digits round it up. */
   private static final Pattern ROUNDED_UP_TIME =
       Pattern.compile("([^.]+:\\d\\d\\.\\d{6})[5-9]\\d{0,2}(?!\\d)");
@@ -50,6 +53,21 @@ final class TextCasts {
   static Kernel bindDateTimeParser(DataType target) {
     // The column drops the digits below a microsecond.
     return bindParser(target, text -> COMPACT_OFFSET.matcher(text).replaceFirst("$1:$2"));
+  }
+
+  static Kernel bindOffsetCheck(CallSignature call) {
+    call.checkArguments("s");
+    return RowKernels.writeBytes(
+        (arguments, rowIndex, output) -> {
+          String text = ((BytesColumn) arguments[0]).getString(rowIndex);
+          if (ANY_OFFSET.matcher(text).find()) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_CAST,
+                "'%.100s' has a time zone offset, but AT TIME ZONE reads text as a local time; cast it to TIMESTAMP_LTZ"
+                    .formatted(text));
+          }
+          output.appendString(text);
+        });
   }
 
   static Kernel bindTimeRounding(CallSignature call) {
