@@ -78,10 +78,20 @@ class QueryStructureTest {
         "CREATE VIEW a AS SELECT 1 x",
         "CREATE TABLE a WITH ('connector' = 'range', 'end' = '1')"
       })
-  void refusesViewThatReadsReplacedView(String definition) {
+  void givesReplacedViewToDependentViews(String definition) {
     String script =
         definition
             + "; CREATE VIEW b AS SELECT * FROM a; CREATE VIEW c AS SELECT * FROM b; CREATE OR REPLACE VIEW A AS SELECT 2 x; SELECT * FROM c";
+
+    assertThat(LocalJobRunner.runScript(script, directory).getRows()).containsExactly(List.of(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 2 y", "SELECT x + 1 x FROM b"})
+  void refusesViewThatCannotReadReplacedView(String query) {
+    String script =
+        "CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS SELECT x FROM a; CREATE VIEW c AS SELECT * FROM b; CREATE OR REPLACE VIEW A AS %s; SELECT * FROM c"
+            .formatted(query);
 
     assertThatThrownBy(() -> LocalJobRunner.runScript(script, directory))
         .hasMessageContaining("The view c reads the earlier definition of A");

@@ -390,6 +390,15 @@ public class UserFunctionTest {
   }
 
   @Test
+  void givesReplacedFunctionToDependentViews() {
+    String script =
+        "CREATE VIEW a AS SELECT F() x; CREATE VIEW b AS SELECT * FROM a; CREATE OR REPLACE FUNCTION f AS '%s'; SELECT * FROM b";
+
+    assertThat(queryText(RandomValue.class, script.formatted(HasOwnContextLoader.class.getName())))
+        .containsExactly("[true]");
+  }
+
+  @Test
   void groupsByFunctionCallOrItsAlias() {
     assertThat(
             queryText(

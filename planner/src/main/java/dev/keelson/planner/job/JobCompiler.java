@@ -42,6 +42,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.function.SqlVersions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -227,14 +228,20 @@ public final class JobCompiler {
   private void createView(Statement.CreateView statement) {
     Token name = statement.subject();
     if (acceptName(name, statement.conflictPolicy())) {
-      catalog.getViewDependencies().startView();
-      // A resumed job keeps the meaning that its script had.
-      boolean replacesRelation =
-          catalog.findRelation(name.value()).isPresent() && !request.resumesUnchangedScript();
-      View query = compileQuery(statement.query(), name.value());
-      catalog.putRelation(
-          name.value(), JobOutputs.nameColumns(name, statement.columnNames(), query));
-      catalog.getViewDependencies().finishView(name.value(), replacesRelation);
+      // A resumed job of an earlier release keeps the meaning that its script had.
+      boolean updatesDependentViews =
+          catalog.findRelation(name.value()).isPresent()
+              && !(request.resumesUnchangedScript()
+                  && catalog.getSqlVersion() == SqlVersions.INITIAL);
+      catalog.putView(
+          name.value(),
+          statement.query().getSql(),
+          () ->
+              JobOutputs.nameColumns(
+                  name, statement.columnNames(), compileQuery(statement.query(), name.value())));
+      if (updatesDependentViews) {
+        catalog.updateDependentViews(name.value());
+      }
     }
   }
 

@@ -15,12 +15,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlTableFunction;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
 public final class Catalog implements Environment {
+  /** Distinguishes a function from a relation among the inputs of a view. */
+  private static final String CALL_SUFFIX = "()";
+
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -53,8 +58,33 @@ public final class Catalog implements Environment {
     viewDependencies.removeView(name);
   }
 
-  public ViewDependencies getViewDependencies() {
-    return viewDependencies;
+  /**
+   * Defines the view {@code name} as the result of {@code compiler}, which compiles {@code sql}.
+   */
+  public void putView(String name, String sql, Supplier<Relation> compiler) {
+    viewDependencies.compileView(
+        name,
+        () -> {
+          putRelation(name, compiler.get());
+          functions.keySet().stream()
+              .filter(
+                  function ->
+                      Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(function) + "(?!\\w)")
+                          .matcher(sql)
+                          .find())
+              .forEach(function -> viewDependencies.recordRead(function + CALL_SUFFIX));
+        });
+  }
+
+  /**
+   * A stream job of the initial SQL version has state from the earlier definition of {@code name}.
+   */
+  public void updateDependentViews(String name) {
+    if (sqlVersion == SqlVersions.INITIAL) {
+      viewDependencies.invalidateDependentViews(name);
+    } else {
+      viewDependencies.recompileDependentViews(name);
+    }
   }
 
   public RandomCalls getRandomCalls() {
@@ -89,7 +119,9 @@ public final class Catalog implements Environment {
     if (isDeterministic || PurityAnalysis.isPure(functionClass)) {
       randomCalls.addDeterministicClass(functionClass.getName());
     }
-    functions.put(name, function);
+    if (functions.put(name, function) != null && sqlVersion > SqlVersions.INITIAL) {
+      viewDependencies.recompileDependentViews(name + CALL_SUFFIX);
+    }
     return function;
   }
 

@@ -2,14 +2,18 @@ package dev.keelson.planner.sql;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.SqlException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Refuses to read a view that was compiled with an earlier definition of another view. Names ignore
- * case.
+ * Compiles a view again when a view or a function that it reads is replaced, and refuses to read it
+ * if that is impossible. Names ignore case.
  */
 public final class ViewDependencies {
   /** The relations that each view reads, directly or through other views. */
@@ -20,27 +24,52 @@ public final class ViewDependencies {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final TreeSet<String> readNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** Starts to collect the inputs of a view. */
-  public void startView() {
+  private final Map<String, Runnable> compilersByView =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /**
+   * Runs {@code compiler}, which puts the view {@code name} into the catalog, and records its
+   * inputs.
+   */
+  void compileView(String name, Runnable compiler) {
     readNames.clear();
+    compiler.run();
+    inputsByView.put(name, new TreeSet<>(readNames));
+    compilersByView.put(name, compiler);
   }
 
   /**
-   * Records the collected inputs for {@code name}. With {@code isReplacement}, its dependent views
-   * become unreadable.
+   * Makes the other views that read {@code name} unreadable, and returns them, each after its
+   * inputs.
    */
-  public void finishView(String name, boolean isReplacement) {
-    inputsByView.forEach(
-        (view, inputs) -> {
-          if (isReplacement && inputs.contains(name)) {
-            replacedInputsByView.put(view, name);
-          }
-        });
-    inputsByView.put(name, new TreeSet<>(readNames));
+  List<String> invalidateDependentViews(String name) {
+    List<String> views =
+        inputsByView.entrySet().stream()
+            .filter(view -> view.getValue().contains(name) && !view.getKey().equalsIgnoreCase(name))
+            .sorted(Comparator.comparingInt(view -> view.getValue().size()))
+            .map(Map.Entry::getKey)
+            .toList();
+    views.forEach(view -> replacedInputsByView.put(view, name));
+    return views;
+  }
+
+  /** Gives the new definition of {@code name} to the views that read it, unless it reads them. */
+  void recompileDependentViews(String name) {
+    Set<String> inputs = inputsByView.getOrDefault(name, Set.of());
+    for (String view : invalidateDependentViews(name)) {
+      try {
+        if (!inputs.contains(view)) {
+          compileView(view, Objects.requireNonNull(compilersByView.get(view)));
+        }
+      } catch (SqlException _) {
+        // The view stays unreadable, which is an error only if a later statement reads it.
+      }
+    }
   }
 
   void removeView(String name) {
     inputsByView.remove(name);
+    compilersByView.remove(name);
     replacedInputsByView.remove(name);
   }
 
