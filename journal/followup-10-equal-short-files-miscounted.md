@@ -6,7 +6,8 @@
 
 **Cause.** The fix of readers-8 took any preserved modification time as evidence of a copy. That of readers-7 took any two partitions as one producer's series.
 
-**Fix.** A shared time is no evidence between numbered files, or with `source.on-repeated-text` = `read`. An equal file name in a partition that differs in more than numbers always waits. By default, equal files with other names are still lost if
-they are deleted within 60 s (K5).
+**Fix.** A modification time or a file name is evidence of a copy only if no third file with the text has it. Files that still wait count as third files. A short
+file that has only the time of a long deleted one stops the job, and one that is deleted while it waits is lost input. K5 has the whole rule.
 
-**Test.** `DirectoryReaderTest.readsEqualFilesWithOnePreservedTime` and `continuesRecurringTextMovedBetweenPartitions`; both fail without the fix.
+**Test.** `DirectoryReaderTest.readsEqualFilesWithOnePreservedTime`, `readsEqualFilesOfArchiveThatAreDeletedSoon`,
+`stopsAtShortFileThatHasOnlyTheTimeOfDeletedOne` and `continuesRecurringTextMovedBetweenPartitions`.

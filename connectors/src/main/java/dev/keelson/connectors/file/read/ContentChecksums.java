@@ -56,8 +56,19 @@ final class ContentChecksums {
     return crc;
   }
 
+  /** Compares a file with a position whose head it has, or may be a short part of. */
   static Comparison compareContent(
-      MonitoredPath directory, ObjectMetadata file, FilePosition position) {
+      MonitoredPath directory, ListedFile listed, FilePosition position) {
+    FileHead head = listed.head();
+    if (head.getLength() < Math.min(position.getOffset(), FileHead.MAX_LENGTH)) {
+      return Comparison.SHORTER;
+    }
+    if (position.getOffset() < FileHead.MAX_LENGTH
+        && position.getOffset() <= position.getHeadLength()
+        && head.matchesPosition(position)) {
+      return head.getLength() == position.getOffset() ? Comparison.EQUAL : Comparison.EXTENDED;
+    }
+    ObjectMetadata file = listed.metadata();
     TextFiles files = directory.files();
     if (files.isSplittable(file) && file.length() < position.getOffset()) {
       return Comparison.SHORTER;

@@ -23,10 +23,14 @@ final class FileHead {
 
   private final byte[] storedBytes;
   private final byte[] text;
+  private final int firstLineChecksum;
+  private final List<Integer> prefixChecksums;
 
   private FileHead(byte[] storedBytes, byte[] text) {
     this.storedBytes = storedBytes;
     this.text = text;
+    firstLineChecksum = computeFirstLineChecksum(text);
+    prefixChecksums = computePrefixChecksums(text);
   }
 
   static FileHead readHead(MonitoredPath directory, ObjectMetadata file) {
@@ -59,7 +63,7 @@ final class FileHead {
 
   /** Returns whether appending to the file cannot change {@link #getFirstLineChecksum}. */
   boolean hasFirstLine() {
-    if (text.length == MAX_LENGTH || findFirstLineEnd() < text.length) {
+    if (text.length == MAX_LENGTH || findFirstLineEnd(text) < text.length) {
       return true;
     }
     int start = Bytes.indexOf(text, (byte) '{');
@@ -71,7 +75,7 @@ final class FileHead {
   /** Returns whether the file's text before {@code endOffset} is one short line. */
   boolean hasSingleLineBefore(long endOffset) {
     int end = (int) Math.min(endOffset, text.length);
-    int lineEnd = Math.min(findFirstLineEnd(), end);
+    int lineEnd = Math.min(findFirstLineEnd(text), end);
     return end < MAX_LENGTH
         && hasFirstLine()
         && new String(text, lineEnd, end - lineEnd, UTF_8).isBlank();
@@ -82,8 +86,16 @@ final class FileHead {
     return text.length;
   }
 
+  int getChecksum() {
+    return BatchCodec.computeChecksum(text, 0, text.length);
+  }
+
   int getFirstLineChecksum() {
-    int end = findFirstLineEnd();
+    return firstLineChecksum;
+  }
+
+  private static int computeFirstLineChecksum(byte[] text) {
+    int end = findFirstLineEnd(text);
     while (end > 0 && Character.isWhitespace(text[end - 1])) {
       end--;
     }
@@ -100,7 +112,7 @@ final class FileHead {
   FilePosition.Builder applyToPosition(FilePosition position) {
     return position.toBuilder()
         .setHeadLength(text.length)
-        .setHeadChecksum(BatchCodec.computeChecksum(text, 0, text.length))
+        .setHeadChecksum(getChecksum())
         .setFirstLineChecksum(getFirstLineChecksum())
         .clearPrefixChecksums()
         .addAllPrefixChecksums(listPrefixChecksums());
@@ -132,6 +144,10 @@ final class FileHead {
 
   /** Returns the checksums of the first 2, 4, 8 and so on complete lines. */
   List<Integer> listPrefixChecksums() {
+    return prefixChecksums;
+  }
+
+  private static List<Integer> computePrefixChecksums(byte[] text) {
     List<Integer> checksums = new ArrayList<>();
     for (int index = 0, lineCount = 0; index < text.length; index++) {
       if (text[index] == '\n' && ++lineCount == 2 << checksums.size()) {
@@ -148,7 +164,7 @@ final class FileHead {
   }
 
   /** Returns the end of the first line that is not blank. */
-  private int findFirstLineEnd() {
+  private static int findFirstLineEnd(byte[] text) {
     int end = 0;
     while (end < text.length && Character.isWhitespace(text[end])) {
       end++;

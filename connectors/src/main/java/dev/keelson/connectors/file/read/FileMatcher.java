@@ -1,5 +1,6 @@
 package dev.keelson.connectors.file.read;
 
+import com.google.common.base.Suppliers;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
@@ -18,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Decides which listed files continue a known position and which are new. Files are identified by
@@ -33,6 +36,9 @@ final class FileMatcher {
 
   /** A file with unread text. It has no key if it matches no position. */
   record UnreadFile(String name, ObjectMetadata metadata, Optional<String> key) {}
+
+  /** A file without a position that starts like one which is not in the listing. */
+  private record PossibleMove(ListedFile file, int evidenceRank) {}
 
   private final MonitoredPath directory;
   private final FilePositions positions;
@@ -88,32 +94,46 @@ final class FileMatcher {
     List<UnreadFile> unreadFiles = new ArrayList<>();
     Map<String, ObjectMetadata> unmatchedFiles = new TreeMap<>(files);
     Set<String> absentKeys = new HashSet<>();
+    Supplier<Set<String>> knownIdentities = Suppliers.memoize(() -> listKnownIdentities(files));
     for (String key : positions.listKeys()) {
       FilePosition position = positions.getPosition(key);
       ObjectMetadata file = unmatchedFiles.get(position.getName());
       if (file != null
           && !position.hasMissingSinceMillis()
+          && !isRotated(position, file, knownIdentities)
           && matchByName(key, file, unreadFiles)) {
         unmatchedFiles.remove(position.getName());
       } else if (positions.containsKey(key)) {
         absentKeys.add(key);
       }
     }
-    copies.retainNames(unmatchedFiles.keySet());
-    verifier.removeKeys(absentKeys);
-    boolean hasUnidentifiedFile = false;
-    for (Map.Entry<String, ObjectMetadata> entry : unmatchedFiles.entrySet()) {
-      String name = entry.getKey();
-      ObjectMetadata file = entry.getValue();
-      if (file.length() > 0 && !positions.isKnownAsForeign(name, file)) {
-        hasUnidentifiedFile |=
-            !tryAccess(file, () -> matchByContent(name, file, absentKeys, unreadFiles));
-      }
+    for (ListedFile file : copies.startListing(unmatchedFiles.keySet())) {
+      // A file that is deleted while it waits is lost input, like any other that is partly read.
+      String key = FilePositions.createKey();
+      positions.putPosition(
+          key,
+          file.head()
+              .applyToPosition(FilePosition.getDefaultInstance())
+              .setName(file.name())
+              .build());
+      absentKeys.add(key);
     }
+    verifier.removeKeys(absentKeys);
+    boolean hasUnidentifiedFile = !matchByContent(unmatchedFiles, absentKeys, unreadFiles);
     replacedKeys.retainAll(absentKeys);
+    // A rotation deletes its oldest file by renaming the next one over it.
+    Set<String> continuedNames = new HashSet<>();
+    if (!absentKeys.isEmpty()) {
+      positions.listKeys().stream()
+          .filter(key -> !absentKeys.contains(key))
+          .forEach(key -> continuedNames.add(positions.getPosition(key).getName()));
+    }
     for (String key : absentKeys) {
       FilePosition position = positions.getPosition(key);
-      if (position.hasMissingSinceMillis() || !files.containsKey(position.getName())) {
+      if (position.hasMissingSinceMillis()
+          || !files.containsKey(position.getName())
+          || (continuedNames.contains(position.getName())
+              && FileNames.hasRotationCounter(position.getName()))) {
         handleMissingFile(key, position, hasUnidentifiedFile);
       } else if (replacedKeys.add(key) || hasUnidentifiedFile) {
         // After a rotation, this listing may lack the old file's new name, or that file may be
@@ -124,11 +144,38 @@ final class FileMatcher {
         handleLostFile(key, "replaced or truncated");
       }
     }
+    copies.confirmInput(listingTimeMillis);
     positions.expireMissingFiles(files.keySet(), clock.millis());
     unreadFiles.sort(
         Comparator.comparing((UnreadFile file) -> file.key().isEmpty())
             .thenComparing(UnreadFile::name));
     return unreadFiles;
+  }
+
+  /** Returns the identities that both a position and one of {@code files} have. */
+  private Set<String> listKnownIdentities(Map<String, ObjectMetadata> files) {
+    Set<String> identities = new HashSet<>();
+    positions.listKeys().forEach(key -> identities.add(positions.getPosition(key).getIdentity()));
+    identities.retainAll(
+        files.values().stream().map(FilePositions::readIdentity).collect(Collectors.toSet()));
+    identities.remove("");
+    return identities;
+  }
+
+  /**
+   * Returns whether renames have given the name of {@code position} to another file. That file can
+   * have the same text, such as only a header record.
+   */
+  private static boolean isRotated(
+      FilePosition position, ObjectMetadata file, Supplier<Set<String>> knownIdentities) {
+    if (position.getIdentity().isEmpty()
+        || position.getCompletedVersion().equals(FilePositions.getVersion(file))) {
+      return false;
+    }
+    String identity = FilePositions.readIdentity(file);
+    return !identity.equals(position.getIdentity())
+        && (knownIdentities.get().contains(identity)
+            || knownIdentities.get().contains(position.getIdentity()));
   }
 
   /** Returns false if {@code file} is known to be another file than the one that had its name. */
@@ -157,22 +204,91 @@ final class FileMatcher {
     return !isReplaced.get();
   }
 
-  private void matchByContent(
-      String name, ObjectMetadata file, Set<String> absentKeys, List<UnreadFile> unreadFiles) {
-    FileHead head = FileHead.readHead(directory, file);
-    if (head.isBlank()) {
-      positions.ignoreFile(name, file);
-      return;
-    }
-    for (String key : positions.findKeys(head)) {
-      if (absentKeys.contains(key) && copies.isMovedFile(name, file, head, key)) {
-        absentKeys.remove(key);
-        attachFile(key, name, file, head, unreadFiles);
-        return;
+  /** Returns false if a later scan has to identify one of {@code files}. */
+  private boolean matchByContent(
+      Map<String, ObjectMetadata> files, Set<String> absentKeys, List<UnreadFile> unreadFiles) {
+    boolean isComplete = true;
+    List<PossibleMove> moves = new ArrayList<>();
+    for (Map.Entry<String, ObjectMetadata> entry : files.entrySet()) {
+      String name = entry.getKey();
+      ObjectMetadata file = entry.getValue();
+      if (file.length() > 0 && !positions.isKnownAsForeign(name, file)) {
+        isComplete &=
+            tryAccess(
+                file,
+                () -> {
+                  ListedFile listed =
+                      new ListedFile(name, file, FileHead.readHead(directory, file));
+                  findPossibleMove(listed, absentKeys)
+                      .ifPresentOrElse(moves::add, () -> addNewFile(listed, unreadFiles));
+                });
       }
     }
-    if (claimNewFile(name, file, head)) {
-      unreadFiles.add(new UnreadFile(name, file, Optional.empty()));
+    // A file that only has the text must not take the position from one that has the inode or name.
+    moves.sort(Comparator.comparingInt(move -> -move.evidenceRank));
+    List<ListedFile> remainingFiles = new ArrayList<>();
+    for (PossibleMove move : moves) {
+      ListedFile file = move.file;
+      isComplete &=
+          tryAccess(
+              file.metadata(),
+              () -> {
+                String key = copies.findMovedKey(file, absentKeys).orElse(null);
+                if (key == null) {
+                  remainingFiles.add(file);
+                } else {
+                  absentKeys.remove(key);
+                  attachFile(key, file.name(), file.metadata(), file.head(), unreadFiles);
+                }
+              });
+    }
+    for (ListedFile file : remainingFiles) {
+      isComplete &=
+          tryAccess(file.metadata(), () -> copies.findUndecidedDeletion(file, absentKeys));
+      copies.checkUndecidedCopies();
+      addNewFile(file, unreadFiles);
+    }
+    return isComplete;
+  }
+
+  private Optional<PossibleMove> findPossibleMove(ListedFile file, Set<String> absentKeys) {
+    if (file.head().isBlank()) {
+      return Optional.empty();
+    }
+    copies.addUnmatchedFile(file);
+    if (absentKeys.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> keys = new ArrayList<>(positions.findKeys(file.head()));
+    keys.retainAll(absentKeys);
+    // A waiting file that was only renamed is classified again under its new name.
+    keys.stream()
+        .filter(key -> isSameWaitingFile(file, positions.getPosition(key)))
+        .findFirst()
+        .ifPresent(
+            key -> {
+              keys.remove(key);
+              absentKeys.remove(key);
+              positions.removePosition(key);
+            });
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new PossibleMove(file, copies.getEvidenceRank(file, keys)));
+  }
+
+  private boolean isSameWaitingFile(ListedFile file, FilePosition position) {
+    return position.getOffset() == 0
+        && !copies.isWaiting(file.name())
+        && (FilePositions.mayBeMoving(position) || position.getName().equals(file.name()));
+  }
+
+  private void addNewFile(ListedFile file, List<UnreadFile> unreadFiles) {
+    if (file.head().isBlank()) {
+      positions.ignoreFile(file.name(), file.metadata());
+    } else if (claimNewFile(file.name(), file.metadata(), file.head())) {
+      unreadFiles.add(new UnreadFile(file.name(), file.metadata(), Optional.empty()));
+    } else {
+      copies.removeCopy(file);
     }
   }
 
@@ -191,6 +307,10 @@ final class FileMatcher {
             .setIsPartlyVerified(verifier.isPartlyVerified(key))
             .clearMissingSinceMillis()
             .clearRemainingMoveListingCount();
+    String identity = FilePositions.readIdentity(file);
+    if (!identity.isEmpty()) {
+      builder.setIdentity(identity);
+    }
     if (directory.files().isSplittable(file) && file.length() > position.getOffset()) {
       // If the file is deleted before its new lines are read, they are lost input.
       builder.clearCompletedVersion();
@@ -219,7 +339,9 @@ final class FileMatcher {
     }
     position =
         position.or(
-            () -> copies.findStartPosition(unread.name, unread.metadata, head, listingTimeMillis));
+            () ->
+                copies.findStartPosition(
+                    new ListedFile(unread.name, unread.metadata, head), listingTimeMillis));
     if (position.isEmpty()) {
       deferralCause = Optional.of(copies.getDeferralCause(unread.name));
     }

@@ -1,12 +1,18 @@
 package dev.keelson.connectors.file.read;
 
 import dev.keelson.storage.ObjectUris;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What the relative paths of two monitored files show about their relation. */
 final class FileNames {
-  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[a-zA-Z]+)+$");
+  private static final Pattern EXTENSIONS = Pattern.compile("(\\.([a-zA-Z]+|bz2|lz4|bzip2))+$");
+
+  /** The counter of a rotated file, such as that of {@code scans.json.2.gz}. */
+  private static final Pattern ROTATION_COUNTER = Pattern.compile("(?<=[a-zA-Z])\\.\\d+$");
 
   /** A UUID, a hexadecimal id or a decimal number. */
   private static final Pattern NUMBER =
@@ -42,11 +48,37 @@ final class FileNames {
   }
 
   /**
-   * Returns whether two paths have one file name, in directories that differ in more than numbers.
+   * Returns whether {@code name} is that of a producer's later file: it has other numbers than
+   * {@code originalName}, or it is the name from which the original has been rotated.
    */
-  static boolean isInOtherNamedDirectory(String name, String otherName) {
-    return hasSameFileName(name, otherName)
-        && !NUMBER.matcher(name).replaceAll("0").equals(NUMBER.matcher(otherName).replaceAll("0"));
+  static boolean isSuccessor(String name, String originalName) {
+    boolean comparesPaths = hasSameFileName(name, originalName);
+    String text = comparesPaths ? name : ObjectUris.getFileName(name);
+    String originalText = comparesPaths ? originalName : ObjectUris.getFileName(originalName);
+    List<String> numbers = listNumbers(text);
+    return Collections.indexOfSubList(numbers, listNumbers(originalText)) < 0
+        && (!numbers.isEmpty()
+            || originalText.startsWith(EXTENSIONS.matcher(text).replaceFirst("")));
+  }
+
+  /** Returns whether a file name has the original's numbers, as {@code done-2.json} does. */
+  static boolean keepsNumbers(String name, String originalName) {
+    List<String> numbers = listNumbers(ObjectUris.getFileName(originalName));
+    return hasSameFileName(name, originalName)
+        || (!numbers.isEmpty()
+            && Collections.indexOfSubList(listNumbers(ObjectUris.getFileName(name)), numbers) >= 0);
+  }
+
+  static boolean hasRotationCounter(String name) {
+    return ROTATION_COUNTER.matcher(EXTENSIONS.matcher(name).replaceFirst("")).find();
+  }
+
+  private static List<String> listNumbers(String name) {
+    return NUMBER
+        .matcher(EXTENSIONS.matcher(name).replaceFirst(""))
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   /**
@@ -56,6 +88,14 @@ final class FileNames {
   static boolean isDerivedFrom(String name, String originalName) {
     String fileName = ObjectUris.getFileName(name);
     String originalFileName = ObjectUris.getFileName(originalName);
+    // Delayed compression changes the counter and the extensions between two scans.
+    boolean isCompressed = EXTENSIONS.matcher(fileName).find();
+    String stem = EXTENSIONS.matcher(fileName).replaceFirst("");
+    if (isCompressed
+        && ROTATION_COUNTER.matcher(originalFileName).find()
+        && isSameSeries(stem, originalFileName)) {
+      return true;
+    }
     return hasSameStem(fileName, originalFileName)
         && !hasDifferentLabel(fileName, originalFileName)
         && !isSameSeries(name, originalName);

@@ -2,9 +2,7 @@ package dev.keelson.connectors.file.read;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.encoding.Messages;
@@ -42,13 +40,6 @@ final class FilePositions {
    * own key, that record could overwrite the progress of an owner that has just found the file.
    */
   private static final String MISSING_KEY_PREFIX = "/missing/";
-
-  /** Identifies the text before a position that is within its file's head. */
-  record TextFingerprint(long length, int checksum) {
-    TextFingerprint(FilePosition position) {
-      this(position.getOffset(), position.getHeadChecksum());
-    }
-  }
 
   private final int readerIndex;
   private final int readerCount;
@@ -112,6 +103,11 @@ final class FilePositions {
     return attributes.isEmpty() ? "" : attributes.get("ino") + ":" + attributes.get("creationTime");
   }
 
+  /** Returns whether the file of {@code position} was in one of the latest listings. */
+  static boolean mayBeMoving(FilePosition position) {
+    return !position.hasMissingSinceMillis() || position.getRemainingMoveListingCount() > 0;
+  }
+
   /** Returns a key that no other file has, also in another reader. */
   static String createKey() {
     return "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -146,11 +142,8 @@ final class FilePositions {
         .toList();
   }
 
-  /** Counts the positions with the first line of {@code head} by the text that they have read. */
-  Multiset<TextFingerprint> countTexts(FileHead head) {
-    return keysByFirstLine.get(head.getFirstLineChecksum()).stream()
-        .map(key -> new TextFingerprint(getPosition(key)))
-        .collect(ImmutableMultiset.toImmutableMultiset());
+  Stream<FilePosition> listPositions(int firstLineChecksum) {
+    return keysByFirstLine.get(firstLineChecksum).stream().map(this::getPosition);
   }
 
   /** Skips this version of the file in later listings. */

@@ -546,6 +546,189 @@ final class DirectoryReaderTest {
     assertThat(ids).containsExactly(1L, 2L, 1L, 2L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"SKIP,2", "READ,3"})
+  void stopsAtCopyAndDeletionOfRecurringText(RepeatedTextPolicy policy, int expectedCount)
+      throws IOException {
+    writeAtomically("1.json", "{\"id\":1}\n");
+    writeAtomically("2.json", "{\"id\":1}\n");
+    startReaders(1);
+    advanceClock();
+    writeAtomically("done-2.json", "{\"id\":1}\n");
+    waitForScans();
+    Files.delete(directory.resolve("2.json"));
+
+    assertEveryRestartFails("done-2.json repeats text that was read from 2.json");
+    assertThat(ids).hasSize(2);
+    repeatedTextPolicy = policy;
+    startReaders(1);
+    advanceClock();
+    assertThat(ids).hasSize(expectedCount);
+  }
+
+  @Test
+  void stopsIfOriginalIsDeletedSoonAfterItsRepetitionWasRead() throws IOException {
+    writeAtomically("1.json", "{\"id\":1}\n");
+    startReaders(1);
+    writeAtomically("2.json", "{\"id\":1}\n");
+    waitForScans();
+    nowMillis.addAndGet(5000);
+    waitForScans();
+    Files.delete(directory.resolve("1.json"));
+
+    assertEveryRestartFails("2.json was read as new input, but it repeats the text of 1.json");
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
+    startReaders(1);
+    assertThat(ids).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void reportsFileThatIsDeletedWhileItWaits() throws IOException {
+    writeAtomically("north.json", "{\"id\":1}\n");
+    startReaders(1);
+    writeAtomically("south.json", "{\"id\":1}\n");
+    waitForScans();
+    Files.delete(directory.resolve("south.json"));
+
+    assertEveryRestartFails("south.json was deleted after 0 bytes");
+  }
+
+  @Test
+  void continuesCopyThatIsRenamedWhileItWaits() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 3);
+    startReaders(1);
+    writeAtomically("partial.json", Files.readString(file));
+    waitForScans();
+    Files.move(directory.resolve("partial.json"), directory.resolve("b.json"));
+    waitForScans();
+    Files.delete(file);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void readsEqualFilesOfArchiveThatAreDeletedSoon() throws IOException {
+    List<String> names = List.of("north.json", "south.json", "west.json");
+    startReaders(1);
+    for (String name : names) {
+      extractFile(name);
+      waitForScans();
+    }
+    for (String name : names) {
+      Files.delete(directory.resolve(name));
+      waitForScans();
+    }
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void stopsAtShortFileThatHasOnlyTheTimeOfDeletedOne() throws IOException {
+    extractFile("1.json");
+    startReaders(1);
+    Files.move(directory.resolve("1.json"), outsideDirectory.resolve("processed"));
+    advanceClock();
+    extractFile("2.json");
+
+    assertEveryRestartFails("2.json repeats text that was read from 1.json");
+  }
+
+  @Test
+  void readsEqualNumberedFilesThatReplaceOneWhileStopped() throws IOException {
+    writeAtomically("1.json", "{\"id\":1}\n");
+    startReaders(1);
+    stopReaders();
+    writeAtomically("2.json", "{\"id\":1}\n");
+    writeAtomically("3.json", "{\"id\":1}\n");
+    Files.delete(directory.resolve("1.json"));
+    startReaders(1);
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void stopsAtOtherFileWithPathAndFirstLineOfDeletedOne() throws IOException {
+    writeAtomically("a.json", "{\"id\":1}\n");
+    startReaders(1);
+    Files.move(directory.resolve("a.json"), outsideDirectory.resolve("processed"));
+    advanceClock();
+    writeAtomically("a.json", "{\"id\":1}\n{\"id\":2}\n");
+
+    assertEveryRestartFails("a.json repeats text");
+  }
+
+  @Test
+  void continuesEqualLogsThroughRotationWithDelayedCompression() throws IOException {
+    for (int dayCount = 1; dayCount <= 6; dayCount++) {
+      if (dayCount > 3) {
+        Files.move(
+            directory.resolve("a.json.2.gz"),
+            directory.resolve("a.json.3.gz"),
+            StandardCopyOption.ATOMIC_MOVE);
+      }
+      Path rotatedFile = directory.resolve("a.json.1");
+      if (dayCount > 2) {
+        Files.write(directory.resolve("a.json.2.gz"), compressFile(rotatedFile));
+        Files.delete(rotatedFile);
+      }
+      if (dayCount > 1) {
+        Files.move(directory.resolve("a.json"), rotatedFile);
+      }
+      writeAtomically("a.json", "{\"id\":1}\n");
+      startReaders(1);
+      advanceClock();
+      stopReaders();
+      assertThat(ids).hasSize(dayCount);
+    }
+  }
+
+  /** A producer repeats a few short texts, while other programs archive and delete its files. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void readsEachNumberedFileOnceUnderRandomArchiving(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<Path> files = new ArrayList<>();
+    List<Long> expectedIds = new ArrayList<>();
+    Path archive = Files.createDirectories(directory.resolve("archive"));
+    startReaders(2);
+    for (int step = 0; step < 80; step++) {
+      boolean isStopped = random.nextInt(4) == 0;
+      if (isStopped) {
+        stopReaders();
+      }
+      if (files.isEmpty() || random.nextBoolean()) {
+        StringBuilder text = new StringBuilder();
+        for (int lineCount = 1 + random.nextInt(3); lineCount > 0; lineCount--) {
+          expectedIds.add(random.nextLong(2));
+          text.append("{\"id\":").append(expectedIds.getLast()).append("}\n");
+        }
+        writeAtomically(step + ".json", text.toString());
+        files.add(directory.resolve(step + ".json"));
+      } else {
+        Path file = files.remove(random.nextInt(files.size()));
+        Path target = archive.resolve(file.getFileName());
+        switch (file.startsWith(archive) ? 0 : random.nextInt(4)) {
+          case 1 -> files.add(Files.move(file, target));
+          case 2 -> files.add(Files.copy(file, target));
+          case 3 -> files.add(Files.write(Path.of(target + ".gz"), compressFile(file)));
+          default -> {}
+        }
+        waitForScans();
+        nowMillis.addAndGet(random.nextInt(30_000));
+        waitForScans();
+        Files.deleteIfExists(file);
+      }
+      if (isStopped) {
+        startReaders(1 + random.nextInt(3));
+      }
+      advanceClock();
+      assertThat(ids).as("step %d", step).containsExactlyInAnyOrderElementsOf(expectedIds);
+    }
+  }
+
   @Test
   void readsThreeEqualShortFilesAtOnce() {
     List.of("a.json", "b.json", "c.json").forEach(name -> writeAtomically(name, "{\"id\":1}\n"));
@@ -737,6 +920,23 @@ final class DirectoryReaderTest {
 
   private void writeAtomically(String name, String text) {
     store.writeObject(ObjectUris.toUri(directory.resolve(name)), text.getBytes(UTF_8));
+  }
+
+  /** Adds a file with a constant text and modification time, as an archive can have them. */
+  private void extractFile(String name) throws IOException {
+    Path file = Files.writeString(outsideDirectory.resolve(name), "{\"id\":1}\n");
+    Files.move(Files.setLastModifiedTime(file, FileTime.fromMillis(5000)), directory.resolve(name));
+  }
+
+  /** Leaves the readers stopped. */
+  private void assertEveryRestartFails(String expectedMessage) {
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      if (restartCount > 0) {
+        openReaders(1);
+      }
+      assertThatThrownBy(this::advanceClock).hasMessageContaining(expectedMessage);
+      stopReaders();
+    }
   }
 
   /** Lets the timeouts of the current files expire. */

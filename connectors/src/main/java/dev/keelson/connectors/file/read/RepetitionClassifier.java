@@ -1,0 +1,190 @@
+package dev.keelson.connectors.file.read;
+
+import static dev.keelson.connectors.file.read.Repetition.MOVE_TIMEOUT;
+import static dev.keelson.connectors.file.read.Repetition.RENAME_TIMEOUT;
+
+import com.google.common.base.Suppliers;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
+import dev.keelson.connectors.file.read.ContentChecksums.Comparison;
+import dev.keelson.connectors.file.read.Repetition.Outcome;
+import dev.keelson.connectors.file.read.TextOccurrences.Occurrence;
+import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.LocalFiles;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Evaluates the evidence on whether one file without a position is a moved file or new input.
+ *
+ * <p>The file has moved if it has the identity of a missing original, or if an original disappears
+ * beside it and the text, name or modification time is unique to those two files. It is new input
+ * if the text is short, the file has a name of its own, and the original either stays or has long
+ * been deleted. A deletion is no evidence among numbered files with a recurring text, because that
+ * is what a retention job does. Every other case is undecided.
+ */
+final class RepetitionClassifier {
+  enum OriginalState {
+    PRESENT,
+    /** The original has disappeared while the file appeared or waited. */
+    JUST_DELETED,
+    DELETED
+  }
+
+  private final MonitoredPath directory;
+  private final TextOccurrences occurrences;
+  private final String name;
+  private final ObjectMetadata file;
+  private final FileHead head;
+  private final Supplier<String> identity;
+
+  RepetitionClassifier(MonitoredPath directory, TextOccurrences occurrences, ListedFile listed) {
+    this.directory = directory;
+    this.occurrences = occurrences;
+    name = listed.name();
+    file = listed.metadata();
+    head = listed.head();
+    identity = Suppliers.memoize(() -> FilePositions.readIdentity(listed.metadata()));
+  }
+
+  /**
+   * Classifies the file against one original.
+   *
+   * @param hasOwnLines whether the file has had lines that the original lacks since it appeared
+   */
+  Repetition classifyRepetition(
+      String key,
+      FilePosition original,
+      OriginalState state,
+      Comparison comparison,
+      Supplier<Boolean> hasOwnLines) {
+    RepeatedTextPolicy policy = directory.repeatedTextPolicy();
+    boolean replacesOriginal = state != OriginalState.PRESENT && comparison != Comparison.SHORTER;
+    boolean isRecurring = listThirdFiles(original).findAny().isPresent();
+    if (replacesOriginal && hasReturned(original, comparison, isRecurring)) {
+      return new Repetition(key, original, comparison, Outcome.MOVED, Duration.ZERO);
+    }
+    boolean isDerived = getEvidenceRank(original) > 0;
+    boolean isPaired = isDerived || hasUniqueFileName(original);
+    if (isRecurring && !isPaired) {
+      if (policy != RepeatedTextPolicy.SKIP && FileNames.isSuccessor(name, original.getName())) {
+        return new Repetition(key, original, comparison, Outcome.NEW_INPUT, Duration.ZERO);
+      }
+      isPaired = policy != RepeatedTextPolicy.READ && hasUniqueCopiedTime(original);
+    }
+    if (replacesOriginal && state == OriginalState.JUST_DELETED) {
+      Outcome outcome = isPaired || !isRecurring ? Outcome.MOVED : Outcome.UNDECIDED;
+      return new Repetition(key, original, comparison, outcome, Duration.ZERO);
+    }
+
+    boolean isSameSeries = FileNames.isSameSeries(name, original.getName());
+    long repeatedLength = Math.min(head.getLength(), original.getOffset());
+    boolean mayBeInput =
+        policy != RepeatedTextPolicy.SKIP
+            && !isDerived
+            && repeatedLength < FileHead.MAX_LENGTH
+            && (comparison == Comparison.EQUAL
+                || isSameSeries
+                || FileNames.isSuccessor(name, original.getName())
+                || isRecurring
+                || head.hasSingleLineBefore(repeatedLength));
+    if (replacesOriginal) {
+      // A restore sets the modification time only after it has written the text.
+      return policy == RepeatedTextPolicy.READ || (mayBeInput && !hasSameTime(original))
+          ? new Repetition(key, original, comparison, Outcome.NEW_INPUT, Duration.ZERO)
+          : new Repetition(key, original, comparison, Outcome.UNDECIDED, RENAME_TIMEOUT);
+    }
+
+    boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
+    Outcome outcome = mayBeInput ? Outcome.NEW_INPUT : Outcome.UNDECIDED;
+    Duration timeout = MOVE_TIMEOUT;
+    if (!isPaired && policy != RepeatedTextPolicy.SKIP) {
+      if ((isShort || policy == RepeatedTextPolicy.READ) && hasOwnLines.get()) {
+        timeout = isRecurring || policy == RepeatedTextPolicy.READ ? Duration.ZERO : RENAME_TIMEOUT;
+      } else if (isShort && (isRecurring || isSameSeries || policy == RepeatedTextPolicy.READ)) {
+        boolean mayBeRenamed = !isRecurring || FileNames.keepsNumbers(name, original.getName());
+        timeout = mayBeRenamed ? RENAME_TIMEOUT : Duration.ZERO;
+        outcome = Outcome.UNCONFIRMED_INPUT;
+      }
+    }
+    return new Repetition(key, original, comparison, outcome, timeout);
+  }
+
+  /** Returns 2 for the original's inode, 1 for a name that is derived from its name, or else 0. */
+  int getEvidenceRank(FilePosition original) {
+    if (hasSameIdentity(original)) {
+      return 2;
+    }
+    return FileNames.isDerivedFrom(name, original.getName()) ? 1 : 0;
+  }
+
+  private boolean hasSameIdentity(FilePosition original) {
+    return !original.getIdentity().isEmpty() && original.getIdentity().equals(identity.get());
+  }
+
+  /** Returns whether the file is the missing {@code original}, whenever that has disappeared. */
+  private boolean hasReturned(FilePosition original, Comparison comparison, boolean isRecurring) {
+    if (hasSameIdentity(original) || original.getCompletedVersion().isEmpty()) {
+      return true;
+    }
+    // S3 objects and the positions of earlier releases have no identity that could differ.
+    boolean isDistinctive =
+        original.getOffset() >= FileHead.MAX_LENGTH
+            || (original.getIdentity().isEmpty() && (!isRecurring || hasSameTime(original)));
+    if (hasSameTime(original)) {
+      return isDistinctive || FileNames.isDerivedFrom(name, original.getName());
+    }
+    return isDistinctive
+        && FileNames.hasSameStem(name, original.getName())
+        && (comparison == Comparison.EXTENDED || !name.equals(original.getName()));
+  }
+
+  private boolean hasUniqueFileName(FilePosition original) {
+    return FileNames.hasSameFileName(name, original.getName())
+        && listThirdFiles(original)
+            .noneMatch(other -> FileNames.hasSameFileName(name, other.name()));
+  }
+
+  /**
+   * Returns whether the file has the modification time of only this original. Two writes within one
+   * clock tick share that time too, but it does not precede their creation.
+   */
+  private boolean hasUniqueCopiedTime(FilePosition original) {
+    if (!hasSameTime(original)
+        || listThirdFiles(original).anyMatch(other -> hasSameTime(other.version()))) {
+      return false;
+    }
+    Map<String, Object> times =
+        LocalFiles.readUnixAttributes(file.uri(), "creationTime,lastModifiedTime");
+    return times.get("creationTime") instanceof FileTime creationTime
+        && times.get("lastModifiedTime") instanceof FileTime modificationTime
+        && modificationTime.compareTo(creationTime) < 0;
+  }
+
+  private boolean hasSameTime(FilePosition original) {
+    return hasSameTime(original.getCompletedVersion());
+  }
+
+  /**
+   * A move keeps the length and modification time of a local file, and an archive keeps the time in
+   * whole seconds. The version of an S3 object only reflects its text.
+   */
+  private boolean hasSameTime(String otherVersion) {
+    String version = FilePositions.getVersion(file);
+    String zeroNanos = "000000000";
+    int comparedLength = version.length() - (version.endsWith(zeroNanos) ? zeroNanos.length() : 0);
+    return ObjectUris.isFileUri(file.uri())
+        && version.length() == otherVersion.length()
+        && version.regionMatches(0, otherVersion, 0, comparedLength);
+  }
+
+  /** A move makes only one copy, so a third file shows that a producer repeats the text. */
+  private Stream<Occurrence> listThirdFiles(FilePosition original) {
+    return occurrences.listThirdFiles(name, head, original);
+  }
+}

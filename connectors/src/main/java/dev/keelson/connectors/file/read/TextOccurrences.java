@@ -1,0 +1,63 @@
+package dev.keelson.connectors.file.read;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import dev.keelson.protocol.connector.FilePosition;
+import java.util.stream.Stream;
+
+/** Finds the read and unread files that have one short text. Only the scanner's thread calls it. */
+final class TextOccurrences {
+  record Occurrence(String name, String version) {}
+
+  private final FilePositions positions;
+
+  /** The short files of the current listing that have no position, by checksum and name. */
+  private final Table<Integer, String, Occurrence> unreadFiles = HashBasedTable.create();
+
+  TextOccurrences(FilePositions positions) {
+    this.positions = positions;
+  }
+
+  void clearUnreadFiles() {
+    unreadFiles.clear();
+  }
+
+  void addUnreadFile(ListedFile file) {
+    if (file.head().getLength() < FileHead.MAX_LENGTH) {
+      unreadFiles.put(
+          file.head().getChecksum(),
+          file.name(),
+          new Occurrence(file.name(), FilePositions.getVersion(file.metadata())));
+    }
+  }
+
+  void removeUnreadFile(ListedFile file) {
+    unreadFiles.remove(file.head().getChecksum(), file.name());
+  }
+
+  /**
+   * Lists the files other than {@code name} and {@code original} that have the original's short
+   * text, or that start with it if it is one line, such as a header record.
+   */
+  Stream<Occurrence> listThirdFiles(String name, FileHead head, FilePosition original) {
+    if (original.getOffset() >= FileHead.MAX_LENGTH) {
+      return Stream.empty();
+    }
+    boolean isSingleLine =
+        original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset());
+    Stream<Occurrence> readFiles =
+        positions
+            .listPositions(head.getFirstLineChecksum())
+            .filter(other -> isSingleLine || other.getHeadChecksum() == original.getHeadChecksum())
+            .filter(other -> other.getOffset() > 0 && !other.equals(original))
+            .map(other -> new Occurrence(other.getName(), other.getCompletedVersion()));
+    return Stream.concat(
+        readFiles,
+        unreadFiles.row(original.getHeadChecksum()).values().stream()
+            .filter(
+                other ->
+                    !FileNames.isDerivedFrom(other.name(), original.getName())
+                        && !FileNames.isDerivedFrom(other.name(), name)
+                        && !FileNames.isDerivedFrom(name, other.name())));
+  }
+}
