@@ -6,6 +6,6 @@
 
 **Cause.** The fix of formats-6 took one nested name for proof.
 
-**Fix.** In a record with scalar fields, one field must nest most of the columns, and a single match counts only in an array.
+**Fix.** In a record with scalar fields, a nested name counts only if its value can have the column's type and would change the query's input (formats-6).
 
 **Test.** `TextVariantsTest.readsOtherEventTypeThatNestsColumnName`.

@@ -4,6 +4,8 @@
 
 **Symptom.** Without a column list, `,cents,city` above `depot,sum,first` becomes the header, and the names become a row, as in 272d3c3b.
 
-**Cause.** `TitleHeuristics` needs a majority of numeric columns as evidence of group labels.
+**Cause.** The check needed a majority of numeric columns as evidence of group labels, and took any value for proof of a row.
 
-**Failed attempt.** A broader rule refused ordinary headers (readers-4), and was narrowed again. The bug is open, with readers-9 and its expected-failure test.
+**Fix.** One column that differs suffices, and a value shows a row only if the column has values of its kind. readers-9 and formats-3 have the rules.
+
+**Test.** `TextVariantsTest.refusesGroupLabelsAsInferredHeader`, `asksWhetherRecordWithOnlyDeclaredNameIsTitle` and `infersHeaderAboveRecordThatResemblesRows`.

@@ -9,9 +9,11 @@
 **Fix.** An incomplete or mostly empty header is compared with the next 32 records. A better one is used if only title-like records precede
 it; otherwise the error asks for `csv.skip-lines`.
 
-A title without empty cells, or of several lines, still passed if it had the only declared name. `TitleHeuristics` now also asks where a later
-record without numbers has the name in another field or spelling, precedes numbers, or names a field that later rows fill. A record that only
-repeats the name in its own field stays a row, as answers-6 requires; a title of that form has the same bytes as such a file.
+A title still passed if it had the only declared name, and a list of signs of a title kept missing cases. `HeaderEvidence` reverses the question: a later
+record with as many declared names may be the header unless something shows that it is a row. That is a value like those below it, a preceding record that
+is too full for a title line, or a word that recurs in its field. A record that only repeats the header after other rows stays a row (answers-6).
 
-**Test.** `TextVariantsTest.skipsTitleThatHasColumnName`.
-`asksWhetherRecordWithOnlyDeclaredNameIsTitle` and `readsValueThatEqualsColumnName` cover the later rules.
+**Cost.** A file of two columns of words needs `csv.skip-lines` if its only declared name is also a value in the first 32 rows. It has the same form as a
+title of several lines with a label and a value each.
+
+**Test.** `TextVariantsTest.skipsTitleThatHasColumnName`, `asksWhetherRecordWithOnlyDeclaredNameIsTitle` and `readsValueThatEqualsColumnName`.

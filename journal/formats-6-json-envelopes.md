@@ -8,8 +8,10 @@
 
 **Fix.** `EnvelopeDetector` refuses a file in which no record has a column while nested values have the columns' names.
 
-One file cannot show whether a record with scalar fields and one nested column name is an envelope or another event type (answers-11). The
-table's other files can: planning refuses it unless a sampled record has one of the columns. That costs one more read per scan.
+A record with scalar fields and one nested column name may be an envelope or another event type (answers-11). A second attempt let the table's other files
+decide, by a sample at planning. That read envelopes beside ordinary files as NULLs, and refused tables whose ordinary files were outside the sample (readers-3).
 
-**Test.** `TextVariantsTest.refusesEnvelope`.
-`refusesTableWhoseFilesHaveColumnOnlyInNestedValues` covers the table's check.
+The sample is removed. Each file is refused if the two readings differ: the query reads the nested column, or the nesting may change the row count. A word
+under the name of a numeric column shows that it is not that column. The cost is that a file of only such other events needs one of their own fields declared.
+
+**Test.** `TextVariantsTest.refusesEnvelope`, `refusesFileThatHasColumnOnlyInNestedValues` and `readsOtherEventTypeThatNestsColumnName`.

@@ -6,7 +6,10 @@
 
 **Cause.** The fix of files-4 infers an interval, which the Parquet writer does not store.
 
-**Fix.** None. The writer would have to store Spark's schema. Undoing the inference would silently turn one day into 86400000000 again,
-which is worse than the refusal. A declared BIGINT reads the stored integer.
+**Fix.** The Parquet writer stores the same integers as Spark, and lists the interval leaves in a property of the footer. Other engines read integers, as they did in the
+copies of earlier releases.
 
-**Test.** `spark_interval_copy_is_refused.py`.
+Two refusals are right, and now say how to continue. Spark's Delta writer rejects intervals too, and writing BIGINT instead would silently change the type.
+An integer in another file has no known unit, such as Arrow's nanoseconds; it was also mixed silently with microseconds if its file came first.
+
+**Test.** `ParquetSchemaTest.writesIntervalsAndKeepsThemApartFromIntegers`.

@@ -6,8 +6,7 @@
 
 **Cause.** The check took the first MiB of 32 files for proof.
 
-**Fix.** Before a refusal, it searches 256 MiB in up to 1,024 files. The bug remains beyond that, because an unbounded search would
-read a whole table during planning. Removing the check would return NULLs for envelopes again.
+**Fix.** A larger sample only moved the limit, so the check at planning is removed. The task that reads a file checks all of it (formats-6). Strings in an
+array count as names only beside an array of arrays, as pandas writes them, or in a record without scalar fields.
 
-**Test.** `TextVariantsTest.readsJsonColumnAfterFirstMebibyteOfNestedNames` and `readsJsonColumnOfFileOutsideFirstSample`.
-`ordinary_text_file_is_refused.py` shows the remainder.
+**Test.** `TextVariantsTest.readsJsonColumnAfterFirstMebibyteOfNestedNames`, `readsJsonColumnOfFileOutsideFirstSample` and `readsEventsThatListColumnName`.

@@ -6,8 +6,9 @@
 
 **Cause.** One text above a number counted as a name, and only plain numbers and dates marked a record as a row.
 
-**Fix.** Exponents, ISO timestamps, email addresses and URLs mark a row too. If only the first field is unnamed, most other fields
-must have text above a number. An early row of plain text with a declared name is still refused, since it has the form of a header below a title.
+**Fix.** `HeaderEvidence` compares the record with the whole sampled column (formats-3, readers-9), and a preceding complete row settles it.
 
-**Test.** `TextVariantsTest.infersHeaderWithUnnamedTextIndex` and `readsRowWithColumnNameBesideTimestampOrAddress`.
-`ordinary_text_file_is_refused.py` shows the remainder.
+What is still refused is ambiguous. `depot,location` above `HH,depot` differs only in its words from the title `depot,Hamburg` above the header `id,depot`, and the
+two readings give different rows. The error names both records and `csv.skip-lines`.
+
+**Test.** `TextVariantsTest.infersHeaderWithUnnamedTextIndex`, `readsValueThatEqualsColumnName` and `readsRowWithColumnNameBesideTimestampOrAddress`.

@@ -6,7 +6,7 @@
 
 **Cause.** A source learns which columns are read, but not whether `*` selected them. The search for padding ignored `csv.null-literal`.
 
-**Fix.** NULL literals are padding. The refusal remains until the planner tells sources about a plain `*`. Removing the check
-would let `SELECT *` omit values silently again.
+**Fix.** NULL literals are padding. The planner tells a source about a plain `*`, and only a star makes the value of an omitted unnamed field an error.
+That now includes `* EXCEPT`, which dropped such a value silently.
 
-**Test.** `TextVariantsTest.omitsUnnamedFieldOfNullLiterals`. `ordinary_text_file_is_refused.py` shows the remainder.
+**Test.** `TextVariantsTest.omitsUnnamedFieldOfNullLiterals` and `reportsValueOfUnnamedFieldOnlyIfStarSelectsIt`.

@@ -6,7 +6,10 @@
 
 **Cause.** The check needed names without a number above a row with one.
 
-**Fix.** A first record with several runs of empty fields also needs `csv.skip-lines` if the second has a text or a year in every field.
-Labels with one run above rows of text are still misread, because a table with one unnamed column has the same form.
+**Fix.** Counting runs of empty fields missed `Sender,,Receiver`. Now a second record needs `csv.skip-lines` if it fills any unnamed field but the first, or differs in kind from
+a column of values, unless it resembles the rows below it or another sampled file settles the header. That also covers a title without empty fields.
+The cost is that error for a plain file whose first row is such an outlier.
 
-**Test.** `TextVariantsTest.refusesGroupLabelsAsInferredHeader`. `group_labels_taken_for_header.py` shows the remainder.
+A first record that names every field, apart from an index, above only words is the header. Every plain table of words has that form.
+
+**Test.** `TextVariantsTest.refusesGroupLabelsAsInferredHeader`, `infersHeaderAboveRecordThatResemblesRows` and `infersHeaderThatAnotherFileSettles`.

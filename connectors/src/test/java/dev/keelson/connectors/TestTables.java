@@ -119,6 +119,7 @@ public final class TestTables {
     TableSource.Bounded workerSource = (TableSource.Bounded) createSource(resolved);
     int[] indexes = IntStream.range(0, columns.size()).toArray();
     List<List<Object>> rows = new ArrayList<>();
+    planningSource.recordStar();
     List<Split> splits = planningSource.listSplits(indexes, List.of(conditions));
     if (planningSource instanceof TableSource.Copied copied) {
       try (TableCopier copier =

@@ -6,7 +6,6 @@ import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /** Reads and writes the files of a table. Implementations are thread-safe. */
 public interface FileFormat {
@@ -16,18 +15,15 @@ public interface FileFormat {
   /** Returns the union of the columns of {@code sampledFiles}, which is not empty. */
   List<Field> inferColumns(List<ObjectMetadata> sampledFiles);
 
+  /** Returns the named columns of one file of a table whose columns are already inferred. */
+  default List<Field> readNamedColumns(ObjectMetadata file) {
+    return inferColumns(List.of(file));
+  }
+
   /** Returns whether the metadata of {@code file} shows that it has no value of {@code column}. */
   default boolean lacksColumn(ObjectMetadata file, Field column) {
     return false;
   }
-
-  /**
-   * Throws if sampled files together show that the declared columns do not describe the table's
-   * records.
-   *
-   * @param sampler returns at most the given number of the table's files
-   */
-  default void validateDeclaration(IntFunction<List<ObjectMetadata>> sampler) {}
 
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */
   List<FileRange> listRanges(ObjectMetadata file, List<Field> columns, RangeFilter filter);

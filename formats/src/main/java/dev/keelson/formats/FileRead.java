@@ -11,6 +11,8 @@ import java.util.Optional;
  *
  * @param deletionVector only a Parquet file has one
  * @param isSchemaInferred whether the columns are the union of those of several files
+ * @param selectsAllColumns whether a star selects the inferred columns, so that a value outside
+ *     them is an error
  */
 public record FileRead(
     ObjectMetadata file,
@@ -18,13 +20,14 @@ public record FileRead(
     long end,
     List<Field> columns,
     Optional<DeletionVector> deletionVector,
-    boolean isSchemaInferred) {
+    boolean isSchemaInferred,
+    boolean selectsAllColumns) {
   public FileRead(
       ObjectMetadata file,
       long start,
       long end,
       List<Field> columns,
       Optional<DeletionVector> deletionVector) {
-    this(file, start, end, columns, deletionVector, false);
+    this(file, start, end, columns, deletionVector, false, false);
   }
 }

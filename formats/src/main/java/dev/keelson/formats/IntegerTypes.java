@@ -1,6 +1,7 @@
 package dev.keelson.formats;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.TypeKind;
 
 /** The ranges of the SQL integer types. */
 public final class IntegerTypes {
@@ -19,5 +20,10 @@ public final class IntegerTypes {
 
   public static boolean fitsBitWidth(long value, int bitWidth) {
     return value << -bitWidth >> -bitWidth == value;
+  }
+
+  /** Returns whether files store {@code type} as a count of microseconds or months. */
+  public static boolean isInterval(DataType type) {
+    return type.kind() == TypeKind.INTERVAL_DAY || type.kind() == TypeKind.INTERVAL_MONTH;
   }
 }

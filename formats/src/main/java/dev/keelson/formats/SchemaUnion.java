@@ -80,7 +80,8 @@ public final class SchemaUnion {
                   kinds ->
                       kinds.contains(type.kind())
                           && kinds.indexOf(other.kind()) > kinds.indexOf(type.kind()));
-      return isOtherWider ? other : type;
+      // The count of an interval must not be mixed with integers of an unknown unit.
+      return isOtherWider || IntegerTypes.isInterval(other) ? other : type;
     }
     if (type.kind() == TypeKind.DECIMAL) {
       int scale = Math.max(type.scale(), other.scale());

@@ -31,6 +31,12 @@ public sealed interface TableSource {
    */
   default void requireCompleteSchema() {}
 
+  /**
+   * Tells, before the splits are listed, that a query of the table has a plain {@code *}. A read of
+   * all columns then stands for all of the table's values, including those of unnamed fields.
+   */
+  default void recordStar() {}
+
   /** A table with a fixed set of rows. */
   non-sealed interface Bounded extends TableSource {
     /**

@@ -58,6 +58,7 @@ public final class FileTableSource implements TableSource.Bounded {
   private final Supplier<List<Field>> inferredColumns;
   private final Supplier<List<DataFile>> sampledFiles;
   private boolean requiresCompleteSchema;
+  private boolean isSelectedByStar;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
   public FileTableSource(
@@ -80,16 +81,24 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
+  public void recordStar() {
+    isSelectedByStar = true;
+  }
+
+  @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     if (!declaredColumns.isEmpty()) {
       listing.get().validateColumns(Arrays.stream(columns).mapToObj(declaredColumns::get).toList());
     }
     boolean isSampled = declaredColumns.isEmpty() && listing.get().isSchemaSampled();
+    boolean readsAllColumns = columns.length == getColumns().size();
     FileSplit template =
         FileSplit.newBuilder()
             .setIsSchemaInferred(declaredColumns.isEmpty())
-            .setIsSchemaUnverified(
-                isSampled && (requiresCompleteSchema || columns.length == getColumns().size()))
+            .setIsSchemaUnverified(isSampled && (requiresCompleteSchema || readsAllColumns))
+            .setSelectsAllColumns(
+                declaredColumns.isEmpty()
+                    && (requiresCompleteSchema || (readsAllColumns && isSelectedByStar)))
             .setHasUnverifiedFields(
                 isSampled
                     && Arrays.stream(columns)
@@ -154,7 +163,7 @@ public final class FileTableSource implements TableSource.Bounded {
   /** Keeps a query from omitting a column or a field that none of the sampled files has. */
   private void verifySchema(FileSplit split, int[] columns) {
     List<String> names = Lists.transform(getColumns(), Field::name);
-    List<Field> storedColumns = format.inferColumns(List.of(DataFile.ofSplit(split).object()));
+    List<Field> storedColumns = format.readNamedColumns(DataFile.ofSplit(split).object());
     List<Field> merged = SchemaUnion.mergeColumns(getColumns(), storedColumns);
     Optional<String> missingName =
         split.getIsSchemaUnverified() && merged.size() > names.size()
@@ -201,7 +210,7 @@ public final class FileTableSource implements TableSource.Bounded {
         files,
         file -> {
           List<String> storedNames =
-              Lists.transform(format.inferColumns(List.of(file.object())), Field::name);
+              Lists.transform(format.readNamedColumns(file.object()), Field::name);
           for (String name : similarNames) {
             if (!storedNames.contains(name) && SchemaUnion.hasOtherSpelling(storedNames, name)) {
               throw new KeelsonException(
@@ -221,7 +230,8 @@ public final class FileTableSource implements TableSource.Bounded {
         split.getEnd(),
         selectStoredColumns(columns, file),
         file.deletionVector(),
-        split.getIsSchemaInferred());
+        split.getIsSchemaInferred(),
+        split.getSelectsAllColumns());
   }
 
   @Override

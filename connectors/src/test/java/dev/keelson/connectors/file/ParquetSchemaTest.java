@@ -16,6 +16,7 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -35,6 +36,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Period;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -194,6 +197,27 @@ class ParquetSchemaTest {
         .isEqualTo(TypeKind.INTERVAL_MONTH);
     assertThat(readText()).endsWith("1, PT24H]]");
     assertThat(readText(new Field("d", DataType.BIGINT))).isEqualTo("[[86400000000]]");
+  }
+
+  @Test
+  void writesIntervalsAndKeepsThemApartFromIntegers() throws SQLException {
+    List<Field> columns =
+        List.of(
+            new Field("months", DeltaSchema.createArrayType(DataType.INTERVAL_MONTH)),
+            new Field("n", DataType.BIGINT),
+            new Field("duration", DataType.INTERVAL_DAY));
+    List<List<Object>> rows =
+        List.of(List.of(List.of(Period.ofMonths(-3)), 1L, Duration.ofDays(1)));
+    TestTables tables = new TestTables(directory);
+    Path output = directory.resolve("output");
+    tables.writeRows(
+        TestTables.defineFiles(columns, output, "parquet"), SinkDefinition.Mode.CREATE, rows);
+    TableDefinition inferredTable = TestTables.defineFiles(List.of(), output, "parquet");
+    assertThat(tables.readRows(inferredTable)).isEqualTo(rows);
+
+    ParquetTest.copyWithDuckDb(
+        "SELECT 1::BIGINT AS duration", output.resolve("0.parquet"), "COMPRESSION snappy");
+    assertFailure(ErrorCode.SCHEMA_MISMATCH, () -> tables.readRows(inferredTable), "as BIGINT");
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
@@ -28,6 +29,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -314,6 +317,13 @@ class TextVariantsTest {
         "Depot,Hamburg\nid,depot\n1,HH\n",
         "depot,Hamburg\ndepot,amount\nHH,5\n",
         "Depot,Hamburg,\nid,depot,note\n1,HH,late\n",
+        "depot,Hamburg\ndepot,note\nHH,late\nB,early\n",
+        "depot,Hamburg\nmonth,January\ndepot,note\nHH,late\n",
+        "Depot,Hamburg\nCount,2\nDepot,amount\nHH,5\nB,6\n",
+        "Depot,Report\ndepot,2027-01-01T00:00\nHH,5\nB,6\n",
+        "Depot,Report\ndepot,2027\nHH,5\nB,6\n",
+        "Depot,Hamburg\n,depot\n0,HH\n",
+        "depot\ndepot\nHH\n",
         "Depot\ndepot\nHH\n"
       })
   void asksWhetherRecordWithOnlyDeclaredNameIsTitle(String text) {
@@ -325,9 +335,10 @@ class TextVariantsTest {
       strings = {
         "depot\nHH\ndepot\nB\n",
         "id,depot\n1,HH\n2,depot\n3,B\n",
-        "depot,note\nHH,a\ndepot,b\nB,c\n",
+        "depot,note,state\nHH,a,new\ndepot,b,old\nB,c,late\n",
         ",depot\n0,HH\n1,depot\n2,B\n",
-        "depot,kind\nHH,hub\ndepot,hub\nB,depot\n"
+        "depot,kind\nHH,hub\ndepot,hub\nB,depot\n",
+        "depot,location,state\nHH,VAN,new\ndepot,HUB,old\nB,DEPOT,late\n"
       })
   void readsValueThatEqualsColumnName(String text) {
     assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH], [depot], [B]]");
@@ -335,9 +346,11 @@ class TextVariantsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"{'page':1,'data':[{'id':1}]}\n", "{'op':'c','after':{'id':1}}\n"})
-  void refusesTableWhoseFilesHaveColumnOnlyInNestedValues(String line) {
+  void refusesFileThatHasColumnOnlyInNestedValues(String line) {
     assertRefusal("UNNEST", "1.json", line.repeat(2), List.of(ID, DEPOT));
-    assertThat(readText("2.json", "{'id':5}", List.of(ID, DEPOT))).endsWith("[5, null]]");
+    assertRefusal("UNNEST", "2.json", "{'id':5}", List.of(ID, DEPOT));
+    Field ownField = new Field(line.contains("page") ? "page" : "op", DataType.VARCHAR);
+    assertThat(readText("2.json", "{'id':5}", List.of(ID, ownField))).endsWith("[5, null]]");
   }
 
   @ParameterizedTest
@@ -395,6 +408,14 @@ class TextVariantsTest {
       strings = {
         ",Sales,,Cost\ndepot,2026,2027,total\nHH,1,2,3\n",
         "Sender,,Receiver,\nname,city,company,town\nAnn,Hamburg,Acme,Berlin\n",
+        "Sender,,Receiver\nname,city,company\nAnn,Hamburg,Acme\n",
+        "Sender,Receiver,\nname,company,city\nAnn,Acme,Hamburg\n",
+        ",cents,city\ndepot,sum,first\nHH,10,Hamburg\n",
+        ",cents,cents\n,sum,mean\ndepot,,\nHH,10,5\n",
+        "Report,January\nid,depot\n1,HH\n2,B\n",
+        "Report,January\n,\nid,depot\n1,HH\n2,B\n",
+        "Depot,Report\ndepot,2027-01-01T00:00\nHH,5\nB,6\n",
+        "Details,,Week,\nid,depot,1,2\n7,HH,5,6\n",
         ",Sales,Cost\ndepot,net,gross\nHH,1,2\n"
       })
   void refusesGroupLabelsAsInferredHeader(String text) {
@@ -405,6 +426,8 @@ class TextVariantsTest {
   @ValueSource(
       strings = {
         ",weight\nHH,NA\nB,2\n",
+        ",city\nHH,Hamburg\nB,Berlin\n",
+        ",amount\nHH,2000\nB,5\nM,6\n",
         ",rate\nHH,1e-05\nB,0.5\n",
         ",city,postcode\nHH,London,SW1A 1AA\nB,Berlin,10115\n"
       })
@@ -417,6 +440,38 @@ class TextVariantsTest {
   void readsRowWithColumnNameBesideTimestampOrAddress(String value) {
     String text = "depot,location,detail\nHH,DEPOT,%s\n".formatted(value);
     assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,,city,\nHH,x,Rome,y\nB,x,Oslo,z\n",
+        "depot,id,score\nHH,1,absent\nB,2,5\nM,3,6\n",
+        "depot,amount,\nHH,5,checked\nB,6,\n"
+      })
+  void infersHeaderAboveRecordThatResemblesRows(String text) {
+    assertThat(readText("1.csv", text, List.of(), HEADER)).startsWith("[[HH,");
+  }
+
+  @Test
+  void infersHeaderThatAnotherFileSettles() {
+    assertRefusal(
+        "csv.skip-lines", "1.csv", "depot,score\nHH,absent\nB,5\nM,6\n", List.of(), HEADER);
+    assertThat(readText("2.csv", "depot,score\nK,7\n", List.of(), HEADER))
+        .isEqualTo("[[HH, absent], [B, 5], [M, 6], [K, 7]]");
+  }
+
+  @Test
+  void reportsValueOfUnnamedFieldOnlyIfStarSelectsIt() throws IOException {
+    for (int index = 100; index < 200; index++) {
+      Files.writeString(
+          directory.resolve(index + ".csv"), index == 101 ? ",id,depot\n0,1,HH" : "id,depot\n1,HH");
+    }
+    assertThat(countRows(_ -> {}, 0, 1)).isEqualTo(100);
+    assertThat(countRows(TableSource::recordStar, 0)).isEqualTo(100);
+    assertFailure(ErrorCode.MALFORMED_INPUT, () -> countRows(TableSource::recordStar, 0, 1), "_c0");
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT, () -> countRows(TableSource::requireCompleteSchema, 0), "_c0");
   }
 
   @Test
@@ -445,6 +500,12 @@ class TextVariantsTest {
       Files.writeString(directory.resolve(index + ".json"), "{\"op\":1,\"changed\":[\"id\"]}\n");
     }
     assertThat(readText("101.json", "{'id':5}", List.of(ID, DEPOT))).contains("[5, null]");
+  }
+
+  @Test
+  void readsEventsThatListColumnName() {
+    assertThat(readText("1.json", "{'op':'edit','changed':['id']}", List.of(ID)))
+        .isEqualTo("[[null]]");
   }
 
   @Test
@@ -487,6 +548,25 @@ class TextVariantsTest {
 
     assertThat(directories).isEqualTo("city=München%2F東京%20%241/");
     assertThat(PartitionPaths.parseDirectories(directories + "file")).isEqualTo(values);
+  }
+
+  /** Reads some columns of the inferred CSV table, after {@code preparation} of its source. */
+  private int countRows(Consumer<TableSource> preparation, int... columnIndexes) {
+    TestTables tables = new TestTables(directory);
+    TableSource.Bounded planningSource =
+        (TableSource.Bounded)
+            tables.createSource(TestTables.defineFiles(List.of(), directory, "csv", HEADER));
+    TableSource.Bounded workerSource =
+        (TableSource.Bounded)
+            tables.createSource(
+                TestTables.defineFiles(planningSource.getColumns(), directory, "csv", HEADER));
+    preparation.accept(planningSource);
+    AtomicInteger rowCount = new AtomicInteger();
+    for (Split split : planningSource.listSplits(columnIndexes, List.of())) {
+      workerSource.readSplit(
+          split.descriptor(), columnIndexes, batch -> rowCount.addAndGet(batch.getRowCount()));
+    }
+    return rowCount.get();
   }
 
   private void assertRefusal(

@@ -1,7 +1,6 @@
 package dev.keelson.formats.csv;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ColumnValues;
@@ -32,11 +31,15 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Delimited text. With a header, fields map to columns by name; otherwise by position. */
 public final class CsvFormat implements FileFormat {
   private static final int MISSING_FIELD = -1;
+
+  private record SampledHeader(
+      ObjectMetadata file, List<Field> columns, Optional<HeaderEvidence> secondRecord) {}
 
   private final TextFiles files;
   private final CsvDialect dialect;
@@ -66,7 +69,9 @@ public final class CsvFormat implements FileFormat {
 
   @Override
   public List<Field> inferColumns(List<ObjectMetadata> sampledFiles) {
-    List<List<Field>> headers = ParallelRequests.mapInParallel(sampledFiles, this::readHeader);
+    List<SampledHeader> samples = ParallelRequests.mapInParallel(sampledFiles, this::readHeader);
+    rejectPossibleTitles(samples);
+    List<List<Field>> headers = Lists.transform(samples, SampledHeader::columns);
     Map<List<Field>, ObjectMetadata> filesByHeader = new LinkedHashMap<>();
     for (int index = 0; index < headers.size(); index++) {
       filesByHeader.putIfAbsent(headers.get(index), sampledFiles.get(index));
@@ -81,7 +86,33 @@ public final class CsvFormat implements FileFormat {
     return headers.stream().reduce(SchemaUnion::mergeColumns).orElseThrow();
   }
 
-  private List<Field> readHeader(ObjectMetadata file) {
+  @Override
+  public List<Field> readNamedColumns(ObjectMetadata file) {
+    return preambles.readPreamble(file, List.of()).fieldNames().stream()
+        .filter(name -> !name.isEmpty())
+        .map(name -> new Field(name, DataType.VARCHAR))
+        .toList();
+  }
+
+  /** One file in which a row follows the first record settles that record for all files. */
+  private void rejectPossibleTitles(List<SampledHeader> samples) {
+    List<List<String>> settledNames =
+        samples.stream()
+            .flatMap(sample -> sample.secondRecord.stream())
+            .filter(evidence -> evidence.resemblesRows() && !evidence.mayBeInferredHeader())
+            .map(HeaderEvidence::names)
+            .toList();
+    for (SampledHeader sample : samples) {
+      HeaderEvidence evidence = sample.secondRecord.orElse(null);
+      if (evidence != null
+          && !settledNames.contains(evidence.names())
+          && evidence.mayBeInferredHeader()) {
+        throw preambles.createHeaderAmbiguityError(sample.file, evidence);
+      }
+    }
+  }
+
+  private SampledHeader readHeader(ObjectMetadata file) {
     if (!dialect.hasHeader()) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL,
@@ -96,12 +127,13 @@ public final class CsvFormat implements FileFormat {
           "Most names in the header of CSV file %s are empty; set 'csv.skip-lines' if it is a title, or declare the columns"
               .formatted(file.uri()));
     }
-    preambles.rejectGroupLabels(file, preamble);
     List<Integer> paddingIndexes = preambles.listPaddingFields(file, preamble);
-    return IntStream.range(0, names.size())
-        .filter(index -> !paddingIndexes.contains(index))
-        .mapToObj(index -> new Field(preamble.columnNames().get(index), DataType.VARCHAR))
-        .toList();
+    List<Field> columns =
+        IntStream.range(0, names.size())
+            .filter(index -> !paddingIndexes.contains(index))
+            .mapToObj(index -> new Field(preamble.columnNames().get(index), DataType.VARCHAR))
+            .toList();
+    return new SampledHeader(file, columns, preambles.examineSecondRecord(file, preamble));
   }
 
   @Override
@@ -130,13 +162,7 @@ public final class CsvFormat implements FileFormat {
             .toArray();
     // A query of all inferred columns must not omit a value of a field that was taken for padding.
     int[] paddingIndexes =
-        read.isSchemaInferred()
-                && columns.size() >= TitleHeuristics.countValues(preamble.fieldNames())
-            ? preambles.listPaddingFields(file, preamble).stream()
-                .mapToInt(Integer::intValue)
-                .filter(index -> !Ints.contains(fieldIndexes, index))
-                .toArray()
-            : new int[0];
+        read.selectsAllColumns() ? preambles.listOmittedFields(preamble) : new int[0];
     BatchParser batch = new BatchParser(columns);
     CsvBoundaries boundaries =
         new CsvBoundaries(

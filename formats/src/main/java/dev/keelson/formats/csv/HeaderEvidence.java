@@ -1,139 +1,171 @@
 package dev.keelson.formats.csv;
 
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Compares the first record that has declared names with a later one that has as many. */
-final class TitleHeuristics {
-  private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+]?\\d[-\\d.,:/ ]*");
+/**
+ * What the rows of a file show about a record that may be its header, although an earlier record
+ * may be the header too. The record is a row if it resembles the rows that follow it.
+ *
+ * @param names the earlier record, which is a title or has group labels if {@code texts} is the
+ *     header
+ * @param rows the first records after {@code texts}
+ */
+record HeaderEvidence(List<String> names, List<String> texts, List<List<String>> rows) {
+  private enum TextKind {
+    MISSING("(?i)#?n/?a|nan|nat|null|none|\\\\N|-?inf(inity)?|[-.?]*"),
+    DATE("(\\d{4}[-/]\\d\\d?([-/]\\d\\d?)?|\\d\\d?[-./]\\d\\d?[-./]\\d{2,4})([T ]\\d\\d?:\\d.*)?"),
+    NUMBER("[-+]?\\p{Sc}?[.,]?\\d[-\\d.,:/ ]*+([eE][-+]?\\d+)?[%\\p{Sc}]?"),
+    ADDRESS("[^@\\s]++@[^.\\s]++\\.\\S+|\\w++://\\S+"),
+    WORD("(?s).*");
 
-  /** A number with an exponent, an ISO timestamp, an email address or a URL. */
-  private static final Pattern OTHER_VALUE =
-      Pattern.compile(
-          "[-+]?[\\d.]+[eE][-+]?\\d+|\\d{4}-\\d\\d-\\d\\dT\\d.*|[^@\\s]+@[^.\\s]+\\.\\S+|\\w+://\\S+");
+    private final Pattern pattern;
 
-  private static final Pattern MISSING_NUMBER =
-      Pattern.compile("(?i)#?n/?a|nan|null|none|-?inf|[-.?]?");
+    TextKind(String regex) {
+      pattern = Pattern.compile(regex);
+    }
 
+    static TextKind classifyText(String text) {
+      for (TextKind kind : values()) {
+        if (kind.pattern.matcher(text).matches()) {
+          return kind;
+        }
+      }
+      return WORD;
+    }
+
+    boolean isValue() {
+      return this != MISSING && this != WORD;
+    }
+  }
+
+  /** The only number that is common as a name. */
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
-  private TitleHeuristics() {}
+  /** Examines the one of the {@code records} after {@code names} that has {@code recordIndex}. */
+  static HeaderEvidence examineRecord(
+      List<String> names, List<List<String>> records, int recordIndex) {
+    return new HeaderEvidence(
+        names, records.get(recordIndex), records.subList(recordIndex + 1, records.size()));
+  }
 
   static long countValues(List<String> texts) {
     return texts.stream().filter(text -> !text.isEmpty()).count();
   }
 
-  static boolean isPadded(List<String> texts) {
-    return 2 * countValues(texts) <= texts.size();
-  }
-
   /**
-   * Returns whether {@code names} may be a title above the header at {@code recordIndex} of the
-   * following {@code records}. Otherwise that record is a row with a value that equals a name.
+   * Returns whether {@code texts}, which has as many declared names as {@code names}, may be the
+   * header. It may unless something shows that it is a row.
+   *
+   * @param precedingRecords the records between the two
    */
-  static boolean mayBeTitle(
-      List<String> names,
-      List<List<String>> records,
-      int recordIndex,
-      Predicate<String> isDeclared) {
-    List<String> texts = records.get(recordIndex);
-    long addedValueCount = countValues(texts) - countValues(names);
-    if (addedValueCount < 0 || texts.equals(names)) {
-      return false;
-    }
+  boolean mayBeDeclaredHeader(List<List<String>> precedingRecords) {
     if (texts.size() != names.size()) {
       return true;
     }
-    boolean hasMovedName =
-        IntStream.range(0, names.size())
-            .anyMatch(
-                index ->
-                    isDeclared.test(names.get(index))
-                        && !names.get(index).equalsIgnoreCase(texts.get(index)));
-    if (isPadded(names)
-        && addedValueCount > 0
-        && (addedValueCount > 1
-            || hasMovedName
-            || (recordIndex == 0 && !names.getFirst().isEmpty()))) {
-      return true;
-    }
-    if (texts.stream().anyMatch(TitleHeuristics::isValue)) {
+    if (precedingRecords.stream().anyMatch(this::isCompleteRow)
+        || anyField(index -> repeatsWord(precedingRecords, index))
+        || anyField(
+            index -> isUnnamed(texts, index) && !isUnnamed(names, index) && isUsed(index))) {
       return false;
     }
-    List<List<String>> rows = records.subList(recordIndex + 1, records.size());
-    boolean hasOtherSpelling = !texts.containsAll(names.stream().filter(isDeclared).toList());
-    boolean hasDifferentNames =
-        recordIndex == 0 || addedValueCount > 0
-            ? hasMovedName || hasOtherSpelling
-            : hasMovedName && hasOtherSpelling;
-    return hasDifferentNames
-        || (!rows.isEmpty() && hasNumber(rows.getFirst()))
-        || (addedValueCount > 0
-            && rows.stream().anyMatch(row -> countValues(row) > countValues(names)));
+    if (anyField(index -> namesGap(index) && isUsed(index))) {
+      return true;
+    }
+    boolean repeatsNames =
+        !anyField(
+            index -> !names.get(index).isEmpty() && !names.get(index).equals(texts.get(index)));
+    return !anyField(this::hasValueOfColumn) && (precedingRecords.isEmpty() || !repeatsNames);
   }
 
   /**
-   * Returns whether {@code names} may label groups of the names in the first of {@code records}.
+   * Returns whether {@code texts} may be the header of a table without a column list. Every file
+   * has a second record, so something must show that: it names a field that {@code names} leaves
+   * empty, or it differs from a column of values.
    */
-  static boolean mayLabelGroups(List<String> names, List<List<String>> records) {
-    if (records.size() < 2 || countValues(records.getFirst()) <= countValues(names)) {
-      return false;
-    }
-    List<String> texts = records.getFirst();
-    List<String> row = records.get(1);
-    if (fillsSeveralGaps(names, texts)) {
-      return true;
-    }
-    if (texts.stream().anyMatch(TitleHeuristics::isValue)) {
-      return false;
-    }
-    if (names.lastIndexOf("") > 0 || texts.size() != row.size()) {
-      return hasNumber(row);
-    }
-    // pandas and R leave their index unnamed, so one text above a number is no evidence here.
-    long textAboveNumberCount =
-        IntStream.range(1, texts.size())
-            .filter(
-                index ->
-                    !MISSING_NUMBER.matcher(texts.get(index)).matches()
-                        && NUMBER_OR_DATE.matcher(row.get(index)).matches())
-            .count();
-    return 2 * textAboveNumberCount > countValues(names);
+  boolean mayBeInferredHeader() {
+    boolean namesGap = anyField(this::namesGap);
+    boolean differsFromColumn = anyField(this::differsFromColumn);
+    return resemblesRows() ? namesGap && differsFromColumn : namesGap || differsFromColumn;
   }
 
-  /**
-   * Returns whether {@code names} has several runs of empty fields, and {@code texts} has a
-   * possible name in every field.
-   */
-  private static boolean fillsSeveralGaps(List<String> names, List<String> texts) {
-    if (texts.size() != names.size() || texts.contains("")) {
-      return false;
-    }
-    List<Integer> indexes =
-        IntStream.range(0, names.size())
-            .filter(index -> names.get(index).isEmpty())
-            .boxed()
+  boolean resemblesRows() {
+    return anyField(
+        index -> hasValueOfColumn(index) || listColumn(index).contains(getText(texts, index)));
+  }
+
+  /** A title line has few values, or a label and its value. */
+  private boolean isCompleteRow(List<String> other) {
+    return countValues(other) > Math.max(2, names.size() / 2)
+        && !anyField(new HeaderEvidence(names, other, rows)::differsFromColumn);
+  }
+
+  /** Rows repeat a word in one field, whereas title lines and a header do not. */
+  private boolean repeatsWord(List<List<String>> precedingRecords, int index) {
+    List<String> words =
+        Stream.concat(precedingRecords.stream(), Stream.of(texts))
+            .map(other -> getText(other, index))
+            .filter(text -> TextKind.classifyText(text) == TextKind.WORD)
             .toList();
-    // An unnamed index and an unnamed last field alone are no groups.
-    boolean hasInnerGap =
-        indexes.stream()
-            .anyMatch(
-                index ->
-                    index > 0
-                        && !names.get(index - 1).isEmpty()
-                        && countValues(names.subList(index, names.size())) > 0);
-    return hasInnerGap
-        && indexes.getLast() - indexes.getFirst() >= indexes.size()
-        && texts.stream().allMatch(text -> !isValue(text) || YEAR.matcher(text).matches());
+    return Set.copyOf(words).size() < words.size()
+        && !anyField(this::differsFromColumn)
+        && !anyField(this::namesGap);
   }
 
-  private static boolean isValue(String text) {
-    return NUMBER_OR_DATE.matcher(text).matches() || OTHER_VALUE.matcher(text).matches();
+  private boolean hasValueOfColumn(int index) {
+    String text = getText(texts, index);
+    TextKind kind = TextKind.classifyText(text);
+    List<String> column = listColumn(index);
+    Pattern pattern = YEAR.matcher(text).matches() ? YEAR : kind.pattern;
+    long similarCount =
+        column.stream()
+            .filter(other -> TextKind.classifyText(other) == kind)
+            .filter(pattern.asMatchPredicate())
+            .count();
+    return kind.isValue() && 2 * similarCount >= column.size();
   }
 
-  private static boolean hasNumber(List<String> texts) {
-    return texts.stream().anyMatch(NUMBER_OR_DATE.asMatchPredicate());
+  private boolean differsFromColumn(int index) {
+    String text = getText(texts, index);
+    TextKind kind = TextKind.classifyText(text);
+    List<TextKind> kinds = listColumn(index).stream().map(TextKind::classifyText).toList();
+    // One value does not show the kind of a column, unless the earlier record is incomplete too.
+    int minValueCount = names.contains("") && text.chars().noneMatch(Character::isDigit) ? 1 : 2;
+    return kind != TextKind.MISSING
+        && kinds.size() >= minValueCount
+        && kinds.stream().allMatch(other -> other.isValue() && other != kind);
+  }
+
+  private boolean namesGap(int index) {
+    return isUnnamed(names, index)
+        && TextKind.classifyText(getText(texts, index)) != TextKind.MISSING;
+  }
+
+  /** pandas and R leave their index unnamed, so an empty first field shows nothing. */
+  private static boolean isUnnamed(List<String> header, int index) {
+    return index > 0 && getText(header, index).isEmpty();
+  }
+
+  private boolean isUsed(int index) {
+    return !listColumn(index).isEmpty();
+  }
+
+  private List<String> listColumn(int index) {
+    return rows.stream()
+        .map(row -> getText(row, index))
+        .filter(text -> TextKind.classifyText(text) != TextKind.MISSING)
+        .toList();
+  }
+
+  private boolean anyField(IntPredicate predicate) {
+    return IntStream.range(0, names.size()).anyMatch(predicate);
+  }
+
+  private static String getText(List<String> fields, int index) {
+    return index < fields.size() ? fields.get(index) : "";
   }
 }

@@ -111,16 +111,23 @@ record PreambleReader(
     return consistent.isEmpty() ? candidates : consistent;
   }
 
-  /** Returns the first records after a header. An empty list stands for a malformed one. */
+  /**
+   * Returns the first records after a header, with empty texts for NULLs. An empty list stands for
+   * a malformed one.
+   */
   private List<List<String>> readNextRecords(ObjectMetadata file, CsvPreamble preamble) {
     List<List<String>> records = new ArrayList<>();
+    String nullLiteral = dialect.nullLiteral().toStringUtf8();
     try (TextInput input = files.openFile(file, preamble.endPosition(), 0)) {
       CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
       for (;
           records.size() < MAX_TITLE_RECORD_COUNT && tokenizer.peekRecord();
           tokenizer.consumeRecord()) {
         if (!tokenizer.isBlankRecord()) {
-          records.add(tokenizer.getTexts().stream().map(String::strip).toList());
+          records.add(
+              tokenizer.getTexts().stream()
+                  .map(text -> text.equals(nullLiteral) ? "" : text.strip())
+                  .toList());
         }
       }
     } catch (KeelsonException e) {
@@ -150,12 +157,12 @@ record PreambleReader(
         records.stream()
             .max(Comparator.<List<String>>comparingLong(this::countMatches))
             .filter(texts -> countMatches(texts) > countMatches(names));
-    if (betterHeader.isEmpty() && !isHeaderLineDeclared) {
+    if (betterHeader.isEmpty() && mayHaveTitle(preamble)) {
       for (int index = 0; index < records.size(); index++) {
-        if (countMatches(records.get(index)) == countMatches(names)
-            && TitleHeuristics.mayBeTitle(
-                names, records, index, name -> countMatches(List.of(name)) > 0)) {
-          throw createHeaderAmbiguityError(file, names, records.get(index));
+        HeaderEvidence evidence = HeaderEvidence.examineRecord(names, records, index);
+        if (countMatches(evidence.texts()) == countMatches(names)
+            && evidence.mayBeDeclaredHeader(records.subList(0, index))) {
+          throw createHeaderAmbiguityError(file, evidence);
         }
       }
     }
@@ -168,42 +175,50 @@ record PreambleReader(
   List<Integer> listPaddingFields(ObjectMetadata file, CsvPreamble preamble) {
     List<String> names = preamble.fieldNames();
     List<List<String>> records = names.contains("") ? readNextRecords(file, preamble) : List.of();
-    List<String> nullTexts = List.of("", dialect.nullLiteral().toStringUtf8());
     return IntStream.range(0, names.size())
         .filter(
             index ->
                 names.get(index).isEmpty()
                     && records.stream()
-                        .allMatch(
-                            texts -> index >= texts.size() || nullTexts.contains(texts.get(index))))
+                        .allMatch(texts -> index >= texts.size() || texts.get(index).isEmpty()))
         .boxed()
         .toList();
   }
 
-  /**
-   * Throws if an inferred header with empty names may only label groups of the next record's names.
-   */
-  void rejectGroupLabels(ObjectMetadata file, CsvPreamble preamble) {
-    List<String> names = preamble.fieldNames();
-    if (isHeaderLineDeclared || !names.contains("")) {
-      return;
-    }
-    List<List<String>> records = readNextRecords(file, preamble);
-    if (TitleHeuristics.mayLabelGroups(names, records)) {
-      throw createHeaderAmbiguityError(file, names, records.getFirst());
-    }
+  /** Returns the indexes of the unnamed fields that are not among the table's columns. */
+  int[] listOmittedFields(CsvPreamble preamble) {
+    return IntStream.range(0, preamble.fieldNames().size())
+        .filter(
+            index ->
+                preamble.fieldNames().get(index).isEmpty()
+                    && countMatches(storedColumns, List.of(preamble.columnNames().get(index))) == 0)
+        .toArray();
   }
 
-  private KeelsonException createHeaderAmbiguityError(
-      ObjectMetadata file, List<String> names, List<String> laterNames) {
+  /** Returns nothing if the header is the file's last record, or if its line is certain. */
+  Optional<HeaderEvidence> examineSecondRecord(ObjectMetadata file, CsvPreamble preamble) {
+    List<List<String>> records =
+        mayHaveTitle(preamble) ? readNextRecords(file, preamble) : List.of();
+    // A spreadsheet pads the empty row below a title.
+    return IntStream.range(0, records.size())
+        .filter(index -> HeaderEvidence.countValues(records.get(index)) > 0)
+        .mapToObj(index -> HeaderEvidence.examineRecord(preamble.fieldNames(), records, index))
+        .findFirst();
+  }
+
+  private boolean mayHaveTitle(CsvPreamble preamble) {
+    return !isHeaderLineDeclared && !preamble.dialect().isKeelsonOutput();
+  }
+
+  KeelsonException createHeaderAmbiguityError(ObjectMetadata file, HeaderEvidence evidence) {
     return files.addLocation(
         file,
         0,
         TextValues.createRecordError(
             "both %s and the later record %s may be the header; set 'csv.skip-lines' to the number of lines before the header, which may be 0"
                 .formatted(
-                    Excerpts.getExcerpt(names.toString()),
-                    Excerpts.getExcerpt(laterNames.toString()))));
+                    Excerpts.getExcerpt(evidence.names().toString()),
+                    Excerpts.getExcerpt(evidence.texts().toString()))));
   }
 
   private Optional<CsvPreamble> findHeader(ObjectMetadata file, CsvDialect candidate) {
@@ -295,13 +310,13 @@ record PreambleReader(
    */
   private boolean isTitle(List<String> texts) {
     return !storedColumns.isEmpty()
-        && TitleHeuristics.countValues(texts) <= Math.max(1, storedColumns.size() / 2)
+        && HeaderEvidence.countValues(texts) <= Math.max(1, storedColumns.size() / 2)
         && countMatches(texts) == 0;
   }
 
   private static boolean isTitleBefore(List<String> header, List<String> texts) {
     if (!texts.equals(header)
-        && TitleHeuristics.countValues(texts) > Math.max(1, header.size() / 2)) {
+        && HeaderEvidence.countValues(texts) > Math.max(1, header.size() / 2)) {
       throw TextValues.createRecordError(
           "the later record %s has more of the declared columns; set 'csv.skip-lines' if it is the header"
               .formatted(Excerpts.getExcerpt(header.toString())));

@@ -13,7 +13,6 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
-import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.spi.TableOptions;
@@ -23,7 +22,6 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -34,13 +32,6 @@ public final class JsonLinesFormat implements FileFormat {
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
   private static final int HEAD_BYTES = 1024;
-  private static final int MAX_SAMPLED_BYTES = 1 << 20;
-  private static final int MAX_SAMPLED_FILE_COUNT = 32;
-
-  /** Limits the search for a column, in all files together, before a table is refused. */
-  private static final int MAX_SEARCHED_BYTES = 256 << 20;
-
-  private static final int MAX_SEARCHED_FILE_COUNT = 1024;
 
   /**
    * An array, or an object whose first line ends before a member or a value, or whose second line
@@ -92,54 +83,14 @@ public final class JsonLinesFormat implements FileFormat {
       JsonDecoder decoder = new JsonDecoder(read.columns());
       readRange(read, decoder, output);
       if (read.start() == 0 && decoder.hasOnlyUnmatchedRecords()) {
-        refuseEnvelope(read.file());
+        refuseEnvelope(read.file(), read.columns());
       }
     };
   }
 
-  @Override
-  public void validateDeclaration(IntFunction<List<ObjectMetadata>> sampler) {
-    KeelsonException failure = null;
-    for (ObjectMetadata file : sampler.apply(MAX_SAMPLED_FILE_COUNT)) {
-      EnvelopeDetector detector = new EnvelopeDetector(tableColumns);
-      if (findColumn(file, detector, MAX_SAMPLED_BYTES)) {
-        return;
-      }
-      if (failure == null) {
-        failure =
-            detector
-                .findNestedColumnError()
-                .map(error -> files.addLocation(file, 0, error))
-                .orElse(null);
-      }
-    }
-    if (failure != null && !findColumnInAnyFile(sampler.apply(MAX_SEARCHED_FILE_COUNT))) {
-      throw failure;
-    }
-  }
-
-  private boolean findColumnInAnyFile(List<ObjectMetadata> searchedFiles) {
-    int maxBytes = MAX_SEARCHED_BYTES / searchedFiles.size();
-    return ParallelRequests.mapInParallel(
-            searchedFiles, file -> findColumn(file, new EnvelopeDetector(tableColumns), maxBytes))
-        .contains(true);
-  }
-
-  private boolean findColumn(ObjectMetadata file, EnvelopeDetector detector, int maxBytes) {
-    try (TextInput input = files.openFile(file, 0, 1)) {
-      return detector.findColumn(input.openRemainingText(), maxBytes);
-    } catch (KeelsonException e) {
-      if (e.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
-        throw e;
-      }
-      // A malformed, changed, deleted or inaccessible file fails only a query that reads it.
-      return false;
-    }
-  }
-
-  private void refuseEnvelope(ObjectMetadata file) {
+  private void refuseEnvelope(ObjectMetadata file, List<Field> readColumns) {
     try (TextInput input = files.openFile(file, 0, file.length())) {
-      new EnvelopeDetector(tableColumns).checkText(input.openRemainingText());
+      new EnvelopeDetector(tableColumns, readColumns).checkText(input.openRemainingText());
     } catch (KeelsonException e) {
       throw files.addLocation(file, 0, e);
     }

@@ -42,13 +42,18 @@ final class ColumnCoercions {
     if (source.kind() == TypeKind.VARBINARY && target.kind() == TypeKind.VARCHAR) {
       return ColumnCoercions::validateUtf8;
     }
-    if ((source.kind() == TypeKind.INTERVAL_DAY || source.kind() == TypeKind.INTERVAL_MONTH)
-        && TextValues.isNumber(target)) {
+    if (IntegerTypes.isInterval(source) && TextValues.isNumber(target)) {
       // A declared number is the stored count of microseconds or months.
       return createCoercion(DataType.BIGINT, target);
     }
     int sourceBitWidth = IntegerTypes.getBitWidth(source);
     int targetBitWidth = IntegerTypes.getBitWidth(target);
+    if (sourceBitWidth > 0 && IntegerTypes.isInterval(target)) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "its type is %s without a unit; expected %s. Declare the column as BIGINT to read the stored counts of all files"
+              .formatted(source, target));
+    }
     if (sourceBitWidth > 0 && targetBitWidth >= sourceBitWidth) {
       return UnaryOperator.identity();
     }

@@ -108,8 +108,8 @@ final class LogicalTypes {
       case BOOLEAN -> element.setType(Type.BOOLEAN);
       case TINYINT -> element.setType(Type.INT32).setConverted_type(ConvertedType.INT_8);
       case SMALLINT -> element.setType(Type.INT32).setConverted_type(ConvertedType.INT_16);
-      case INTEGER -> element.setType(Type.INT32);
-      case BIGINT -> element.setType(Type.INT64);
+      case INTEGER, INTERVAL_MONTH -> element.setType(Type.INT32);
+      case BIGINT, INTERVAL_DAY -> element.setType(Type.INT64);
       case REAL -> element.setType(Type.FLOAT);
       case DOUBLE -> element.setType(Type.DOUBLE);
       case VARCHAR -> element.setType(Type.BYTE_ARRAY).setConverted_type(ConvertedType.UTF8);

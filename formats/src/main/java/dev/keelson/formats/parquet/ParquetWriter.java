@@ -26,6 +26,8 @@ import org.apache.parquet.format.Util;
 
 /** Writes one Parquet file, buffering one compressed row group. */
 final class ParquetWriter implements FormatWriter {
+  static final String WRITER_NAME = "keelson version 1";
+
   private static final long ROW_GROUP_BYTES = 8 << 20;
   private static final long ROW_GROUP_ROW_COUNT = 1 << 19;
 
@@ -74,10 +76,11 @@ final class ParquetWriter implements FormatWriter {
     long rowCount = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
     FileMetaData metadata =
         new FileMetaData(1, schema, rowCount, rowGroups)
-            .setCreated_by("keelson version 1")
+            .setCreated_by(WRITER_NAME)
             .setColumn_orders(
                 Collections.nCopies(
                     root.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    SparkIntervals.recordLeaves(columns, metadata);
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     try {
       Util.writeFileMetaData(metadata, footer);

@@ -10,6 +10,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.IntegerTypes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -108,7 +109,13 @@ public final class DeltaSchema {
         if (!PRIMITIVE_TYPES.containsValue(type)) {
           throw new KeelsonException(
               ErrorCode.UNSUPPORTED,
-              "Column %s has type %s, which Delta cannot store".formatted(column.name(), type));
+              "Column %s has type %s, which Delta cannot store%s"
+                  .formatted(
+                      column.name(),
+                      type,
+                      IntegerTypes.isInterval(type)
+                          ? "; cast it to VARCHAR, or declare it as BIGINT in a Parquet source to copy the stored count"
+                          : ""));
         }
         yield node.textNode(PRIMITIVE_TYPES.inverse().get(type));
       }

@@ -118,7 +118,6 @@ public final class DirectoryListing implements FileListing {
   /** A column that only some files lack was added later. One that all lack is misspelled. */
   @Override
   public void validateColumns(List<Field> columns) {
-    format.validateDeclaration(count -> Lists.transform(sampleFiles(count), DataFile::object));
     List<DataFile> sample = sampleFiles(MAX_SEARCHED_FILE_COUNT).reversed();
     List<String> partitionColumns = listPartitionColumns();
     for (Field column : columns) {
