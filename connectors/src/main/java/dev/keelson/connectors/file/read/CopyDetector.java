@@ -161,9 +161,7 @@ final class CopyDetector {
         undecidedCopy = copy;
         return Optional.empty();
       } else if (repetition.outcome() == Outcome.UNCONFIRMED_INPUT) {
-        start
-            .setUnconfirmedSinceMillis(copy.startMillis)
-            .setOriginalHeadChecksum(repetition.original().getHeadChecksum());
+        start.setUnconfirmedSinceMillis(copy.startMillis);
       }
     }
     removeCopy(file);
@@ -188,58 +186,6 @@ final class CopyDetector {
                   undecidedCopy.repetition.original().getName(),
                   RepeatedTextPolicy.OPTION));
     }
-  }
-
-  /**
-   * Confirms the files that were read as {@link Outcome#UNCONFIRMED_INPUT} and whose originals have
-   * stayed for the timeout of a move. Throws if such a file has replaced its original instead.
-   */
-  void confirmInput(long listingTimeMillis) {
-    for (String key : positions.listKeys()) {
-      FilePosition position = positions.getPosition(key);
-      if (!position.hasUnconfirmedSinceMillis()
-          || listingTimeMillis - position.getUnconfirmedSinceMillis()
-              <= Repetition.MOVE_TIMEOUT.toMillis()) {
-        continue;
-      }
-      FilePosition original = findReplacedOriginal(position).orElse(null);
-      if (original == null) {
-        positions.updatePosition(
-            key,
-            position.toBuilder().clearUnconfirmedSinceMillis().clearOriginalHeadChecksum().build());
-      } else if (!FilePositions.mayBeMoving(original)) {
-        throw new KeelsonException(
-            ErrorCode.INPUT_CHANGED,
-            "%s/%s was read as new input, but it repeats the text of %s, which was deleted soon afterwards. If that was a move, its rows have been counted twice and the sinks need a correction. Set the table option '%s' to 'read' for new input or to 'skip' for moves, and resume the job"
-                .formatted(
-                    directory.uri(),
-                    position.getName(),
-                    original.getName(),
-                    RepeatedTextPolicy.OPTION));
-      }
-    }
-  }
-
-  private Optional<FilePosition> findReplacedOriginal(FilePosition position) {
-    if (directory.repeatedTextPolicy() != RepeatedTextPolicy.FAIL
-        || position.hasMissingSinceMillis()) {
-      return Optional.empty();
-    }
-    long startMillis = position.getUnconfirmedSinceMillis();
-    List<FilePosition> originals =
-        positions
-            .listPositions(position.getFirstLineChecksum())
-            .filter(other -> other.getHeadChecksum() == position.getOriginalHeadChecksum())
-            .filter(other -> other.getOffset() > 0 && !other.equals(position))
-            .toList();
-    return originals.stream()
-        .filter(
-            original ->
-                original.getMissingSinceMillis() >= startMillis
-                    && original.getUnconfirmedSinceMillis() <= startMillis
-                    && (originals.size() == 1
-                        || !FileNames.isSuccessor(position.getName(), original.getName())))
-        .findFirst();
   }
 
   boolean isWaiting(String name) {

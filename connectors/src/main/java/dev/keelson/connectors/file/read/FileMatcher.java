@@ -144,12 +144,27 @@ final class FileMatcher {
         handleLostFile(key, "replaced or truncated");
       }
     }
-    copies.confirmInput(listingTimeMillis);
+    confirmInput(files);
     positions.expireMissingFiles(files.keySet(), clock.millis());
     unreadFiles.sort(
         Comparator.comparing((UnreadFile file) -> file.key().isEmpty())
             .thenComparing(UnreadFile::name));
     return unreadFiles;
+  }
+
+  private void confirmInput(Map<String, ObjectMetadata> files) {
+    InputConfirmer confirmer = new InputConfirmer(directory, positions);
+    List<KeelsonException> errors = new ArrayList<>();
+    for (String key : positions.listKeys()) {
+      FilePosition position = positions.getPosition(key);
+      ObjectMetadata file = files.get(position.getName());
+      if (file != null && InputConfirmer.isConfirmationDue(position, listingTimeMillis)) {
+        tryAccess(file, () -> confirmer.confirmInput(key, file).ifPresent(errors::add));
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw errors.getFirst();
+    }
   }
 
   /** Returns the identities that both a position and one of {@code files} have. */

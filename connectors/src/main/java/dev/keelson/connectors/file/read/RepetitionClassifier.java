@@ -16,6 +16,7 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -37,7 +38,7 @@ final class RepetitionClassifier {
   }
 
   private final MonitoredPath directory;
-  private final TextOccurrences occurrences;
+  private final Function<FilePosition, Stream<Occurrence>> thirdFiles;
   private final String name;
   private final ObjectMetadata file;
   private final FileHead head;
@@ -45,7 +46,7 @@ final class RepetitionClassifier {
 
   RepetitionClassifier(MonitoredPath directory, TextOccurrences occurrences, ListedFile listed) {
     this.directory = directory;
-    this.occurrences = occurrences;
+    thirdFiles = occurrences.indexThirdFiles(listed);
     name = listed.name();
     file = listed.metadata();
     head = listed.head();
@@ -185,6 +186,6 @@ final class RepetitionClassifier {
 
   /** A move makes only one copy, so a third file shows that a producer repeats the text. */
   private Stream<Occurrence> listThirdFiles(FilePosition original) {
-    return occurrences.listThirdFiles(name, head, original);
+    return thirdFiles.apply(original);
   }
 }

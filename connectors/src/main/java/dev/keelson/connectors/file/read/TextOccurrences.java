@@ -1,8 +1,14 @@
 package dev.keelson.connectors.file.read;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.keelson.protocol.connector.FilePosition;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the read and unread files that have one short text. Only the scanner's thread calls it. */
@@ -36,28 +42,38 @@ final class TextOccurrences {
   }
 
   /**
-   * Lists the files other than {@code name} and {@code original} that have the original's short
-   * text, or that start with it if it is one line, such as a header record.
+   * Returns a function that lists the files other than {@code file} and an original that have the
+   * original's short text, or that start with it if it is one line, such as a header record.
    */
-  Stream<Occurrence> listThirdFiles(String name, FileHead head, FilePosition original) {
-    if (original.getOffset() >= FileHead.MAX_LENGTH) {
-      return Stream.empty();
-    }
-    boolean isSingleLine =
-        original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset());
-    Stream<Occurrence> readFiles =
-        positions
-            .listPositions(head.getFirstLineChecksum())
-            .filter(other -> isSingleLine || other.getHeadChecksum() == original.getHeadChecksum())
-            .filter(other -> other.getOffset() > 0 && !other.equals(original))
-            .map(other -> new Occurrence(other.getName(), other.getCompletedVersion()));
-    return Stream.concat(
-        readFiles,
-        unreadFiles.row(original.getHeadChecksum()).values().stream()
-            .filter(
-                other ->
-                    !FileNames.isDerivedFrom(other.name(), original.getName())
-                        && !FileNames.isDerivedFrom(other.name(), name)
-                        && !FileNames.isDerivedFrom(name, other.name())));
+  Function<FilePosition, Stream<Occurrence>> indexThirdFiles(ListedFile file) {
+    FileHead head = file.head();
+    Supplier<Map<Integer, List<FilePosition>>> positionsByChecksum =
+        Suppliers.memoize(
+            () ->
+                positions
+                    .listPositions(head.getFirstLineChecksum())
+                    .collect(Collectors.groupingBy(FilePosition::getHeadChecksum)));
+    return original -> {
+      if (original.getOffset() >= FileHead.MAX_LENGTH) {
+        return Stream.empty();
+      }
+      Stream<FilePosition> readFiles =
+          original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset())
+              ? positions.listPositions(head.getFirstLineChecksum())
+              : positionsByChecksum
+                  .get()
+                  .getOrDefault(original.getHeadChecksum(), List.of())
+                  .stream();
+      return Stream.concat(
+          readFiles
+              .filter(other -> other.getOffset() > 0 && !other.equals(original))
+              .map(other -> new Occurrence(other.getName(), other.getCompletedVersion())),
+          unreadFiles.row(original.getHeadChecksum()).values().stream()
+              .filter(
+                  other ->
+                      !FileNames.isDerivedFrom(other.name(), original.getName())
+                          && !FileNames.isDerivedFrom(other.name(), file.name())
+                          && !FileNames.isDerivedFrom(file.name(), other.name())));
+    };
   }
 }

@@ -583,6 +583,20 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void confirmsHeaderRecordAfterDeletionOfLongerFile() throws IOException {
+    writeAtomically("1.json", "{\"id\":1}\n{\"id\":2}\n");
+    startReaders(1);
+    writeAtomically("2.json", "{\"id\":1}\n");
+    waitForScans();
+    nowMillis.addAndGet(5000);
+    waitForScans();
+    Files.delete(directory.resolve("1.json"));
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 2L, 1L);
+  }
+
+  @Test
   void reportsFileThatIsDeletedWhileItWaits() throws IOException {
     writeAtomically("north.json", "{\"id\":1}\n");
     startReaders(1);
