@@ -7,7 +7,7 @@
 **Cause.** The check needed names without a number above a row with one.
 
 **Fix.** Counting runs of empty fields missed `Sender,,Receiver`. Now a second record needs `csv.skip-lines` if it fills any unnamed field but the first, or differs in kind from
-a column of values, unless it resembles the rows below it or another sampled file settles the header. That also covers a title without empty fields.
+a column of values, unless it resembles the rows below it or another sampled file settles the header. That also covers titles without empty fields, of several lines, and of one field above another delimiter.
 The cost is that error for a plain file whose first row is such an outlier.
 
 A first record that names every field, apart from an index, above only words is the header. Every plain table of words has that form.

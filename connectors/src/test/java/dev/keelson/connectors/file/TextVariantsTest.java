@@ -415,6 +415,9 @@ class TextVariantsTest {
         "Report,January\nid,depot\n1,HH\n2,B\n",
         "Report,January\n,\nid,depot\n1,HH\n2,B\n",
         "Depot,Report\ndepot,2027-01-01T00:00\nHH,5\nB,6\n",
+        "Report\nname;city\nAnn;Rome\n",
+        "Report,January,\nCount,2,\nname,amount,city\nAnn,5,Rome\nBob,6,Oslo\n",
+        "Report,January\nDepot,Hamburg\nid,depot\n1,HH\n2,B\n",
         "Details,,Week,\nid,depot,1,2\n7,HH,5,6\n",
         ",Sales,Cost\ndepot,net,gross\nHH,1,2\n"
       })
@@ -447,6 +450,9 @@ class TextVariantsTest {
       strings = {
         "name,,city,\nHH,x,Rome,y\nB,x,Oslo,z\n",
         "depot,id,score\nHH,1,absent\nB,2,5\nM,3,6\n",
+        "depot,score\nHH,1\nB,absent\nM,2\nK,3\nF,4\n",
+        "depot,amount,\nHH,5,\nB,6,late\nM,7,checked\n",
+        "depot,city,\nHH,Hamburg,\nB,Berlin,late\nM,Munich,\n",
         "depot,amount,\nHH,5,checked\nB,6,\n"
       })
   void infersHeaderAboveRecordThatResemblesRows(String text) {

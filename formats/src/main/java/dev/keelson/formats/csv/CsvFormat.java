@@ -39,7 +39,7 @@ public final class CsvFormat implements FileFormat {
   private static final int MISSING_FIELD = -1;
 
   private record SampledHeader(
-      ObjectMetadata file, List<Field> columns, Optional<HeaderEvidence> secondRecord) {}
+      ObjectMetadata file, List<Field> columns, Optional<HeaderEvidence> evidence) {}
 
   private final TextFiles files;
   private final CsvDialect dialect;
@@ -98,12 +98,12 @@ public final class CsvFormat implements FileFormat {
   private void rejectPossibleTitles(List<SampledHeader> samples) {
     List<List<String>> settledNames =
         samples.stream()
-            .flatMap(sample -> sample.secondRecord.stream())
+            .flatMap(sample -> sample.evidence.stream())
             .filter(evidence -> evidence.resemblesRows() && !evidence.mayBeInferredHeader())
             .map(HeaderEvidence::names)
             .toList();
     for (SampledHeader sample : samples) {
-      HeaderEvidence evidence = sample.secondRecord.orElse(null);
+      HeaderEvidence evidence = sample.evidence.orElse(null);
       if (evidence != null
           && !settledNames.contains(evidence.names())
           && evidence.mayBeInferredHeader()) {
@@ -133,7 +133,7 @@ public final class CsvFormat implements FileFormat {
             .filter(index -> !paddingIndexes.contains(index))
             .mapToObj(index -> new Field(preamble.columnNames().get(index), DataType.VARCHAR))
             .toList();
-    return new SampledHeader(file, columns, preambles.examineSecondRecord(file, preamble));
+    return new SampledHeader(file, columns, preambles.examineInferredHeader(file, preamble));
   }
 
   @Override

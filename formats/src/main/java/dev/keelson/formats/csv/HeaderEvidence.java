@@ -1,6 +1,7 @@
 package dev.keelson.formats.csv;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -53,6 +54,30 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
         names, records.get(recordIndex), records.subList(recordIndex + 1, records.size()));
   }
 
+  /**
+   * Examines the first of the {@code records} after an inferred header that may be the header too,
+   * and follows only title lines. Without one, it examines the first record that has a value.
+   */
+  static Optional<HeaderEvidence> findDecisiveRecord(
+      List<String> names, List<List<String>> records) {
+    // A spreadsheet pads the empty row below a title.
+    List<List<String>> filled = records.stream().filter(texts -> countValues(texts) > 0).toList();
+    boolean followsRow = false;
+    for (int index = 0; index < filled.size(); index++) {
+      HeaderEvidence evidence = examineRecord(names, filled, index);
+      boolean mayEndTitle =
+          index == 0 || evidence.namesUsedGap() || (!followsRow && index < evidence.rows.size());
+      if (mayEndTitle && evidence.mayBeInferredHeader()) {
+        return Optional.of(evidence);
+      }
+      if (!evidence.mayBeTitleLine(evidence.texts)) {
+        break;
+      }
+      followsRow |= evidence.resemblesRows();
+    }
+    return filled.isEmpty() ? Optional.empty() : Optional.of(examineRecord(names, filled, 0));
+  }
+
   static long countValues(List<String> texts) {
     return texts.stream().filter(text -> !text.isEmpty()).count();
   }
@@ -73,7 +98,7 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
             index -> isUnnamed(texts, index) && !isUnnamed(names, index) && isUsed(index))) {
       return false;
     }
-    if (anyField(index -> namesGap(index) && isUsed(index))) {
+    if (namesUsedGap()) {
       return true;
     }
     boolean repeatsNames =
@@ -99,8 +124,12 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
   }
 
   /** A title line has few values, or a label and its value. */
+  private boolean mayBeTitleLine(List<String> other) {
+    return countValues(other) <= Math.max(2, names.size() / 2);
+  }
+
   private boolean isCompleteRow(List<String> other) {
-    return countValues(other) > Math.max(2, names.size() / 2)
+    return !mayBeTitleLine(other)
         && !anyField(new HeaderEvidence(names, other, rows)::differsFromColumn);
   }
 
@@ -138,6 +167,10 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
     return kind != TextKind.MISSING
         && kinds.size() >= minValueCount
         && kinds.stream().allMatch(other -> other.isValue() && other != kind);
+  }
+
+  private boolean namesUsedGap() {
+    return anyField(index -> namesGap(index) && isUsed(index));
   }
 
   private boolean namesGap(int index) {

@@ -195,15 +195,25 @@ record PreambleReader(
         .toArray();
   }
 
-  /** Returns nothing if the header is the file's last record, or if its line is certain. */
-  Optional<HeaderEvidence> examineSecondRecord(ObjectMetadata file, CsvPreamble preamble) {
-    List<List<String>> records =
-        mayHaveTitle(preamble) ? readNextRecords(file, preamble) : List.of();
-    // A spreadsheet pads the empty row below a title.
-    return IntStream.range(0, records.size())
-        .filter(index -> HeaderEvidence.countValues(records.get(index)) > 0)
-        .mapToObj(index -> HeaderEvidence.examineRecord(preamble.fieldNames(), records, index))
-        .findFirst();
+  /** Returns nothing if the inferred header is the last record, or if its line is certain. */
+  Optional<HeaderEvidence> examineInferredHeader(ObjectMetadata file, CsvPreamble preamble) {
+    if (!mayHaveTitle(preamble)) {
+      return Optional.empty();
+    }
+    List<String> names = preamble.fieldNames();
+    // A title of one field shows no delimiter.
+    for (CsvDialect candidate :
+        names.size() == 1 ? dialect.listCandidates() : List.<CsvDialect>of()) {
+      List<List<String>> records =
+          readNextRecords(file, new CsvPreamble(candidate, names, false, preamble.endPosition()))
+              .stream()
+              .dropWhile(texts -> texts.size() == 1)
+              .toList();
+      if (records.size() > 1 && records.stream().map(List::size).distinct().count() == 1) {
+        throw createHeaderAmbiguityError(file, HeaderEvidence.examineRecord(names, records, 0));
+      }
+    }
+    return HeaderEvidence.findDecisiveRecord(names, readNextRecords(file, preamble));
   }
 
   private boolean mayHaveTitle(CsvPreamble preamble) {

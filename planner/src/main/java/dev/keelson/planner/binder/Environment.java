@@ -20,6 +20,9 @@ public interface Environment {
    */
   void recordModifiedStar();
 
+  /** Records that a query has a plain {@code *}. */
+  void recordPlainStar();
+
   /** Returns one of {@link dev.keelson.spi.function.SqlVersions}. */
   int getSqlVersion();
 

@@ -120,7 +120,10 @@ final class SelectList {
 
   private void addItem(SqlNode item) {
     switch (item) {
-      case SqlIdentifier star when star.isStar() -> addStarColumns(expandStar(star));
+      case SqlIdentifier star when star.isStar() -> {
+        scope.context().environment().recordPlainStar();
+        addStarColumns(expandStar(star));
+      }
       case SqlStarExclude exclude -> {
         scope.context().environment().recordModifiedStar();
         List<Column> columns = expandStar(exclude.getStarIdentifier());

@@ -205,17 +205,21 @@ public final class JobCompiler {
 
   private View compileQuery(QueryText query, String name) {
     int modifiedStarCount = catalog.getModifiedStarCount();
+    int plainStarCount = catalog.getPlainStarCount();
     View view =
         QueryCompiler.compileQuery(
             query, name, catalog, request.submissionTimeMicros(), streamFindings);
     if (catalog.getModifiedStarCount() > modifiedStarCount) {
-      new LogicalPlan(List.of(view.node()))
-          .listNodes().stream()
-              .map(scanSources::get)
-              .filter(Objects::nonNull)
-              .forEach(TableSource::requireCompleteSchema);
+      listScannedSources(view).forEach(TableSource::requireCompleteSchema);
+    } else if (catalog.getPlainStarCount() > plainStarCount) {
+      listScannedSources(view).forEach(TableSource::recordStar);
     }
     return view;
+  }
+
+  private List<TableSource> listScannedSources(View view) {
+    return new LogicalPlan(List.of(view.node()))
+        .listNodes().stream().map(scanSources::get).filter(Objects::nonNull).toList();
   }
 
   /** Compiles the query of a statement that returns or writes rows. */

@@ -36,6 +36,7 @@ public final class Catalog implements Environment {
   private final boolean usesFirstReleaseLayout;
   private long lastRecursionId;
   private int modifiedStarCount;
+  private int plainStarCount;
   private ClassLoader userClassLoader = Catalog.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
@@ -154,6 +155,15 @@ public final class Catalog implements Environment {
   @Override
   public void recordModifiedStar() {
     modifiedStarCount++;
+  }
+
+  @Override
+  public void recordPlainStar() {
+    plainStarCount++;
+  }
+
+  public int getPlainStarCount() {
+    return plainStarCount;
   }
 
   public int getModifiedStarCount() {
