@@ -10,3 +10,4 @@
 earlier executions while the job runs. A file that lands after an ended job's last sweep still stays until the job leaves the history.
 
 **Test.** `DeltaFileRetentionTest.appliesRememberedLogRetentionToCommitsOfOtherEngines`, `LogCleanerTest` and `LateFileCleanerTest`.
+`GarbageCollectorTest.keepsAFileThatLandsAfterTheLastSweepIfItsWorkerNeverReturns` is the expected failure. A paused worker can write at any later time, so only endless sweeps would fix it.

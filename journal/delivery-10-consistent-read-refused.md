@@ -5,6 +5,7 @@ Found by an independent model tester of commits and sinks, as a regression of re
 **Cause.** The Kafka and Delta connectors pin a table when a script declares it, and `ReadIsolation` counts a pin as a read. It also
 counts a sink without rows in the checkpoint as unpublished, because the log does not record that outcome.
 
-**Not fixed.** No fix has been attempted. The refusal stays, because without it a query can silently see a part of a checkpoint.
+**Fix.** A source now begins a read only when it lists its rows (`TablePins.beginRead`), and the log records the sinks without rows. The dead-letter table
+still counts as unpublished, because it gets the checkpoint's rejected rows last.
 
-**Test.** `system-tests/known-issues/history/declared_table_refuses_read.py`, an expected failure.
+**Test.** `ReadIsolationTest.pinOfADeclaredTableIsNoRead` and `PartialCommitTest.tableWithoutRowsInAPartlyPublishedCheckpointCanBeReadWithAnyOther`.

@@ -9,4 +9,6 @@ one of two tables changed.
 other end of those foreign keys, in both directions. A key that is added after the submission, or a table that only a trigger
 reads, is not known.
 
+The keys include those of partitions and of the tables under a view (`PostgresCommitTest.viewReferencesTheTablesOfItsBaseTablesForeignKeys`).
+
 **Test.** `PartialCommitTest.verifiedCommitBlocksTheWritersAtTheOtherEndOfAForeignKey`.

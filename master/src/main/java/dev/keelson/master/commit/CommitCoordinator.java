@@ -48,7 +48,7 @@ import java.util.stream.Collectors;
  */
 public final class CommitCoordinator {
   /**
-   * How long a job that is asked to end retries its publications. A running attempt gets twice as
+   * How long a job that is asked to end retries each publication. A running attempt gets twice as
    * long, and is then withdrawn.
    */
   public static final long FINAL_PUBLICATION_TIMEOUT_MILLIS = 15_000;
@@ -75,8 +75,7 @@ public final class CommitCoordinator {
     for (JobRecord job : jobs) {
       listCommitOperations(job.getJobId()).stream()
           .findFirst()
-          .flatMap(QueuedOperation::findPublication)
-          .ifPresent(PublicationState::recordLostAttempt);
+          .ifPresent(queued -> queued.inheritAttempts(job, nowMillis));
     }
     jobs.forEach(job -> updateJob(job, nowMillis));
   }
@@ -386,6 +385,9 @@ public final class CommitCoordinator {
                 .formatted(blocker.get().operation.jobId()));
         // A wait without a bound must not spread to the writers of this operation's other tables.
         isNext = !blocker.get().isStalled();
+        if (!isNext) {
+          suspendUnsentCheckpoint(queued);
+        }
       } else if (queued.isWrite() && !tryBlockReads.test(jobId)) {
         queued.markBlocked("Another job is pinning one of the tables as its input");
       } else {
@@ -394,6 +396,17 @@ public final class CommitCoordinator {
     }
     if (isNext || queued.holdsTables()) {
       reservations.reserveTables(queued);
+    }
+  }
+
+  /** Without a suspension in the log, a later leader could not end the job while it is blocked. */
+  private void suspendUnsentCheckpoint(QueuedOperation queued) {
+    if (queued.isWrite() && queued.operation.submission().getIsStream()) {
+      PublicationState publication = queued.findPublication().orElseThrow();
+      if (publication.canAbandon()) {
+        publication.suspendWrites();
+        logProgress(queued);
+      }
     }
   }
 
@@ -408,6 +421,18 @@ public final class CommitCoordinator {
         pool.abandonPublisher(running.publisher());
         queued.scheduleRetry(nowMillis);
       }
+    }
+    if (queued.operation instanceof Publication publication
+        && !(queued.getState() instanceof Ended)) {
+      queued
+          .failures
+          .pollCrashCount()
+          .ifPresent(
+              count ->
+                  appendRecord(
+                      LogRecord.newBuilder()
+                          .setJobId(publication.jobId())
+                          .setPublicationCrashCount(count)));
     }
     if (queued.getState() instanceof Waiting
         && !queued.isWrite()
@@ -468,7 +493,8 @@ public final class CommitCoordinator {
   private void enforceEndRequest(QueuedOperation queued, long nowMillis) {
     String jobId = queued.operation.jobId();
     Long requestMillis = endRequestMillisByJobId.get(jobId);
-    // A publication without a wait cause has just started, after a slow last checkpoint.
+    // Neither a slow last checkpoint nor an earlier commit shortens the time that this one gets.
+    long dueMillis = queued.markFirstOfJob(nowMillis);
     Optional<String> cause = queued.findWaitCause(nowMillis);
     PublicationState publication = queued.findPublication().orElse(null);
     if (requestMillis == null || cause.isEmpty() || publication == null) {
@@ -477,7 +503,8 @@ public final class CommitCoordinator {
     boolean isStream = queued.operation.submission().getIsStream();
     boolean isWriting = queued.isWrite() && queued.getState() instanceof Running;
     long timeoutMillis = FINAL_PUBLICATION_TIMEOUT_MILLIS * (isWriting ? 2 : 1);
-    if (nowMillis - requestMillis < timeoutMillis && (isStream || !publication.isSuspended())) {
+    if (nowMillis - Math.max(requestMillis, dueMillis) < timeoutMillis
+        && (isStream || !publication.isSuspended())) {
       return;
     }
     if (!publication.canAbandon()) {

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
 import java.util.HashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /** The failures of one {@link SinkOperation}, which determine when and whether it is repeated. */
@@ -29,6 +30,24 @@ final class OperationFailures {
   // The worker processes that have disconnected during the operation since its last response.
   private final Set<PublisherPool.WorkerProcess> disconnectedProcesses = new HashSet<>();
 
+  // The crashes that earlier leaders have counted since that response.
+  private int inheritedCrashCount;
+  private int loggedCrashCount;
+
+  void inheritCrashes(int crashCount) {
+    inheritedCrashCount = crashCount;
+    loggedCrashCount = crashCount;
+  }
+
+  /** Returns the crash count if it has changed since the last call. */
+  OptionalInt pollCrashCount() {
+    int previousCount = loggedCrashCount;
+    loggedCrashCount = Math.toIntExact(countCrashes());
+    return loggedCrashCount == previousCount
+        ? OptionalInt.empty()
+        : OptionalInt.of(loggedCrashCount);
+  }
+
   /** Records the failure in {@code response}, and returns whether a retry is worthwhile. */
   boolean recordFailure(SinkOperation operation, PublishResponse response, long nowMillis) {
     ErrorCode code = FailureCodec.getErrorCode(response.getFailure());
@@ -39,6 +58,7 @@ final class OperationFailures {
       firstFailureMillis = nowMillis;
     }
     disconnectedProcesses.clear();
+    inheritedCrashCount = 0;
     if (isOutage) {
       return !(operation instanceof SinkOperation.Call) || failureCount < MAX_CALL_FAILURE_COUNT;
     }
@@ -71,7 +91,8 @@ final class OperationFailures {
   }
 
   long countCrashes() {
-    return disconnectedProcesses.stream().filter(PublisherPool.WorkerProcess::hasExited).count();
+    return inheritedCrashCount
+        + disconnectedProcesses.stream().filter(PublisherPool.WorkerProcess::hasExited).count();
   }
 
   /** Returns the delay that follows the latest crash, if {@link #isCrashingWorkers}. */

@@ -25,6 +25,7 @@ final class PublicationState {
   private final long checkpointId;
   private final Set<Integer> publishedIndexes = new TreeSet<>();
   private final Set<Integer> inDoubtIndexes = new TreeSet<>();
+  private final Set<Integer> idleIndexes = new TreeSet<>();
   private boolean isSuspended;
   private boolean skipsFailedSinks;
   private PublicationProgress loggedProgress;
@@ -38,6 +39,7 @@ final class PublicationState {
             ? jobProgress
             : PublicationProgress.newBuilder().setCheckpointId(checkpointId).build();
     publishedIndexes.addAll(loggedProgress.getPublishedSinkIndexesList());
+    idleIndexes.addAll(loggedProgress.getIdleSinkIndexesList());
     isSuspended = loggedProgress.getIsSuspended();
     skipsFailedSinks = loggedProgress.getSkipsFailedSinks();
   }
@@ -73,7 +75,14 @@ final class PublicationState {
         publishedIndexes.add(sinkIndex);
         inDoubtIndexes.remove(sinkIndex);
       }
-      case WRITE_ABSENT, WRITE_UNNECESSARY -> inDoubtIndexes.remove(sinkIndex);
+      case WRITE_ABSENT -> inDoubtIndexes.remove(sinkIndex);
+      case WRITE_UNNECESSARY -> {
+        inDoubtIndexes.remove(sinkIndex);
+        // The dead-letter table may yet get the rows that another sink rejects.
+        if (sinkIndex < submission.getSinksCount() - (submission.getHasDeadLetterSink() ? 1 : 0)) {
+          idleIndexes.add(sinkIndex);
+        }
+      }
       case WRITE_REFUSED -> {
         // A stream job keeps its output, so it only needs to know that no write can still arrive.
         if (submission.getIsStream()) {
@@ -88,8 +97,7 @@ final class PublicationState {
   /** Chooses how to continue once attempts have failed repeatedly, for {@code stallMillis}. */
   void handleStall(long stallMillis, boolean isEndRequested) {
     if (canAbandon()) {
-      isSuspended = true;
-      skipsFailedSinks = !publishedIndexes.isEmpty();
+      suspendWrites();
     } else if (stallMillis >= FIRST_TABLE_TIMEOUT_MILLIS && !mustAwaitFirstTable(isEndRequested)) {
       skipsFailedSinks = true;
     }
@@ -103,6 +111,12 @@ final class PublicationState {
     return !submission.getIsStream()
         && (isEndRequested
             || submission.getSinksList().stream().anyMatch(SinkDefinition::hasReadSet));
+  }
+
+  /** Requires {@link #canAbandon}. */
+  void suspendWrites() {
+    isSuspended = true;
+    skipsFailedSinks = !publishedIndexes.isEmpty();
   }
 
   void resumeWrites() {
@@ -128,6 +142,7 @@ final class PublicationState {
     return PublicationProgress.newBuilder()
         .setCheckpointId(checkpointId)
         .addAllPublishedSinkIndexes(publishedIndexes)
+        .addAllIdleSinkIndexes(idleIndexes)
         .setIsSuspended(isSuspended)
         .setSkipsFailedSinks(skipsFailedSinks)
         .build();

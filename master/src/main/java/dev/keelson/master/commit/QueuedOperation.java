@@ -2,10 +2,12 @@ package dev.keelson.master.commit;
 
 import com.google.common.base.Preconditions;
 import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.spi.TableIdentities;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -48,6 +50,8 @@ final class QueuedOperation {
   private List<Integer> probedSinkIndexes = List.of();
   private boolean isJobStopped;
   private long disconnectionMillis;
+  // When the operation became the first of its job.
+  private OptionalLong firstDueMillis = OptionalLong.empty();
 
   QueuedOperation(SinkOperation operation) {
     this.operation = operation;
@@ -166,6 +170,20 @@ final class QueuedOperation {
   void recordDisconnection(Running running, long nowMillis) {
     failures.recordDisconnection(running.process());
     disconnectionMillis = nowMillis;
+  }
+
+  /** Continues the first pending commit of {@code job}, which an earlier leader has attempted. */
+  void inheritAttempts(JobRecord job, long nowMillis) {
+    publication.orElseThrow().recordLostAttempt();
+    failures.inheritCrashes(job.getPublicationCrashCount());
+    disconnectionMillis = nowMillis;
+    firstDueMillis = OptionalLong.of(Long.MIN_VALUE);
+  }
+
+  /** Returns the time of the first call. */
+  long markFirstOfJob(long nowMillis) {
+    firstDueMillis = OptionalLong.of(firstDueMillis.orElse(nowMillis));
+    return firstDueMillis.getAsLong();
   }
 
   private boolean isDelayedByCrashes(long nowMillis) {

@@ -203,6 +203,8 @@ public final class ReadIsolation {
       List<List<String>> names = SinkNames.ofSubmission(job.getSubmission()).namesBySink();
       long stateCount =
           IntStream.range(0, names.size())
+              .filter(
+                  index -> !job.getPublicationProgress().getIdleSinkIndexesList().contains(index))
               .filter(index -> TableIdentities.haveOverlap(names.get(index), readUris))
               .mapToObj(job.getPublicationProgress().getPublishedSinkIndexesList()::contains)
               .distinct()

@@ -83,6 +83,7 @@ final class JobTransitions {
         next.clearPendingCommits()
             .addAllPendingCommits(pendingCommits)
             .clearPublicationProgress()
+            .clearPublicationCrashCount()
             .setRejectedRowCount(job.getRejectedRowCount() + record.getRejectedRowCount());
       }
       case IS_STOP_REQUESTED -> {
@@ -90,6 +91,8 @@ final class JobTransitions {
         recordEndRequest(next, record);
         addEvent(next, record, "INFO", "Stopping after one more checkpoint");
       }
+      case PUBLICATION_CRASH_COUNT ->
+          next.setPublicationCrashCount(record.getPublicationCrashCount());
       case PUBLICATION_PROGRESS -> next.setPublicationProgress(record.getPublicationProgress());
       case IS_CANCEL_REQUESTED -> {
         recordEndRequest(next, record);
@@ -141,6 +144,7 @@ final class JobTransitions {
                   == record.getPublicationProgress().getCheckpointId();
       case IS_CANCEL_REQUESTED ->
           !JobRecords.isLive(job) && !JobRecords.isFinished(job) && !job.hasEndRequestTimeMillis();
+      case PUBLICATION_CRASH_COUNT -> job.getPendingCommitsCount() > 0;
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
       case JOB_END ->
           record.getJobEnd().getAbandonsPublication()

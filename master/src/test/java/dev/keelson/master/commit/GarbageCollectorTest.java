@@ -187,6 +187,19 @@ class GarbageCollectorTest {
     assertThat(fixture.getTable("a").sweptJobIds).containsExactly("cancelled");
   }
 
+  /** This is the expected failure of the known issue K23. A fix makes the list of files empty. */
+  @Test
+  void keepsAFileThatLandsAfterTheLastSweepIfItsWorkerNeverReturns() {
+    fixture.submitJob("cancelled", false, "a");
+    fixture.endJob("cancelled", JobOutcome.CANCELLED);
+    sweep(4);
+    String uri = writeFile("cancelled", "written-after-the-last-sweep");
+
+    sweep(500);
+
+    assertThat(listFiles("jobs")).containsExactly(uri);
+  }
+
   @Test
   void deletesOrphansButNoFilesOfJobsSubmissionsOrOtherClusters() {
     JobIds jobIds = fixture.context.jobIds();

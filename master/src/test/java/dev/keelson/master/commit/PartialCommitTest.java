@@ -12,6 +12,7 @@ import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
@@ -156,6 +157,75 @@ class PartialCommitTest {
       fixture.advanceTime(OperationFailures.INITIAL_CRASH_DELAY_MILLIS);
     }
     assertState("job", JobState.SUCCEEDED);
+  }
+
+  @Test
+  void failoversKeepTheCrashCountOfAPublication() {
+    startPausedPublication();
+    for (int count = 0; count < OperationFailures.MAX_CRASH_COUNT; count++) {
+      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId(), 1);
+      fixture.runCoordinator();
+      fixture.failOver();
+      fixture.runCoordinator();
+    }
+
+    assertThat(getWaitCause("job")).contains("suspended", "10 workers have exited");
+    fixture.pausedWorkerIds.clear();
+    fixture.advanceTime(OperationFailures.INITIAL_CRASH_DELAY_MILLIS);
+    assertState("job", JobState.SUCCEEDED);
+  }
+
+  @Test
+  void slowLastCheckpointDoesNotShortenItsPublication() {
+    fixture.submitJob("job", true, "a");
+    appendRecord(LogRecord.newBuilder().setIsStopRequested(true));
+    fixture.advanceTime(END_TIMEOUT_MILLIS);
+    fixture.pausedWorkerIds.add("worker-1");
+    decideCheckpoint();
+
+    fixture.advanceTime(END_TIMEOUT_MILLIS - 1000);
+    assertThat(fixture.withdrawnPublishers).isEmpty();
+
+    fixture.advanceTime(1000);
+    assertThat(fixture.withdrawnPublishers).hasSize(1);
+  }
+
+  @Test
+  void streamThatWaitsBehindAStalledCommitCanEndAfterAFailover() {
+    fixture.submitJob("batch", false, "a", "b");
+    fixture.submitJob("job", true, "b");
+    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.commitBatchJob("batch");
+    decideCheckpoint();
+    fixture.advanceTime(1000);
+
+    fixture.failOver();
+    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.endJob("job", JobOutcome.CANCELLED);
+    fixture.advanceTime(END_TIMEOUT_MILLIS);
+
+    assertState("job", JobState.CANCELLED);
+  }
+
+  @Test
+  void tableWithoutRowsInAPartlyPublishedCheckpointCanBeReadWithAnyOther() {
+    fixture.submitJob("job", true, "a", "b", "idle");
+    fixture.pausedWorkerIds.add("worker-1");
+    decideCheckpoint();
+    fixture.runCoordinator();
+    fixture.coordinator.handleResponse(
+        PublishResponse.newBuilder()
+            .setPublisherId(fixture.publishers.getLast().publisherId())
+            .putOutcomes(0, WriteOutcome.WRITE_PUBLISHED)
+            .putOutcomes(2, WriteOutcome.WRITE_UNNECESSARY)
+            .setFailure(FailureCodec.createFailure(ErrorCode.ROW_REJECTED, "injected"))
+            .build(),
+        fixture.nowMillis);
+    fixture.runCoordinator();
+
+    assertThat(validateReads("a", "idle")).isEmpty();
+    assertThat(validateReads("b", "idle")).isEmpty();
+    assertThatThrownBy(() -> validateReads("a", "b", "idle")).hasMessageContaining("job resolve");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.keelson.master.commit.ReadIsolation.ReadSession;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.TablePins;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,6 +52,17 @@ class ReadIsolationTest {
     isolation.endPublication("job");
     session.beginRead("b");
     assertThat(session.validateReads()).isPresent();
+  }
+
+  @Test
+  void pinOfADeclaredTableIsNoRead() {
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    TablePins pins = beginReads(Priority.NONE).observePins(TablePins.NONE);
+
+    pins.pinTable("b");
+
+    assertThatThrownBy(() -> pins.beginRead("b"))
+        .hasMessageContaining("has not finished publishing");
   }
 
   @Test

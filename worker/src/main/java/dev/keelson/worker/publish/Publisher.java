@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -205,8 +206,13 @@ final class Publisher implements AutoCloseable {
   private void publishCommits(PublishRequest request, RequestProgress progress) {
     List<SinkWrites> idleSinks =
         request.getWritesList().stream().filter(writes -> !writes.getHasCommit()).toList();
-    idleSinks.forEach(
-        writes -> progress.setOutcome(writes.getSinkIndex(), WriteOutcome.WRITE_UNNECESSARY));
+    // An inherited commit has no entry for a dead-letter table that the resume has added.
+    IntStream.range(0, request.getSinksCount())
+        .filter(
+            index ->
+                request.getWritesList().stream()
+                    .noneMatch(writes -> writes.getHasCommit() && writes.getSinkIndex() == index))
+        .forEach(index -> progress.setOutcome(index, WriteOutcome.WRITE_UNNECESSARY));
     boolean skipsFailedSinks = request.getSkipsFailedSinks();
     boolean isComplete = true;
     for (List<SinkWrites> group : listGroups(request, listUnpublishedSinks(request))) {

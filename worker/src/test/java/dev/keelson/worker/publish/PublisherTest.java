@@ -8,6 +8,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.WriteOutcome;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRow;
@@ -50,6 +51,21 @@ class PublisherTest {
                 2,
                 WriteOutcome.WRITE_PUBLISHED));
     assertThat(progress.getResponse().getSinkIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsNoWriteForASinkThatTheCommitLacks() {
+    try (Publisher publisher = new Publisher(createContext(), new FencingToken("cluster", 1))) {
+      publisher.executeRequest(
+          PublishRequest.newBuilder()
+              .setOperation(PublishRequest.Operation.PUBLISH)
+              .addSinks(SinkDefinition.getDefaultInstance())
+              .build(),
+          progress);
+    }
+
+    assertThat(progress.getResponse().getOutcomesMap())
+        .containsEntry(0, WriteOutcome.WRITE_UNNECESSARY);
   }
 
   @Test
