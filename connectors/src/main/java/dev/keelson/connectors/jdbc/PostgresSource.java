@@ -114,7 +114,7 @@ final class PostgresSource implements TableSource.Copied {
               snapshotGroup = PostgresCopier.readSnapshotGroup(session);
               return table.estimateSize(session, selectedColumns);
             });
-    identities.forEach(context.pins()::pinTable);
+    identities.forEach(context.pins()::beginRead);
     int splitCount = Math.clamp(Math.ceilDiv(size.byteCount(), SPLIT_BYTES), 1, MAX_SPLIT_COUNT);
     TableCopySplit.Builder split =
         TableCopySplit.newBuilder().setDirectoryUri(getCopyUri()).setSplitCount(splitCount);

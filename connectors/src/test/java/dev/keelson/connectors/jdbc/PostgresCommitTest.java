@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -32,6 +33,7 @@ import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.publish.WriteTracker;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.PgBouncerServer;
 import dev.keelson.testservices.PostgresServer;
 import java.nio.file.Path;
@@ -43,6 +45,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -568,6 +571,35 @@ class PostgresCommitTest {
         .join();
 
     assertSecondCommitIsRefused("moved");
+  }
+
+  @Test
+  void scanBeginsAnIsolatedRead(@TempDir Path directory) throws SQLException {
+    execute(CREATE_TARGET);
+    List<String> readIdentities = new ArrayList<>();
+    TablePins pins =
+        new TablePins() {
+          @Override
+          public void pinTable(String tableIdentity) {}
+
+          @Override
+          public void beginRead(String tableIdentity) {
+            readIdentities.add(tableIdentity);
+          }
+
+          @Override
+          public OptionalLong findOldestPinMillis(String tableIdentity) {
+            return OptionalLong.empty();
+          }
+        };
+    TableSource.Bounded source =
+        (TableSource.Bounded)
+            new TestTables(new ObjectStores(Map.of()), ObjectUris.toUri(directory), pins)
+                .createSource(defineTable("target"));
+
+    source.listSplits(new int[] {0}, List.of());
+
+    assertThat(readIdentities).contains(createSink("target").resolveCanonicalIdentity());
   }
 
   @Test
