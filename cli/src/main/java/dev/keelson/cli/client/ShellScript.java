@@ -214,9 +214,7 @@ final class ShellScript {
     options
         .keySet()
         .removeIf(key -> JobOptions.isOption(key) && !JobOptions.appliesToJobKind(key, isStream));
-    // A repeated statement is refused again, and must then find the job of this second request.
-    return Optional.of(
-        request.withOptions(options).withRequestId(request.requestId() + "-" + error.group(1)));
+    return Optional.of(request.withOptions(options));
   }
 
   /** Keeps what the successful statement {@code text} defined, in a form that writes nothing. */
@@ -293,6 +291,16 @@ final class ShellScript {
               long line = Long.parseLong(match.group(2)) - definitionLineCount;
               return line > 0 ? "$1" + line + "$3" : "$0 of the earlier definitions";
             });
+  }
+
+  /** Returns whether {@code text} changes neither a table nor the session. */
+  boolean isQuery(String text) {
+    return switch (parseStatement(text)) {
+      case Statement.Select _ -> true;
+      case Statement.Explain explain ->
+          !explain.isAnalysis() || explain.statement() instanceof Statement.Select;
+      default -> false;
+    };
   }
 
   boolean isDefinition(String text) {

@@ -6,6 +6,7 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -45,8 +47,11 @@ final class SqlShell {
   private final ShellScript script;
   private volatile @Nullable JobCanceller canceller;
 
-  /** The last request whose outcome is unknown. The same statement reuses its id. */
-  private @Nullable SubmitJobRequest unresolvedRequest;
+  /** While it is set, only queries and its own retry run, so no write can repeat or overtake it. */
+  private @Nullable UnresolvedWrite unresolvedWrite;
+
+  /** A statement that writes, and whose outcome the shell has not seen. */
+  private record UnresolvedWrite(String statement, SubmitJobRequest request) {}
 
   SqlShell(
       ClientSession session,
@@ -113,28 +118,29 @@ final class SqlShell {
     }
   }
 
-  private void runStatement(String statement) {
-    SubmitJobRequest request = script.buildRequest(statement).orElse(null);
+  void runStatement(String statement) {
+    UnresolvedWrite earlierWrite =
+        unresolvedWrite == null || script.isQuery(statement) ? null : unresolvedWrite;
+    if (earlierWrite != null && !earlierWrite.statement().equals(statement.strip())) {
+      throw CommandException.createFailure(
+          "This statement was not run, because the outcome of an earlier write is unknown. Enter that write again, unchanged; it commits at most once. Otherwise check 'keelson job list', and start a new shell");
+    }
+    SubmitJobRequest request =
+        earlierWrite != null ? earlierWrite.request() : script.buildRequest(statement).orElse(null);
     if (request == null) {
       script.recordStatement(statement);
       errorOutput.println("OK");
       return;
     }
-    if (unresolvedRequest != null
-        && request.withRequestId(unresolvedRequest.requestId()).equals(unresolvedRequest)) {
-      request = unresolvedRequest;
-    }
     try {
       runJob(statement, request);
     } catch (ClientException | CommandException e) {
-      CommandException failure = CommandException.translate(e);
-      if (failure.getExitStatus() == CommandException.OUTCOME_UNKNOWN_STATUS) {
-        unresolvedRequest = request;
+      if (unresolvedWrite != null && !script.isQuery(statement)) {
         throw CommandException.createUnknownOutcome(
-            failure.getMessage()
+            e.getMessage()
                 + ". In this shell, enter the same statement again, which reuses that id");
       }
-      throw failure;
+      throw CommandException.translate(e);
     } finally {
       canceller = null;
     }
@@ -143,14 +149,14 @@ final class SqlShell {
   private void runJob(String statement, SubmitJobRequest request) {
     JobCanceller jobCanceller = new JobCanceller(session.getClient(), errorOutput);
     canceller = jobCanceller;
-    SubmittedJob job = jobCanceller.runSubmission(() -> submitJob(request));
+    SubmittedJob job = jobCanceller.runSubmission(() -> submitJob(statement, request));
     boolean isDefinition = script.isDefinition(statement);
     JobStatus status =
         isDefinition
             ? session.getClient().waitForJob(job.jobId(), _ -> {})
             : session.waitForOutcome(job);
-    if (request.equals(unresolvedRequest)) {
-      unresolvedRequest = null;
+    if (!script.isQuery(statement)) {
+      unresolvedWrite = null;
     }
     ClientSession.requireSuccess(status);
     script.recordStatement(statement);
@@ -160,14 +166,43 @@ final class SqlShell {
     errorOutput.println(isDefinition ? "OK" : JobReport.formatOutcome(status));
   }
 
-  private SubmittedJob submitJob(SubmitJobRequest request) {
+  private SubmittedJob submitJob(String statement, SubmitJobRequest request) {
     try {
-      return session.submitJob(request);
+      return sendRequest(statement, request);
     } catch (ClientException e) {
-      return session.submitJob(
+      return sendRequest(
+          statement,
           ShellScript.removeInapplicableOptions(request, String.valueOf(e.getMessage()))
               .orElseThrow(() -> e));
     }
+  }
+
+  private SubmittedJob sendRequest(String statement, SubmitJobRequest request) {
+    if (script.isQuery(statement) || script.isDefinition(statement)) {
+      return session.submitJob(request);
+    }
+    boolean isRetry = unresolvedWrite != null;
+    unresolvedWrite = new UnresolvedWrite(statement.strip(), request);
+    try {
+      return session.submitJob(request);
+    } catch (ClientException e) {
+      if (isRetry ? isPlanningError(e) : e.getKind() != ClientException.Kind.OUTCOME_UNKNOWN) {
+        unresolvedWrite = null;
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * A leader plans a request only if its id has no job, so such an error proves that none exists.
+   */
+  private static boolean isPlanningError(ClientException error) {
+    return error.getKind() != ClientException.Kind.NO_QUORUM
+        && Stream.of(ErrorCode.values())
+            .anyMatch(
+                code ->
+                    code.name().equals(error.getCode())
+                        && code.getCategory() != ErrorCode.Category.INTERNAL);
   }
 
   private void cancelRunningJob() {
