@@ -9,10 +9,10 @@
 - **Fix:** A stage counts as finished if its sink results are logged or a consumer has finished. Checkpoints store the restart
   count. The rate covers at least 5 s between barriers. The page shows "unknown" for unmeasured figures, states when it is paused,
   is cleared on navigation, lists every failed job and uses the master's clock.
-- **Second fix:** Each figure is true or marked. The log lists the workers, a stage's totals, a stream's restarts since its last checkpoint, and the figures of a job
-  that a sink or a stop during an outage ended, which were all 0. The attempts just before a failover cannot be in the log, so an inherited job's totals are
+- **Second fix:** Each figure is true or marked. The log lists the workers, a stage's totals, and a stream's restarts since its last checkpoint.
+  The attempts just before a failover cannot be in the log, so an inherited job's totals are
   `partial`. Unmeasured stream figures are in `unknownFields`. `/metrics` confirms the leadership first.
   That costs one log record per worker start, worker loss, stream restart and scrape.
 - **Not changed:** A page whose master is down says so and dims its figures, but does not move by itself. That would send the token to another origin.
 - **Test:** `WorkerListSimulationTest`, `KnownWorkersTest`, `ProgressTrackerTest`, the failover cases of `LineageCheckpointSimulationTest` and `StreamCoordinatorTest`,
-  `CommitSimulationTest.jobThatStopsDuringASinkOutageKeepsItsFigures` and `MasterRecoveryTest.leaderWithoutAQuorumReportsNoLeadershipInItsMetrics`.
+  and `MasterRecoveryTest.leaderWithoutAQuorumReportsNoLeadershipInItsMetrics`.

@@ -10,7 +10,6 @@ import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
-import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.LinkedHashMap;
@@ -160,12 +159,6 @@ public final class JobManager {
   void retireJob(JobRecord job) {
     String jobId = job.getJobId();
     logger.info("Job {} has ended as {}", jobId, job.getOutcome());
-    if (job.getSummaryJson().isEmpty()) {
-      context
-          .log()
-          .startAppend(
-              LogRecord.newBuilder().setJobId(jobId).setSummaryJson(getSummary(job).encode()));
-    }
     batchJobs.removeJob(jobId);
     streamJobs.removeJob(jobId);
     sessions.releaseJob(jobId);

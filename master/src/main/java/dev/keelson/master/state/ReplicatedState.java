@@ -204,10 +204,6 @@ public final class ReplicatedState implements LogApplication {
                             > LOST_WORKER_RETENTION.toMillis());
         listUnfinishedJobs().forEach(job -> updateJob(job, record));
       }
-      case SUMMARY_JSON ->
-          findJob(record.getJobId())
-              .ifPresent(
-                  job -> putJob(job.toBuilder().setSummaryJson(record.getSummaryJson()).build()));
       case KNOWN_WORKER -> putWorker(record.getKnownWorker());
       case WORKER_DRAIN ->
           workerDrains.put(record.getWorkerDrain().getWorkerId(), record.getWorkerDrain());

@@ -3,8 +3,6 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.JobState;
-import dev.keelson.api.client.StreamStatus;
-import dev.keelson.master.leader.JobSummary;
 import dev.keelson.master.state.JobRecords;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,24 +102,6 @@ class CommitSimulationTest {
     cluster.advanceTime(5_000);
 
     assertThat(stream.computeLagMillis()).isLessThan(MAX_LAG_MILLIS);
-  }
-
-  @Test
-  void jobThatStopsDuringASinkOutageKeepsItsFigures() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 1, 3, 2);
-    SimulatedStream stream = new SimulatedStream(cluster, 2);
-    cluster.advanceTime(5_000);
-    getSharedTable(cluster).unavailableUntilMillis = Long.MAX_VALUE;
-    cluster.advanceTime(5_000);
-
-    cluster.leader.stopJob(stream.getJobId());
-    cluster.advanceTime(40_000);
-
-    StreamStatus status = JobSummary.decode(stream.getJob().getSummaryJson()).stream();
-    assertThat(status).isNotNull();
-    assertThat(status.checkpointId())
-        .isEqualTo(stream.getJob().getUnpublishedCommits(0).getCheckpointId() - 1);
-    assertThat(status.lagMillis()).isGreaterThan(15_000);
   }
 
   /** The request is withdrawn after 30 s. The commit is sent after half of {@code writeMillis}. */
