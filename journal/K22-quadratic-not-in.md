@@ -7,6 +7,6 @@
   fields. An earlier fix had one join per combination of NULLs, and therefore stopped at three fields. Cost: rows are repeated once per mask.
 - **Frames:** `DISTINCT` and percentile frames read every row of every frame if their distinct values or ranks were refused memory. The values
   are now read from the frame's own rows instead. After 64 reads per row, the ranks take memory beyond the task's share. Cost: 20 bytes per row
-  instead of 16 (`SpilledFrameTest`).
-- **Remaining:** Ranks that exceed the worker's memory, because their accesses are random; `EXCLUDE`; a loop inside the JDK.
+  instead of 16 (`SpilledFrameTest`). Under `EXCLUDE`, the counts follow each part of the frame (`GrowingFrameTest`).
+- **Remaining:** Ranks that exceed the worker's memory, because their accesses are random; a loop inside the JDK.
 - **Test:** `QueryStructureTest.joinsRowsWithNullsOnTheirOtherFields`, and its comparisons of row IN with PostgreSQL.

@@ -62,7 +62,7 @@ final class FrameAggregate implements WindowFunction {
   }
 
   private @Nullable MovingAggregate createMovingAggregate(boolean mayExceedShare) {
-    if (frames.hasExclusion() || frames.isWholePartition()) {
+    if (!frames.hasExclusion() && frames.isWholePartition()) {
       return null;
     }
     if (GrowingUserAggregate.isSupported(arguments.getCall(), frames)) {
@@ -76,7 +76,7 @@ final class FrameAggregate implements WindowFunction {
   @Override
   public Column computeChunk(Chunk chunk) {
     return frames.hasExclusion()
-        ? aggregateParts(frames.locateFrameParts(chunk))
+        ? aggregateFramesWithExclusion(frames.locateFrameParts(chunk))
         : computeFrames(frames.locateFrames(chunk));
   }
 
@@ -102,6 +102,9 @@ final class FrameAggregate implements WindowFunction {
    * Long frames justify memory beyond the task's share, because reading them takes quadratic time.
    */
   private void countReads(Frames groups) {
+    if (movingAggregate != null || AggregateFunctions.isDecomposable(arguments.getCall())) {
+      return;
+    }
     for (int index = 0; index < groups.starts().length; index++) {
       remainingReadCount -= Math.max(0, groups.ends()[index] - groups.starts()[index]);
     }
@@ -111,10 +114,15 @@ final class FrameAggregate implements WindowFunction {
     }
   }
 
+  private Column aggregateFramesWithExclusion(List<Frames> parts) {
+    parts.forEach(this::countReads);
+    return movingAggregate instanceof RankedAggregate ranked
+        ? ranked.aggregateParts(parts)
+        : aggregateParts(parts);
+  }
+
   private Column aggregateDistinctFrames(Frames groups) {
-    if (movingAggregate == null && !AggregateFunctions.isDecomposable(arguments.getCall())) {
-      countReads(groups);
-    }
+    countReads(groups);
     if (movingAggregate != null) {
       return movingAggregate.aggregateFrames(groups);
     }

@@ -30,6 +30,7 @@ final class GrowingUserAggregate implements MovingAggregate {
   static boolean isSupported(AggregateCall call, FrameLocator frames) {
     return !call.getClassName().isEmpty()
         && frames.hasFixedStart()
+        && !frames.hasExclusion()
         && !call.getIsDistinct()
         && !call.hasFilterColumn()
         && call.getOrderCount() == 0;

@@ -34,6 +34,9 @@ final class RankedAggregate implements MovingAggregate {
       Set.of(BuiltInAggregate.MODE, BuiltInAggregate.MAX_BY, BuiltInAggregate.MIN_BY);
   private static final int[] FIRST_GROUP = {0};
 
+  /** EXCLUDE TIES leaves the current row, and the rows before and after its peers. */
+  private static final int MAX_PART_COUNT = 3;
+
   /** Derives a function's result from the counts. */
   private interface ResultFunction {
     /** Receives a rank whose count has become 1 or, unless {@code isEntering}, 0. */
@@ -55,9 +58,9 @@ final class RankedAggregate implements MovingAggregate {
    */
   private final int[] lastRowsByRank;
 
-  // The counts cover the rows [start, end).
-  private int start;
-  private int end;
+  // The counts cover the rows [start, end) of each part of a frame.
+  private final int[] starts = new int[MAX_PART_COUNT];
+  private final int[] ends = new int[MAX_PART_COUNT];
 
   private RankedAggregate(
       FrameArguments arguments, SortedRows rows, ValueRanks ranks, MemoryReservation reservation) {
@@ -133,19 +136,31 @@ final class RankedAggregate implements MovingAggregate {
 
   @Override
   public Column aggregateFrames(Frames frames) {
-    ColumnBuilder results = arguments.createResultBuilder(frames.starts().length);
-    for (int index = 0; index < frames.starts().length; index++) {
-      int newStart = frames.starts()[index];
-      int newEnd = frames.ends()[index];
-      countRows(start, Math.min(newStart, end), -1);
-      countRows(Math.max(newEnd, start), end, -1);
-      countRows(newStart, Math.min(start, newEnd), 1);
-      countRows(Math.max(newStart, end), newEnd, 1);
-      start = newStart;
-      end = newEnd;
+    return aggregateParts(List.of(frames));
+  }
+
+  /** Aggregates, for each index, the rows at that index of all {@code parts}. */
+  Column aggregateParts(List<Frames> parts) {
+    int frameCount = parts.getFirst().starts().length;
+    ColumnBuilder results = arguments.createResultBuilder(frameCount);
+    for (int index = 0; index < frameCount; index++) {
+      for (int part = 0; part < parts.size(); part++) {
+        movePart(part, parts.get(part).starts()[index], parts.get(part).ends()[index]);
+      }
       function.appendResult(results);
     }
     return results.build();
+  }
+
+  private void movePart(int part, int newStart, int newEnd) {
+    int start = starts[part];
+    int end = ends[part];
+    countRows(start, Math.min(newStart, end), -1);
+    countRows(Math.max(newEnd, start), end, -1);
+    countRows(newStart, Math.min(start, newEnd), 1);
+    countRows(Math.max(newStart, end), newEnd, 1);
+    starts[part] = newStart;
+    ends[part] = newEnd;
   }
 
   private void countRows(int firstRow, int endRow, int change) {
