@@ -378,6 +378,8 @@ public class UserFunctionTest {
         "TRUE IN (SELECT f(y) < 1.5 FROM b WHERE y >= x)",
         "EXISTS (SELECT 1 FROM b JOIN b c ON b.y = c.y AND RAND() < 0.5 WHERE b.y = x)",
         "(SELECT x + COUNT(*) FROM b WHERE f(y) < 1.5) = 1",
+        "EXISTS (SELECT 1 FROM b WHERE y = x AND (SELECT f(y)) < 1.5)",
+        "EXISTS (SELECT 1 FROM b, LATERAL (SELECT f(y) AS v) WHERE y = x AND v < 1.5)",
         "CASE WHEN f(x) < 1.5 THEN (SELECT MAX(y / x) FROM b) END = 1"
       })
   void drawsOneValuePerOuterRow(String condition) {
@@ -396,6 +398,16 @@ public class UserFunctionTest {
 
     assertThat(queryText(RandomValue.class, script.formatted(HasOwnContextLoader.class.getName())))
         .containsExactly("[true]");
+  }
+
+  @Test
+  void refusesSecondReferenceToRandomCorrelatedItem() {
+    String query =
+        "SELECT (WITH c AS (SELECT %s AS v) SELECT COUNT(*) FROM c JOIN c d USING (v)) FROM (VALUES (1)) a(x)";
+
+    assertThatThrownBy(() -> runScript(AddNoise.class, query.formatted("f(x)")))
+        .hasMessageContaining("A second reference");
+    assertThat(queryText(Describe.class, query.formatted("f(x, 'a')"))).containsExactly("[1]");
   }
 
   @Test

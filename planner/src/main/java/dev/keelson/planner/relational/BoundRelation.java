@@ -3,6 +3,7 @@ package dev.keelson.planner.relational;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -117,30 +118,47 @@ public sealed interface BoundRelation {
 
   /** Returns whether this relation reads a parameter of the subquery that contains it. */
   default boolean isCorrelated() {
+    return !RexNodes.findCalls(listExpressions(), Operation.Parameter.class).isEmpty()
+        || hasCorrelatedInput();
+  }
+
+  private boolean hasCorrelatedInput() {
+    for (BoundRelation input : listInputs()) {
+      if (input.isCorrelated()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the inputs that can read the same parameters as this relation. */
+  default List<BoundRelation> listInputs() {
     return switch (this) {
-      case Values values -> values.rows().stream().anyMatch(BoundRelation::readsParameter);
-      case Scan _, Recursion _, RecursionRows _, Shared _ -> false;
-      case Project project -> readsParameter(project.outputs()) || project.input().isCorrelated();
-      case Filter filter ->
-          readsParameter(List.of(filter.condition())) || filter.input().isCorrelated();
-      case Aggregate aggregate ->
-          readsParameter(aggregate.keys())
-              || readsParameter(aggregate.calls())
-              || aggregate.input().isCorrelated();
-      case Join join ->
-          readsParameter(List.of(join.condition()))
-              || join.left().isCorrelated()
-              || join.right().isCorrelated();
-      case LateralJoin join -> readsParameter(join.arguments()) || join.left().isCorrelated();
-      case SetOperation operation ->
-          operation.left().isCorrelated() || operation.right().isCorrelated();
-      case Sort sort -> sort.input().isCorrelated();
-      case Unnest unnest -> readsParameter(unnest.collections());
-      case TimeWindows windows -> windows.input().isCorrelated();
+      case Scan _, Values _, Unnest _, Recursion _, RecursionRows _, Shared _ -> List.of();
+      case Project project -> List.of(project.input());
+      case Filter filter -> List.of(filter.input());
+      case Aggregate aggregate -> List.of(aggregate.input());
+      case Join join -> List.of(join.left(), join.right());
+      case LateralJoin join -> List.of(join.left());
+      case SetOperation operation -> List.of(operation.left(), operation.right());
+      case Sort sort -> List.of(sort.input());
+      case TimeWindows windows -> List.of(windows.input());
     };
   }
 
-  private static boolean readsParameter(List<? extends RexNode> expressions) {
-    return !RexNodes.findCalls(expressions, Operation.Parameter.class).isEmpty();
+  /** Returns the expressions of this operator that can read parameters. */
+  default List<? extends RexNode> listExpressions() {
+    return switch (this) {
+      case Scan _, SetOperation _, Sort _, TimeWindows _, Recursion _, RecursionRows _, Shared _ ->
+          List.of();
+      case Values values -> values.rows().stream().flatMap(List::stream).toList();
+      case Project project -> project.outputs();
+      case Filter filter -> List.of(filter.condition());
+      case Aggregate aggregate ->
+          Stream.concat(aggregate.keys().stream(), aggregate.calls().stream()).toList();
+      case Join join -> List.of(join.condition());
+      case LateralJoin join -> join.arguments();
+      case Unnest unnest -> unnest.collections();
+    };
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.planner.sql;
 
 import com.google.common.graph.Traverser;
+import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.protocol.plan.Expression;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.calcite.sql.SqlAggFunction;
 
 /** Finds the calls whose results two outer rows of a correlated subquery must not share. */
 public final class RandomCalls {
@@ -28,6 +30,11 @@ public final class RandomCalls {
             .hasProperty(FunctionProperty.NONDETERMINISTIC)
         || isRandomClass(expression.getCall().getClassName())
         || Expressions.getArguments(expression).stream().anyMatch(this::isRandom);
+  }
+
+  boolean isRandom(SqlAggFunction function) {
+    return function instanceof UserOperators.Aggregate aggregate
+        && isRandomClass(aggregate.getClassName());
   }
 
   boolean isRandom(LogicalNode node) {

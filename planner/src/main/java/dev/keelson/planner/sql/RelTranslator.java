@@ -1,5 +1,6 @@
 package dev.keelson.planner.sql;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.keelson.columnar.Cancellation;
@@ -57,6 +58,11 @@ final class RelTranslator {
   private final Catalog catalog;
   private final RexTranslator expressions;
   private final Set<LogicalNode> namedNodes = new HashSet<>();
+  private final Set<LateralJoin> lateralJoins = Sets.newIdentityHashSet();
+
+  /** Only the references to a correlated item of WITH share their right input. */
+  private final Set<BoundRelation> lateralInputs = Sets.newIdentityHashSet();
+
   private final Map<BoundRelation, LogicalNode> sharedNodes = new HashMap<>();
 
   RelTranslator(Catalog catalog, RexTranslator expressions) {
@@ -174,25 +180,39 @@ final class RelTranslator {
   /** A projection ends the search, because an uncorrelated subquery in FROM is computed once. */
   private boolean hasRandomClause(BoundRelation relation) {
     return switch (relation) {
-      case Filter filter ->
-          hasRandomCall(List.of(filter.condition())) || hasRandomClause(filter.input());
-      case Join join ->
-          hasRandomCall(List.of(join.condition()))
-              || hasRandomClause(join.left())
-              || hasRandomClause(join.right());
-      case Aggregate aggregate ->
-          hasRandomCall(aggregate.keys())
-              || hasRandomCall(aggregate.calls())
-              || hasRandomClause(aggregate.input());
+      case Filter _, Join _, LateralJoin _, Aggregate _ ->
+          isRandomOperator(relation)
+              || relation.listInputs().stream().anyMatch(this::hasRandomClause);
       default -> false;
     };
   }
 
+  private boolean hasRandomOperator(BoundRelation relation) {
+    return Streams.stream(Traverser.forTree(BoundRelation::listInputs).breadthFirst(relation))
+        .anyMatch(this::isRandomOperator);
+  }
+
+  private boolean isRandomOperator(BoundRelation relation) {
+    return hasRandomCall(relation.listExpressions())
+        || (relation instanceof LateralJoin join && hasRandomOperator(join.right()));
+  }
+
+  /** Returns whether {@code terms} or their correlated subqueries have a random call. */
   boolean hasRandomCall(List<? extends RexNode> terms) {
-    return terms.stream()
-        .anyMatch(
-            term ->
-                !RexNodes.isDeterministic(term) && matchesTerm(term, getRandomCalls()::isRandom));
+    return !RexNodes.findNodes(terms, this::isRandomCall).isEmpty();
+  }
+
+  private boolean isRandomCall(RexNode term) {
+    return switch (RexNodes.findOperation(term)) {
+      case Operation.Subquery subquery ->
+          subquery.relation().isCorrelated() && hasRandomOperator(subquery.relation());
+      case Operation.Aggregation call -> getRandomCalls().isRandom(call.function());
+      case Operation.WindowFunction call -> getRandomCalls().isRandom(call.function());
+      case null, default ->
+          term instanceof RexCall call
+              && !call.getOperator().isDeterministic()
+              && matchesTerm(term, getRandomCalls()::isRandom);
+    };
   }
 
   /**
@@ -285,6 +305,14 @@ final class RelTranslator {
 
   /** UNNEST expands each left row in place, so it needs neither a domain nor a join. */
   private LogicalNode translateLateralJoin(LateralJoin join, Domain domain) {
+    if (getSqlVersion() > SqlVersions.INITIAL
+        && lateralJoins.add(join)
+        && !lateralInputs.add(join.right())
+        && hasRandomOperator(join.right())) {
+      // Each reference would get other values.
+      throw createUnsupportedError(
+          "A second reference to an item of WITH that reads an outer row and may be random");
+    }
     RowScope scope = createScope(join.left(), domain);
     List<Expression> fields = new ArrayList<>(domain.getFields(scope.getNode().getColumns()));
     if (join.right() instanceof Unnest unnest) {
