@@ -7,12 +7,15 @@ import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -134,19 +137,28 @@ final class ShellScript {
    * view, so such a view is included only if {@code text} or an included view may refer to it.
    */
   private List<Definition> selectDefinitions(String text) {
-    List<Definition> selected = new ArrayList<>();
-    for (int index = definitions.size() - 1; index >= 0; index--) {
-      Definition definition = definitions.get(index);
-      if (index >= staleDefinitionCount
-          || !(parseStatement(definition.text()) instanceof Statement.CreateView view)
-          || isViewReferenced(view.subject().value(), selected, text)) {
-        selected.addFirst(definition);
+    NavigableMap<Integer, Definition> selected = new TreeMap<>();
+    int previousCount;
+    do {
+      previousCount = selected.size();
+      for (int index = definitions.size() - 1; index >= 0; index--) {
+        Definition definition = definitions.get(index);
+        // The readers of a view see its replacement, even if they precede it.
+        if (index >= staleDefinitionCount
+            || selected.headMap(index).values().stream()
+                .anyMatch(earlier -> earlier.hasName(definition.relationName()))
+            || !(parseStatement(definition.text()) instanceof Statement.CreateView view)
+            || isViewReferenced(
+                view.subject().value(), selected.tailMap(index, false).values(), text)) {
+          selected.put(index, definition);
+        }
       }
-    }
-    return selected;
+    } while (selected.size() > previousCount);
+    return List.copyOf(selected.values());
   }
 
-  private boolean isViewReferenced(String name, List<Definition> laterDefinitions, String text) {
+  private boolean isViewReferenced(
+      String name, Collection<Definition> laterDefinitions, String text) {
     for (Definition definition : laterDefinitions) {
       if (parseStatement(definition.text()) instanceof Statement.CreateView view) {
         if (containsReference(definition.text(), name)) {

@@ -214,6 +214,20 @@ class ShellScriptTest {
   }
 
   @Test
+  void sendsReplacementOfAViewThatAnEarlierViewReads() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
+    script.recordStatement("CREATE VIEW a AS SELECT 1 AS x;");
+    script.recordStatement("CREATE VIEW b AS SELECT x FROM a;");
+    script.recordStatement("CREATE VIEW c AS SELECT 2 AS x;");
+    script.recordStatement("CREATE OR REPLACE VIEW a AS SELECT x FROM c;");
+    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 20 AS cents;");
+
+    assertThat(buildScript(script, "SELECT x FROM b;"))
+        .containsSubsequence("VIEW a", "VIEW b", "VIEW c", "REPLACE VIEW a");
+  }
+
+  @Test
   void sendsViewsOfReplacedTableOnlyWithStatementsThatReadThem() {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
