@@ -15,6 +15,8 @@ final class FailureLog {
   // The workers of an earlier leader's isolated attempts, until they report them.
   private final Map<ScheduledTask, String> unreportedWorkerIds = new LinkedHashMap<>();
   private boolean isDecisionDue;
+  private int crashRestartCount;
+  private boolean hasCrashSinceRestart;
 
   /** Records a new failure of {@code task}, or the start or end of an isolated attempt. */
   void recordChange(ScheduledTask task) {
@@ -28,11 +30,43 @@ final class FailureLog {
     unreportedWorkerIds.remove(task);
   }
 
+  /** Counts a crash of the worker of {@code task}, and returns the task's new count. */
+  int recordCrash(ScheduledTask task) {
+    recordChange(task);
+    hasCrashSinceRestart = true;
+    return ++task.getOrCreateFailures().crashCount;
+  }
+
+  /** Records that stages are discarded, and returns how often that has followed a crash. */
+  int recordRestart() {
+    if (hasCrashSinceRestart) {
+      hasCrashSinceRestart = false;
+      crashRestartCount++;
+      isDecisionDue = true;
+    }
+    return crashRestartCount;
+  }
+
+  /** Gives the failures of the tasks of {@code discarded} to those that repeat their work. */
+  void transferFailures(ScheduledStage discarded, ScheduledStage replacement) {
+    for (ScheduledTask task : discarded.tasks) {
+      unreportedWorkerIds.remove(task);
+      if (task.failures != null && replacement.tasks.length == discarded.tasks.length) {
+        replacement.tasks[task.index].failures = task.failures;
+        recordChange(replacement.tasks[task.index]);
+      }
+    }
+  }
+
   Optional<SchedulerDecision> pollDecision() {
     if (!isDecisionDue) {
       return Optional.empty();
     }
     SchedulerDecision.Builder decision = SchedulerDecision.newBuilder();
+    decision
+        .getTaskFailuresBuilder()
+        .setCrashRestartCount(crashRestartCount)
+        .setHasCrashSinceRestart(hasCrashSinceRestart);
     for (ScheduledTask task : changedTasks) {
       TaskFailures.Entry.Builder entry =
           decision
@@ -61,6 +95,8 @@ final class FailureLog {
 
   /** Applies a decision of an earlier leader. */
   void restoreFailures(ScheduledJob job, TaskFailures failures) {
+    crashRestartCount = failures.getCrashRestartCount();
+    hasCrashSinceRestart = failures.getHasCrashSinceRestart();
     for (TaskFailures.Entry entry : failures.getEntriesList()) {
       ScheduledStage stage = job.findStage(entry.getStageId(), entry.getGeneration());
       if (stage == null) {

@@ -23,6 +23,9 @@ final class FailurePolicy {
   private static final int MAX_ERROR_COUNT = 4;
   private static final int MAX_DATA_ERROR_COUNT = 2;
   private static final int MAX_CRASH_COUNT = 3;
+  // The limit on restarts after crashes grows with the cluster, and exceeds a tenth of its workers.
+  private static final int MIN_CRASH_RESTART_LIMIT = 10;
+  private static final int WORKERS_PER_CRASH_RESTART = 8;
   private static final long UNREPORTED_ATTEMPT_TIMEOUT_MILLIS =
       MembershipSettings.DEFAULT.lostTimeoutMillis();
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
@@ -174,8 +177,7 @@ final class FailurePolicy {
       return;
     }
     ScheduledTask task = attempt.task;
-    task.getOrCreateFailures().crashCount++;
-    task.stage.job.failureLog.recordChange(task);
+    task.stage.job.failureLog.recordCrash(task);
     int crashCount = task.countCrashes();
     if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
       Member member = attempt.worker.member;
@@ -202,9 +204,8 @@ final class FailurePolicy {
       return;
     }
     for (ScheduledTask task : job.failureLog.removeUnreportedTasks()) {
-      job.failureLog.recordChange(task);
       job.isLineageStale = true;
-      int crashCount = ++task.getOrCreateFailures().crashCount;
+      int crashCount = job.failureLog.recordCrash(task);
       if (crashCount > MAX_CRASH_COUNT && task.isOutstanding()) {
         failJob(
             task,
@@ -214,6 +215,23 @@ final class FailurePolicy {
                     + describeInput(task)),
             "was on %d workers that crashed".formatted(crashCount));
       }
+    }
+  }
+
+  /**
+   * Handles the restart of {@code root}, whose rerun gave other rows. A row that crashes workers
+   * can then reach another task each time, so the limit per task does not suffice.
+   */
+  void recordRestart(ScheduledStage root) {
+    int restartCount = root.job.failureLog.recordRestart();
+    if (restartCount
+        >= Math.max(
+            MIN_CRASH_RESTART_LIMIT, workers.getWorkers().size() / WORKERS_PER_CRASH_RESTART)) {
+      root.job.failJob(
+          FailureCodec.createFailure(
+              ErrorCode.WORKER_CRASHED,
+              "Workers crashed %d times while they ran the job, and each time lost outputs that a rerun does not reproduce, most recently of stage %d; remove the cause that their logs show, and submit the job again"
+                  .formatted(restartCount, root.id)));
     }
   }
 

@@ -218,6 +218,7 @@ final class ResultRecorder {
     if (job.isChangingGenerations || job.isRestarting || root.isDiscarded()) {
       return;
     }
+    failurePolicy.recordRestart(root);
     if (root.definition.getFeedsRecursion()) {
       // The new rows may need another number of iterations than the planned stages have.
       job.isRestarting = true;
@@ -245,6 +246,7 @@ final class ResultRecorder {
         ScheduledStage replacement =
             new ScheduledStage(job, stage.definition, generations.getGeneration());
         replacement.statistics.recordDiscardedGeneration(stage.statistics);
+        job.failureLog.transferFailures(stage, replacement);
         for (ScheduledTask task : stage.tasks) {
           replacement.tasks[task.index].hasFinishedEarlier =
               task.exchangeRowCounts != null || task.hasFinishedEarlier;

@@ -42,6 +42,8 @@ final class ScheduledJob {
   boolean isRestarting;
   // The stages with lower ids precede the latest such step.
   int firstValidStageId;
+  // The first stage of the run that this step discarded.
+  private int firstDiscardedStageId;
   boolean isRemoved;
   // Whether an event may have changed which tasks are outstanding, other than by finishing one.
   boolean isLineageStale = true;
@@ -66,11 +68,16 @@ final class ScheduledJob {
   void addPlanStep(PlanStep step) {
     if (step.getRestartsJob()) {
       isRestarting = false;
+      firstDiscardedStageId = firstValidStageId;
       firstValidStageId = stages.size();
       stages.forEach(stage -> stage.missingSinkResultCount = 0);
     }
     for (Stage stage : step.getStagesList()) {
+      int discardedStageId = firstDiscardedStageId + stages.size() - firstValidStageId;
       stages.add(new ScheduledStage(this, stage, 0));
+      if (discardedStageId < firstValidStageId) {
+        failureLog.transferFailures(stages.get(discardedStageId), stages.getLast());
+      }
     }
     retainedStageIds = new TreeSet<>(step.getRetainedStageIdsList());
     isFullyPlanned = step.getIsLast();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ErrorCode;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,74 @@ class RetrySimulationTest {
 
     assertThat(countKilledWorkers(cluster)).isEqualTo(expectedCrashCount);
     assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 3", "true, false, 3", "false, true, 10", "true, true, 10"})
+  void limitsCrashesThatDiscardNondeterministicInput(
+      boolean hasFailovers, boolean movesPoison, int expectedCrashCount) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+    JobShape shape = new JobShape();
+    int random = shape.addStage(16, 1_000, 1_000_000);
+    shape.markNondeterministic(random);
+    shape.addStage(16, 2_000, 0, JobShape.shuffle(random));
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
+
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(1, 0), ErrorCode.WORKER_CRASHED);
+
+    int crashCount =
+        replaceCrashedWorkers(
+            cluster,
+            job,
+            count -> {
+              job.poisonedTasks.clear();
+              job.poisonedTasks.put(
+                  new SimulatedJob.TaskKey(1, movesPoison ? count : 0), ErrorCode.WORKER_CRASHED);
+              if (hasFailovers) {
+                cluster.killLeader();
+              }
+            });
+
+    assertThat(crashCount).isEqualTo(expectedCrashCount);
+    assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+  }
+
+  @Test
+  void keepsCrashCountWhenARecursiveJobIsPlannedAgain() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 4, 1, 1);
+    JobShape shape = new JobShape();
+    for (int run = 0; run < 2; run++) {
+      shape.restartStageId = shape.addStage(16, 1_000, 1_000_000);
+      shape.markNondeterministic(shape.restartStageId);
+      shape.addStage(16, 2_000, 0, JobShape.shuffle(shape.restartStageId));
+    }
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(1, 0), ErrorCode.WORKER_CRASHED);
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(3, 0), ErrorCode.WORKER_CRASHED);
+
+    assertThat(replaceCrashedWorkers(cluster, job, _ -> {})).isEqualTo(3);
+  }
+
+  /**
+   * Restarts each crashed worker with an empty disk until {@code job} ends, and returns their
+   * count.
+   */
+  private static int replaceCrashedWorkers(
+      SimulatedCluster cluster, SimulatedJob job, IntConsumer crashListener) {
+    int crashCount = 0;
+    while (!job.hasEnded() && crashCount < 15) {
+      cluster.waitUntil(() -> job.hasEnded() || countKilledWorkers(cluster) > 0);
+      cluster.advanceTime(500);
+      for (SimulatedHost host : cluster.hosts) {
+        if (host.worker.isKilled()) {
+          crashCount++;
+          cluster.destroyWorker(host, false);
+          cluster.startWorker(host);
+        }
+      }
+      crashListener.accept(crashCount);
+    }
+    return crashCount;
   }
 
   @Test
