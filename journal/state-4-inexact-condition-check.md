@@ -16,3 +16,4 @@ A join is one condition, which may lose conjuncts only where that cannot remove 
 An unchanged script keeps its plan if this version plans a condition differently. An edited one needs the option then, because `ROUND` and decimal division have other results than in f316c2a.
 
 **Test.** `ResumedStreamTest.refusesEditedConditionOnKeys`, `distinguishesWhereFromHavingOnKeys`, `comparesConditionsOnBoundedTables` and `unchangedScriptKeepsPlanWithOtherCondition`.
+`SinkConditionTest` checks generated edits against batch results. It refuted a first version that kept those inputs in a set, without their positions.

@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param resumedSourceIds the sources that have positions in that checkpoint
  * @param resumesUnchangedScript whether the job resumes one that had the same script
  * @param sqlVersion one of {@link SqlVersions}: that of the resumed job, or the current one
+ * @param columnsByTable the columns of tables that the script declares without a column list
  */
 public record ScriptRequest(
     String jobId,
@@ -24,7 +26,32 @@ public record ScriptRequest(
     List<String> resumedOperatorIds,
     List<String> resumedSourceIds,
     boolean resumesUnchangedScript,
-    int sqlVersion) {
+    int sqlVersion,
+    Map<String, List<FieldDescriptor>> columnsByTable) {
+  /** Creates a request whose tables have their declared or current columns. */
+  public ScriptRequest(
+      String jobId,
+      String script,
+      Map<String, String> definitions,
+      String baseDirectory,
+      long submissionTimeMicros,
+      List<String> resumedOperatorIds,
+      List<String> resumedSourceIds,
+      boolean resumesUnchangedScript,
+      int sqlVersion) {
+    this(
+        jobId,
+        script,
+        definitions,
+        baseDirectory,
+        submissionTimeMicros,
+        resumedOperatorIds,
+        resumedSourceIds,
+        resumesUnchangedScript,
+        sqlVersion,
+        Map.of());
+  }
+
   /** Creates a request that resumes no job. */
   public ScriptRequest(
       String jobId,
@@ -46,6 +73,20 @@ public record ScriptRequest(
 
   public ScriptRequest {
     definitions = Map.copyOf(definitions);
+  }
+
+  public ScriptRequest withColumnsByTable(Map<String, List<FieldDescriptor>> columns) {
+    return new ScriptRequest(
+        jobId,
+        script,
+        definitions,
+        baseDirectory,
+        submissionTimeMicros,
+        resumedOperatorIds,
+        resumedSourceIds,
+        resumesUnchangedScript,
+        sqlVersion,
+        columns);
   }
 
   /** Omits the script and the definitions, which may contain secrets. */

@@ -245,6 +245,32 @@ final class StreamFaultTest extends ServiceClusterFixture {
   }
 
   @Test
+  void resumesWithFormerColumnTypesOfJoinedPostgresTable() throws Exception {
+    String script =
+        """
+        CREATE TABLE factors WITH ('connector' = 'jdbc', 'url' = '%s', 'table-name' = 'factors', 'username' = '%s', 'password' = '%s');
+        SET 'stream.snapshot-tables' = 'factors';
+        INSERT INTO totals %s"""
+            .formatted(
+                postgres.getJdbcUrl(),
+                PostgresServer.USERNAME,
+                PostgresServer.PASSWORD,
+                PrefixCheckedStream.TOTALS_QUERY.formatted("events JOIN factors ON p = lane"));
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE factors AS SELECT generate_series(0, 99) AS lane");
+      startJob(stream.createRequest(script));
+      stopJob();
+      statement.execute("ALTER TABLE factors ALTER lane TYPE bigint");
+    }
+
+    startJob(stream.createRequest(script).withResumeJobId(jobId));
+
+    stream.waitUntilCaughtUp();
+    assertThat(client.getJob(jobId).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
   void restoresFromStorageWhenAllLocalStateFilesAreCorrupt() throws Exception {
     startJob(stream.createRequest());
     List<String> workerIds = getStatus().workerIds();

@@ -190,8 +190,14 @@ public final class JobSubmitter {
             streamAdmission.resumesUnchangedScript(request),
             getSqlVersion(request));
     JobPlan plan =
-        inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
-    plan = streamAdmission.adaptSinks(request, plan, checkpoint);
+        streamAdmission.planJob(
+            request,
+            checkpoint,
+            columns ->
+                inputPinner.pinInputs(
+                    session ->
+                        planJob(script.withColumnsByTable(columns), session, pins, requester),
+                    requester));
     if (!plan.hasStream()) {
       plan = addRandomSeed(plan);
     }

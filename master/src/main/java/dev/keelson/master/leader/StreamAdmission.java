@@ -14,6 +14,7 @@ import dev.keelson.master.stream.Predecessor;
 import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.master.stream.ResumedStream;
 import dev.keelson.master.stream.StoredStreams;
+import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -21,11 +22,13 @@ import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -65,11 +68,36 @@ final class StreamAdmission {
             .hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
   }
 
-  /** Returns {@code plan} with the sink columns that the resumed job's operators write. */
-  JobPlan adaptSinks(SubmitJobRequest request, JobPlan plan, StreamCheckpoint checkpoint) {
-    return resumesUnchangedScript(request)
-        ? ResumedStream.keepSinkColumns(plan, readPredecessor(request, checkpoint))
-        : plan;
+  /** Plans the script of a submission; see {@code ScriptRequest.columnsByTable}. */
+  interface Planner {
+    JobPlan planScript(Map<String, List<FieldDescriptor>> columnsByTable)
+        throws InterruptedException;
+  }
+
+  /**
+   * Plans {@code request} with the table columns of the resumed job, if it keeps that job's plan.
+   */
+  JobPlan planJob(SubmitJobRequest request, StreamCheckpoint checkpoint, Planner planner)
+      throws InterruptedException {
+    JobPlan plan = planner.planScript(Map.of());
+    if (!resumesUnchangedScript(request)) {
+      return plan;
+    }
+    Predecessor predecessor = readPredecessor(request, checkpoint);
+    Map<String, List<FieldDescriptor>> columnsByTable =
+        ResumedStream.findFormerColumns(plan, predecessor);
+    if (!columnsByTable.isEmpty()) {
+      try {
+        plan = planner.planScript(columnsByTable);
+      } catch (SqlException e) {
+        throw new KeelsonException(
+            e.getErrorCode(),
+            "The state of job %s needs the former column types of the tables %s. Restore those, or start a new job: %s"
+                .formatted(predecessor.job().getJobId(), columnsByTable.keySet(), e.getMessage()),
+            e);
+      }
+    }
+    return ResumedStream.keepSinkColumns(plan, predecessor);
   }
 
   private Predecessor readPredecessor(SubmitJobRequest request, StreamCheckpoint checkpoint) {

@@ -3,19 +3,24 @@ package dev.keelson.master.stream;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.TableDefinition;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The plan of a job that resumes another, the checkpoint that it starts from, and the warnings for
@@ -30,7 +35,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
   public static ResumedStream resumeJob(
       JobPlan job, Predecessor predecessor, Predecessor tableOwner)
       throws IncompatibleResumeException {
-    StreamPlan plan = choosePlan(job.getStream(), predecessor);
+    StreamPlan plan = choosePlan(job, predecessor);
     StreamCheckpoint.Builder checkpoint = predecessor.checkpoint().toBuilder().clearOperators();
     if (checkpoint.getCheckpointId() == 0 && checkpoint.getSourcesCount() == 0) {
       // A position such as the latest offset must not move to the time of this submission.
@@ -110,7 +115,45 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     return result.build();
   }
 
-  private static StreamPlan choosePlan(StreamPlan plan, Predecessor predecessor) {
+  /**
+   * Returns the columns with which to plan {@code job} again, by table name. This version infers
+   * other types for PostgreSQL tables than the earlier releases.
+   */
+  public static Map<String, List<FieldDescriptor>> findFormerColumns(
+      JobPlan job, Predecessor predecessor) {
+    Map<String, List<FieldDescriptor>> columnsByTable = new TreeMap<>();
+    listUnmatchedTables(job, predecessor).stream()
+        .filter(table -> table.getOptionsOrDefault("connector", "").equals("jdbc"))
+        .forEach(table -> columnsByTable.put(table.getName(), table.getColumnsList()));
+    return columnsByTable;
+  }
+
+  /**
+   * Returns the tables that the kept plan must read again, and {@code job} reads with other
+   * columns.
+   */
+  private static List<TableDefinition> listUnmatchedTables(JobPlan job, Predecessor predecessor) {
+    return findKeptPlan(job.getStream(), predecessor)
+        .map(
+            kept ->
+                RetainedTables.listUnmatchedTables(
+                    job.getStream(), kept.getStream(), predecessor, getReloadMode(job)))
+        .orElse(List.of());
+  }
+
+  private static StreamPlan choosePlan(JobPlan job, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    List<TableDefinition> unmatchedTables = listUnmatchedTables(job, predecessor);
+    if (!unmatchedTables.isEmpty()) {
+      throw new IncompatibleResumeException(
+          "its state was computed from table %s with the columns (%s), and the script now reads other columns or types. Declare those columns if their types hold the current values, or start a new job"
+              .formatted(
+                  unmatchedTables.getFirst().getName(),
+                  TypeCodec.decodeFields(unmatchedTables.getFirst().getColumnsList()).stream()
+                      .map(column -> column.name() + " " + column.type())
+                      .collect(Collectors.joining(", "))));
+    }
+    StreamPlan plan = job.getStream();
     Optional<JobPlan> keptPlan = findKeptPlan(plan, predecessor);
     if (keptPlan.isPresent()) {
       StreamPlan.Builder adapted = RetainedTables.copySplits(plan, keptPlan.get().getStream());

@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StateDescription.Scan;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
 import java.util.HashSet;
 import java.util.List;
@@ -141,12 +142,15 @@ final class RetainedTables {
   }
 
   private static String getOption(StreamPlan plan, Scan scan, String key) {
+    return getTable(plan, scan).getOptionsOrDefault(key, "");
+  }
+
+  private static TableDefinition getTable(StreamPlan plan, Scan scan) {
     return plan.getStages(scan.getStageId())
         .getFragment()
         .getNodes(scan.getNodeIndex())
         .getScan()
-        .getTable()
-        .getOptionsOrDefault(key, "");
+        .getTable();
   }
 
   /** Returns whether the table of {@code scan} has filtered a sink, and now has other splits. */
@@ -191,9 +195,7 @@ final class RetainedTables {
     StateDescription description = StateDescriber.describePlan(source);
     StreamPlan.Builder result = target.toBuilder();
     for (Scan scan : StateDescriber.describePlan(target).getScansList()) {
-      List<Scan> candidates = listScans(description, scan.getDigest());
-      // Another release may plan the filter of a table's only scan differently.
-      (candidates.size() == 1 ? Optional.of(candidates.getFirst()) : findScan(description, scan))
+      findCounterpart(description, scan)
           .ifPresent(
               match ->
                   setSplits(
@@ -203,6 +205,33 @@ final class RetainedTables {
                           source.getStages(match.getStageId()), match.getNodeIndex())));
     }
     return result;
+  }
+
+  /**
+   * Returns the tables whose current rows {@code target} needs, but for which {@link #copySplits}
+   * finds no scan of the same columns in {@code source}.
+   */
+  static List<TableDefinition> listUnmatchedTables(
+      StreamPlan source, StreamPlan target, Predecessor predecessor, String reloadMode) {
+    StateDescription description = StateDescriber.describePlan(source);
+    return StateDescriber.describePlan(target).getScansList().stream()
+        .filter(scan -> findCounterpart(description, scan).isEmpty())
+        .filter(
+            scan ->
+                !scan.getIsRetained()
+                    || predecessor.hasLostCopy(scan.getTableName())
+                    || !reloadMode.equals("false"))
+        .map(scan -> getTable(target, scan))
+        .distinct()
+        .toList();
+  }
+
+  /** Another release may plan the filter of a table's only scan differently. */
+  private static Optional<Scan> findCounterpart(StateDescription description, Scan scan) {
+    List<Scan> candidates = listScans(description, scan.getDigest());
+    return candidates.size() == 1
+        ? Optional.of(candidates.getFirst())
+        : findScan(description, scan);
   }
 
   /** Returns a scan whose splits have all rows that {@code scan} needs. */

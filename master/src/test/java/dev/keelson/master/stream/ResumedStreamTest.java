@@ -343,6 +343,8 @@ final class ResumedStreamTest {
           n FROM charges WHERE k IN (SELECT k FROM rates WHERE %s QUALIFY COUNT(*) OVER () < 3) | rate > 1 | TRUE | false
           n FROM charges WHERE k IN (SELECT k FROM prices LEFT JOIN (SELECT * FROM rates WHERE %s) r USING (k) WHERE r.rate IS NULL) | rate > 1 | TRUE | false
           n FROM charges JOIN prices p USING (k) WHERE p.rate IN (SELECT rate FROM rates) AND %s | n > 1 | TRUE | true
+          n FROM charges WHERE k IN (SELECT r.k FROM (SELECT * FROM rates WHERE %s) l FULL JOIN rates r ON l.k = r.k WHERE l.k IS NULL) | rate > 1 | TRUE | false
+          n FROM charges WHERE k NOT IN (SELECT k FROM (SELECT * FROM rates WHERE %s QUALIFY RANK() OVER (ORDER BY rate) < 3) WHERE rate > 1) | TRUE | rate > 1 | false
           """)
   void comparesConditionsOnBoundedTables(
       String query, String original, String edited, boolean isAccepted) throws Exception {
@@ -368,6 +370,7 @@ final class ResumedStreamTest {
         "SUM(v) FROM (SELECT rate AS k, v, w FROM events JOIN rates USING (k)) WHERE %s GROUP BY k HAVING %s",
         "v FROM events WHERE %s QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1 AND (%s)",
         "COUNT(*) FROM (SELECT SUM(v) AS k FROM events e WHERE %s GROUP BY e.k HAVING e.%s) GROUP BY k",
+        "1 FROM (SELECT k FROM events WHERE %s EXCEPT SELECT id FROM events) WHERE %s",
         "SUM(v) FROM events WHERE %s GROUP BY k, CAST(t AS DATE) HAVING %s"
       })
   void refusesEditedConditionOnKeys(String query) throws Exception {
@@ -410,6 +413,25 @@ final class ResumedStreamTest {
 
     assertThat(resumeJob(SUMS + " HAVING SUM(v) > 2", predecessor).plan())
         .isEqualTo(predecessor.plan().orElseThrow().getStream());
+  }
+
+  /** The edited declaration stands for the inferred columns of a table that has been replaced. */
+  @Test
+  void keptPlanNeverReadsEarlierRowsOfTableThatItMustReload() throws Exception {
+    String script = TABLES + "SELECT k, SUM(v * rate) FROM events JOIN rates USING (k) GROUP BY k";
+    String retyped = PRICED.replace("rate BIGINT", "rate INT");
+    Predecessor retaining = createPredecessor(PRICED, true);
+
+    assertRefusal(
+        script.replace("rate BIGINT", "rate INT"),
+        createPredecessor(script, true),
+        "table rates with the columns (k INTEGER, rate BIGINT)");
+    assertRefusal(
+        "SET 'stream.resume.reload-tables' = 'unchanged';" + retyped,
+        retaining,
+        "table rates with the columns");
+    assertThat(resumeJob(retyped, retaining).plan())
+        .isEqualTo(retaining.plan().orElseThrow().getStream());
   }
 
   /** Returns {@code plan} as 272d3c3b stored it. */

@@ -135,7 +135,7 @@ public final class JobCompiler {
           Table table =
               new Table(
                   subject,
-                  resolvePaths(declaration),
+                  addRequestedColumns(resolvePaths(declaration)),
                   declaration.conflictPolicy() == ConflictPolicy.REPLACE
                       && !request.resumesUnchangedScript(),
                   connectors,
@@ -185,6 +185,14 @@ public final class JobCompiler {
       throw name.createError(ErrorCode.INVALID_SQL, name.value() + " is already defined");
     }
     return !isTaken || policy == ConflictPolicy.REPLACE;
+  }
+
+  private TableDefinition addRequestedColumns(TableDefinition table) {
+    return table.getColumnsCount() > 0
+        ? table
+        : table.toBuilder()
+            .addAllColumns(request.columnsByTable().getOrDefault(table.getName(), List.of()))
+            .build();
   }
 
   private TableDefinition resolvePaths(Statement.CreateTable declaration) {

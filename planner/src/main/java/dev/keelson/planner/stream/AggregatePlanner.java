@@ -51,7 +51,7 @@ final class AggregatePlanner {
       StreamRelation keys =
           input.addProject(List.of(), keyColumns.stream().map(input.node()::getColumn).toList());
       return StreamRelation.createOutput(
-          operator.clearKeyConditions().setDistinct(DistinctNode.getDefaultInstance()),
+          operator.setDistinct(DistinctNode.getDefaultInstance()),
           node.getTypes(),
           false,
           outputKeyColumns,

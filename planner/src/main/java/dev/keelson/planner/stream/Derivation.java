@@ -38,23 +38,16 @@ record Derivation(
    * A digest of a derivation.
    *
    * @param tableNames the bounded tables that the derivation joins with changing rows
-   * @param filteredInputs the digests of the relations, with their editable filters, in which a
-   *     further row can change a value or remove a row of the derivation
+   * @param strictDigest also covers the editable filters of each input in which a further row can
+   *     change a value or remove a row of the derivation
    * @param sourceDigests {@code digest}, and those of the terms whose values this one repeats
    */
   record Term(
-      String digest,
-      Set<String> tableNames,
-      Set<String> filteredInputs,
-      Set<String> sourceDigests) {
+      String digest, Set<String> tableNames, String strictDigest, Set<String> sourceDigests) {
     static Term createTerm(String operation, List<Term> operands) {
       String digest =
           OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList());
-      return new Term(
-          digest,
-          uniteSets(operands, Term::tableNames),
-          uniteSets(operands, Term::filteredInputs),
-          Set.of(digest));
+      return new Term(digest, Set.of(), digest, Set.of(digest)).withDependencies(operands);
     }
 
     /** Returns a column that repeats values of {@code operands}. */
@@ -63,21 +56,26 @@ record Derivation(
       return new Term(
           term.digest,
           term.tableNames,
-          term.filteredInputs,
+          term.strictDigest,
           uniteSets(Nodes.concatenate(operands, List.of(term)), Term::sourceDigests));
     }
 
-    /** Returns this term with the tables and filtered inputs of {@code terms} only. */
+    /** Returns this term with the tables and editable filters of {@code terms} only. */
     Term withDependencies(List<Term> terms) {
       return new Term(
           digest,
           uniteSets(terms, Term::tableNames),
-          uniteSets(terms, Term::filteredInputs),
+          OperatorIds.computeDigest(digest + terms.stream().map(Term::strictDigest).toList()),
           sourceDigests);
     }
 
+    /** Returns a term whose digest covers {@code strictDigest}. */
+    Term coverFilters() {
+      return createCopy(strictDigest, List.of(this));
+    }
+
     Term withTableNames(Set<String> names) {
-      return new Term(digest, names, filteredInputs, sourceDigests);
+      return new Term(digest, names, strictDigest, sourceDigests);
     }
 
     private static Set<String> uniteSets(List<Term> terms, Function<Term, Set<String>> getSet) {
@@ -164,14 +162,11 @@ record Derivation(
 
   /** Returns {@link #rows} as the input of an operation that is not monotonic, such as a limit. */
   Term describeFilteredRows() {
-    String digest =
+    String strictDigest =
         OperatorIds.computeDigest(
-            rows.digest() + origins.stream().map(StateDescription.Origin::getFiltersList).toList());
-    return new Term(
-        rows.digest(),
-        rows.tableNames(),
-        Sets.union(rows.filteredInputs(), Set.of(digest)),
-        rows.sourceDigests());
+            rows.strictDigest()
+                + origins.stream().map(StateDescription.Origin::getFiltersList).toList());
+    return new Term(rows.digest(), rows.tableNames(), strictDigest, rows.sourceDigests());
   }
 
   /** Returns one term for the rows and all columns in order. */
@@ -211,7 +206,7 @@ record Derivation(
                   .toList());
     }
     return new Derivation(
-        rows.withDependencies(Nodes.concatenate(List.of(rows), conjuncts)),
+        rows,
         outputs,
         origins.stream().map(origin -> addFilters(origin, conjuncts)).toList(),
         false,
@@ -222,7 +217,7 @@ record Derivation(
   private static StateDescription.Origin addFilters(
       StateDescription.Origin origin, List<Term> conjuncts) {
     Set<String> filters = new TreeSet<>(origin.getFiltersList());
-    conjuncts.forEach(conjunct -> filters.add(conjunct.digest()));
+    conjuncts.forEach(conjunct -> filters.add(conjunct.strictDigest()));
     return origin.toBuilder().clearFilters().addAllFilters(filters).build();
   }
 

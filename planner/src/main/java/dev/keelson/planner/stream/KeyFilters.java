@@ -5,7 +5,8 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.stream.Derivation.Term;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
-import java.util.Collection;
+import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.StreamNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,22 +22,33 @@ final class KeyFilters {
   void addFilters(ProjectNode project, Derivation input) {
     for (Expression conjunct : Nodes.listConjuncts(project)) {
       filtersByDigest.put(
-          Derivation.describeExpression(conjunct, input.columns()).digest(),
+          Derivation.describeExpression(conjunct, input.columns()).strictDigest(),
           new Filter(conjunct, input.columns()));
     }
   }
 
-  /** Returns {@link #describeConjuncts} of the added filters that read only {@code keys}. */
-  List<String> describeKeyFilters(Collection<String> filterDigests, List<Term> keys) {
-    return describeConjuncts(
+  /**
+   * Returns only the fields that describe conditions and filters on the {@code keys} of {@code
+   * node}.
+   *
+   * @param filterDigests the added filters that precede {@code node}
+   */
+  StateDescription.Operator describeKeys(
+      StreamNode node, List<String> filterDigests, List<Term> keys) {
+    List<Expression> filters =
         filterDigests.stream()
             .map(digest -> Objects.requireNonNull(filtersByDigest.get(digest)))
             .flatMap(filter -> rewriteOverKeys(filter.conjunct(), filter.columns(), keys).stream())
-            .toList());
+            .toList();
+    return StateDescription.Operator.newBuilder()
+        .setAreKeyConditionsKnown(node.hasKeyConditions())
+        .addAllKeyConditions(describeConjuncts(node.getKeyConditions().getConjunctsList()))
+        .addAllKeyFilters(describeConjuncts(filters))
+        .build();
   }
 
   /** Returns the sorted digests of {@code conjuncts}, whose column indexes are key indexes. */
-  static List<String> describeConjuncts(List<Expression> conjuncts) {
+  private static List<String> describeConjuncts(List<Expression> conjuncts) {
     return conjuncts.stream()
         .map(
             conjunct ->

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Derives the {@link StateDescription} of a physical stream plan of any release. */
@@ -36,6 +37,7 @@ public final class StateDescriber {
   private final KeyFilters keyFilters = new KeyFilters();
   private final List<List<Derivation>> derivationsByStage = new ArrayList<>();
   private final Map<String, List<String>> filtersByOperatorId = new HashMap<>();
+  private final Map<String, StateDescription.Operator> distinctKeysById = new HashMap<>();
   private final Map<String, String> tableNamesByDigest = new HashMap<>();
   private final Set<String> retractionTableNames = new TreeSet<>();
 
@@ -146,12 +148,14 @@ public final class StateDescriber {
                         : Set.of()));
       }
     }
-    Term matches = Term.createTerm("join", operands);
+    UnaryOperator<Term> fixFilters =
+        probe.isDerivedFromState() ? Term::coverFilters : UnaryOperator.identity();
+    Term matches = fixFilters.apply(Term.createTerm("join", operands));
     List<Term> columns =
         Nodes.concatenate(
             probe.columns(),
             build.columns().stream()
-                .map(column -> Term.createCopy("match", List.of(matches, column)))
+                .map(column -> Term.createCopy("match", List.of(matches, fixFilters.apply(column))))
                 .toList());
     // A left join emits every probe row, whatever rows the table has.
     boolean keepsProbeRows =
@@ -193,10 +197,7 @@ public final class StateDescriber {
           .forEach(conjunct -> terms.add(Derivation.describeExpression(conjunct, columns)));
     }
     Set<String> digests = new TreeSet<>();
-    for (Term term : terms) {
-      digests.add(term.digest());
-      digests.addAll(term.filteredInputs());
-    }
+    terms.forEach(term -> digests.add(term.strictDigest()));
     for (int index = 0; index < build.origins().size(); index++) {
       for (String filter : build.origins().get(index).getFiltersList()) {
         digests.add(OperatorIds.computeDigest(index + " " + filter));
@@ -244,15 +245,7 @@ public final class StateDescriber {
     }
     filtersByOperatorId.put(node.getOperatorId(), List.copyOf(filters));
     operator.addAllFilters(filters);
-    if (incremental.getInputsCount() == 1) {
-      List<Term> keys =
-          inputs.getFirst().selectColumns(incremental.getInputs(0).getKeyColumnsList());
-      operator
-          .setAreKeyConditionsKnown(node.hasKeyConditions())
-          .addAllKeyConditions(
-              KeyFilters.describeConjuncts(node.getKeyConditions().getConjunctsList()))
-          .addAllKeyFilters(keyFilters.describeKeyFilters(filters, keys));
-    }
+    addKeyConditions(node, inputs.getFirst(), operator);
     List<Term> columns = new ArrayList<>();
     output
         .columns()
@@ -273,6 +266,29 @@ public final class StateDescriber {
         true,
         Set.of(),
         Set.of());
+  }
+
+  /** The key conditions of a DISTINCT count only for a join that updates its rows, as in EXCEPT. */
+  private void addKeyConditions(
+      StreamNode node, Derivation input, StateDescription.Operator.Builder operator) {
+    IncrementalNode incremental = node.getIncremental();
+    if (node.hasDistinct()) {
+      distinctKeysById.put(
+          node.getOperatorId(),
+          keyFilters.describeKeys(node, operator.getFiltersList(), input.columns()));
+    } else if (incremental.getInputsCount() == 1) {
+      operator.mergeFrom(
+          keyFilters.describeKeys(
+              node,
+              operator.getFiltersList(),
+              input.selectColumns(incremental.getInputs(0).getKeyColumnsList())));
+    } else if (incremental.getIsOutputChanging()) {
+      operator.getOriginsList().stream()
+          .map(origin -> distinctKeysById.get(origin.getOperatorId()))
+          .filter(Objects::nonNull)
+          .toList()
+          .forEach(operator::mergeFrom);
+    }
   }
 
   /** An absent body emits its input. */
