@@ -150,7 +150,7 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   @Option(
       names = "--tiny-stores",
       description =
-          "Make the local workers evict all stream state from memory, and merge its files in part.")
+          "Make half of the local stream tasks evict all their state from memory, and merge its files in part.")
   private boolean useTinyStores;
 
   @Option(

@@ -22,6 +22,7 @@ final class HistoryCheckTest {
             new PrintWriter(output, true),
             "--seconds=120",
             "--tls",
+            "--tiny-stores",
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);
 

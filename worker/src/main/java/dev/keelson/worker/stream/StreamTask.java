@@ -146,7 +146,8 @@ final class StreamTask {
         KeyGroupRange.ofTask(id.getTaskIndex(), execution.topology().getTaskCount(id.getStageId())),
         execution.stateFiles(),
         execution.stateExecutor(),
-        StoreSizes.DEFAULT);
+        StoreSizes.chooseSizes(
+            id.getTaskIndex(), execution.deployment().getCheckpoint().getCheckpointId()));
   }
 
   private TaskInput openInput(StreamFragment fragment) {

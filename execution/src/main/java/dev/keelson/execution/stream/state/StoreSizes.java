@@ -8,14 +8,19 @@ package dev.keelson.execution.stream.state;
  */
 public record StoreSizes(long minRunBytes, long maxMemoryBytes) {
   /**
-   * The system property with which the history check gives every store of a worker {@link #TINY}
-   * sizes.
+   * The system property with which the history check gives half of the tasks {@link #TINY} sizes.
    */
   public static final String TINY_PROPERTY = "keelson.test.tiny-stores";
 
   /** Makes even the smallest state leave memory, and be merged in part. */
   public static final StoreSizes TINY = new StoreSizes(1, 0);
 
-  public static final StoreSizes DEFAULT =
-      Boolean.getBoolean(TINY_PROPERTY) ? TINY : new StoreSizes(256 << 10, 512L << 20);
+  public static final StoreSizes DEFAULT = new StoreSizes(256 << 10, 512L << 20);
+
+  /** With {@link #TINY_PROPERTY}, tasks of either size restore the files of both sizes. */
+  public static StoreSizes chooseSizes(int taskIndex, long restoredCheckpointId) {
+    return Boolean.getBoolean(TINY_PROPERTY) && (taskIndex + restoredCheckpointId) % 2 == 0
+        ? TINY
+        : DEFAULT;
+  }
 }
