@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Properties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +33,28 @@ final class CopiedLog {
     Path ownerFile = directory.resolve("master-id");
     Path restoreMarkerFile = directory.resolve("restored");
     boolean isOwner = Files.exists(ownerFile) && Files.readString(ownerFile).equals(nodeId);
-    if (Files.exists(restoreMarkerFile) || (!isOwner && Files.exists(ownerFile))) {
-      raiseTerm(directory.resolve(groupName, "current", "raft-meta"));
+    Path logDirectory = directory.resolve(groupName, "current");
+    if (Files.exists(restoreMarkerFile)
+        || (!isOwner && Files.exists(ownerFile) && mayBeMember(logDirectory, nodeId))) {
+      raiseTerm(logDirectory.resolve("raft-meta"));
       Files.deleteIfExists(restoreMarkerFile);
     }
     if (!isOwner) {
       replaceFile(ownerFile, nodeId);
     }
+  }
+
+  /**
+   * A master outside the log's group can only join a leader, and would refuse it in a later term.
+   */
+  private static boolean mayBeMember(Path logDirectory, String nodeId) throws IOException {
+    Path groupFile = logDirectory.resolve("raft-meta.conf");
+    return Files.notExists(groupFile)
+        || LogEntryProto.parseFrom(Files.readAllBytes(groupFile))
+            .getConfigurationEntry()
+            .getPeersList()
+            .stream()
+            .anyMatch(peer -> peer.getId().toStringUtf8().equals(nodeId));
   }
 
   private static void raiseTerm(Path metadataFile) throws IOException {

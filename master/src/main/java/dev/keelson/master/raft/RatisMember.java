@@ -162,6 +162,7 @@ final class RatisMember implements AutoCloseable {
             .setTerm(term)
             .setIsLeader(getInfo().isLeader() && getInfo().getCurrentTerm() == term)
             .setIsCaughtUp(isCaughtUp())
+            .setHasOpenGate(gate.getWaitCause().isEmpty())
             .setLeaderSilenceMillis(
                 getInfo()
                     .getRoleInfoProto()

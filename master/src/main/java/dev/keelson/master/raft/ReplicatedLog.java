@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -167,19 +168,18 @@ public final class ReplicatedLog implements AutoCloseable {
     reachability.recordHeartbeat();
   }
 
-  /** Returns why this master cannot call {@code other} at its address, if that is so. Blocks. */
-  public Optional<String> findUnreachableCause(RaftMember other) {
+  /** Calls {@code other} at its address. Blocks. */
+  public PositionReport requestPosition(RaftMember other) throws IOException {
     RaftMember configured = peers.resolveMember(other);
     if (!configured.equals(other)) {
-      return Optional.of(
+      throw new IOException(
           "the leader's --masters has %s; give the new master another id".formatted(configured));
     }
-    return peers
-        .requestPosition(other)
-        .handle(
-            (_, error) ->
-                Optional.ofNullable(error).map(cause -> Throwables.getRootCause(cause).toString()))
-        .join();
+    try {
+      return peers.requestPosition(other).join();
+    } catch (CompletionException e) {
+      throw new IOException(Throwables.getRootCause(e).toString(), e);
+    }
   }
 
   private void executeCall(Runnable call) {

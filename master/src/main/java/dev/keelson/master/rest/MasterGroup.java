@@ -13,6 +13,7 @@ import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.log.LeaderDescriptor;
+import dev.keelson.protocol.raft.PositionReport;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -132,23 +133,7 @@ record MasterGroup(
       throw new RequestRefusedException(
           Reason.NOT_FOUND, "Master '%s' is not in the group %s".formatted(oldNodeId, members));
     }
-    List<String> responsiveIds = log.getResponsiveFollowerIds(MAX_FOLLOWER_SILENCE_MILLIS);
-    if (remainingMembers.stream()
-        .anyMatch(
-            member ->
-                !member.nodeId().equals(nodeId) && !responsiveIds.contains(member.nodeId()))) {
-      throw new RequestRefusedException(
-          Reason.INVALID_STATE,
-          "All masters except %s must be running; only %s answer"
-              .formatted(oldNodeId, responsiveIds));
-    }
-    log.findUnreachableCause(newMember)
-        .ifPresent(
-            cause -> {
-              throw new RequestRefusedException(
-                  Reason.INVALID_STATE,
-                  "The new master %s does not answer: %s".formatted(newMember, cause));
-            });
+    checkNewMaster(newMember, remainingMembers, leader.getEpoch());
     leader.getCommands().announceReplacement(oldNodeId, newMember);
     try {
       log.setMembers(remainingMembers);
@@ -160,6 +145,42 @@ record MasterGroup(
               .formatted(log.getMembers(), newMember, e.getMessage()));
     }
     return getClusterStatus();
+  }
+
+  /** Refuses a master that could not join {@code remainingMembers}. */
+  private void checkNewMaster(RaftMember newMember, List<RaftMember> remainingMembers, long epoch) {
+    PositionReport position;
+    try {
+      position = log.requestPosition(newMember);
+    } catch (IOException e) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "The new master %s does not answer: %s".formatted(newMember, e.getMessage()));
+    }
+    if (position.getTerm() > epoch) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "The new master %s has term %d, and would refuse the leader of epoch %d; start it with an empty directory"
+              .formatted(newMember, position.getTerm(), epoch));
+    }
+    List<String> responsiveIds = log.getResponsiveFollowerIds(MAX_FOLLOWER_SILENCE_MILLIS);
+    List<String> silentIds =
+        remainingMembers.stream()
+            .map(RaftMember::nodeId)
+            .filter(id -> !id.equals(nodeId) && !responsiveIds.contains(id))
+            .toList();
+    boolean keepsQuorum = 2 * silentIds.size() < remainingMembers.size();
+    // A closed vote gate would wait for the silent masters.
+    if (!silentIds.isEmpty() && !(keepsQuorum && position.getHasOpenGate())) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "All other masters must be running, but %s do not answer%s"
+              .formatted(
+                  silentIds,
+                  keepsQuorum
+                      ? ". If they are gone for good, start the new master under an unused id, once with -D log.skip-vote-gate=true"
+                      : ""));
+    }
   }
 
   private static NodeAddress parseAddress(String text) {
