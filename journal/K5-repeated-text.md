@@ -17,7 +17,7 @@ gets a position at offset 0, so it counts as lost input. Each failure repeats af
 
 **What no reader can fix.** Take the operations "write B with the text of A, delete A a second later". A move on S3 makes them, and so does a producer that
 replaces its only file with an equal one. They leave the same names, texts and times, so a reader must treat them alike, and stopping would refuse every
-rename on S3. They are a move. Likewise, a producer of equal numbered files with a retention job makes the operations of a move of an old file to a
+rename on S3. They are a move, unless the option is `read` and only the numbers in the names differ. A second such move from a producer's own name stops the job. Likewise, a producer of equal numbered files with a retention job makes the operations of a move of an old file to a
 new number. Those are input, so such a move counts twice unless it is a local rename or the option is `skip`.
 
 **Cost.** Producers that repeat 1 KiB or more need `read`. So do those that repeat a short text and delete the earlier file within a minute, unless at least
@@ -25,4 +25,4 @@ three numbered files have that text.
 
 **Test.** `DirectoryReaderTest.stopsAtRepeatedTextUntilPolicyIsSet`, `stopsAtCopyAndDeletionOfRecurringText`,
 `stopsIfOriginalIsDeletedSoonAfterItsRepetitionWasRead`, `stopsAtOtherFileWithPathAndFirstLineOfDeletedOne`, `reportsFileThatIsDeletedWhileItWaits`,
-`readsEqualNumberedFilesThatReplaceOneWhileStopped` and `readsEachNumberedFileOnceUnderRandomArchiving`. `repeated_file_taken_for_move.py` shows the limit.
+`readsEqualNumberedFilesThatReplaceOneWhileStopped`, `readsRetainedEqualFilesOnlyOnRequest` and `readsEachNumberedFileOnceUnderRandomArchiving`. `repeated_file_taken_for_move.py` shows the limit.

@@ -5,10 +5,13 @@ import static dev.keelson.connectors.TestTables.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
@@ -27,10 +30,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -457,6 +464,58 @@ class TextVariantsTest {
       })
   void infersHeaderAboveRecordThatResemblesRows(String text) {
     assertThat(readText("1.csv", text, List.of(), HEADER)).startsWith("[[HH,");
+  }
+
+  @Test
+  void readsRandomTablesAndNeverTakesTheirTitlesForHeaders() {
+    Random random = new Random(1);
+    List<IntFunction<String>> generators =
+        List.of(
+            _ -> Integer.toString(random.nextInt(3000)),
+            index -> "2027-01-" + (10 + index),
+            _ -> random.nextInt(100) + ".5",
+            index -> "name" + index,
+            _ -> List.of("new", "old", "", "NA").get(random.nextInt(4)));
+    for (int iteration = 0; iteration < 300; iteration++) {
+      List<Field> columns = random.nextBoolean() ? List.of() : List.of(DEPOT);
+      int width = 2 + random.nextInt(4);
+      int[] kinds = random.ints(width, 0, generators.size()).toArray();
+      // Without a column list, only a column of numbers or dates can show a title.
+      kinds[1] = columns.isEmpty() ? kinds[1] % 3 : kinds[1];
+      int depotIndex = random.nextInt(width);
+      String delimiter = random.nextBoolean() ? "," : ";";
+      int rowCount = 4 + random.nextInt(10);
+      StringBuilder text = new StringBuilder();
+      for (int row = 0; row <= rowCount; row++) {
+        List<String> fields = new ArrayList<>(List.of(row == 0 ? "depot" : "D" + row));
+        for (int index = 1; index < width; index++) {
+          fields.add(row == 0 ? "c" + index : generators.get(kinds[index]).apply(row));
+        }
+        Collections.rotate(fields, depotIndex);
+        text.append(String.join(delimiter, fields)).append('\n');
+      }
+      String expectedRows = readText("1.csv", text.toString(), columns, HEADER);
+      assertThat(Splitter.on("], [").split(expectedRows)).as("%s", text).hasSize(rowCount);
+
+      List<String> titles = Lists.newArrayList("Report", "Depot", "depot,Hamburg", "");
+      // In an inferred table of two columns, a label with a value can have the form of a row.
+      if (width > 2 || !columns.isEmpty()) {
+        titles.addAll(List.of("Count,12", "Printed,2027-01-08"));
+      }
+      Collections.shuffle(titles, random);
+      boolean isPadded = random.nextBoolean();
+      for (String title : titles.subList(0, 1 + random.nextInt(3))) {
+        int paddingCount = isPadded ? width - (title.contains(",") ? 2 : 1) : 0;
+        text.insert(0, (title + ",".repeat(paddingCount) + "\n").replace(",", delimiter));
+      }
+      try {
+        assertThat(readText("1.csv", text.toString(), columns, HEADER))
+            .as("%s", text)
+            .isEqualTo(expectedRows);
+      } catch (KeelsonException e) {
+        assertThat(e).as("%s", text).hasMessageContaining("'csv.");
+      }
+    }
   }
 
   @Test

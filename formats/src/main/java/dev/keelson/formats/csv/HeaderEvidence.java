@@ -62,18 +62,20 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
       List<String> names, List<List<String>> records) {
     // A spreadsheet pads the empty row below a title.
     List<List<String>> filled = records.stream().filter(texts -> countValues(texts) > 0).toList();
-    boolean followsRow = false;
+    boolean followsOnlyRows = true;
     for (int index = 0; index < filled.size(); index++) {
       HeaderEvidence evidence = examineRecord(names, filled, index);
       boolean mayEndTitle =
-          index == 0 || evidence.namesUsedGap() || (!followsRow && index < evidence.rows.size());
+          index == 0
+              || evidence.namesUsedGap()
+              || (!followsOnlyRows && index < evidence.rows.size());
       if (mayEndTitle && evidence.mayBeInferredHeader()) {
         return Optional.of(evidence);
       }
       if (!evidence.mayBeTitleLine(evidence.texts)) {
         break;
       }
-      followsRow |= evidence.resemblesRows();
+      followsOnlyRows &= evidence.anyField(evidence::hasValueOfColumn);
     }
     return filled.isEmpty() ? Optional.empty() : Optional.of(examineRecord(names, filled, 0));
   }

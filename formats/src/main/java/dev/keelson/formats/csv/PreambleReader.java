@@ -158,6 +158,7 @@ record PreambleReader(
             .max(Comparator.<List<String>>comparingLong(this::countMatches))
             .filter(texts -> countMatches(texts) > countMatches(names));
     if (betterHeader.isEmpty() && mayHaveTitle(preamble)) {
+      rejectTitleOfOneField(file, preamble);
       for (int index = 0; index < records.size(); index++) {
         HeaderEvidence evidence = HeaderEvidence.examineRecord(names, records, index);
         if (countMatches(evidence.texts()) == countMatches(names)
@@ -200,20 +201,34 @@ record PreambleReader(
     if (!mayHaveTitle(preamble)) {
       return Optional.empty();
     }
+    rejectTitleOfOneField(file, preamble);
+    return HeaderEvidence.findDecisiveRecord(
+        preamble.fieldNames(), readNextRecords(file, preamble));
+  }
+
+  /** Such a title shows no delimiter, so the table below it would pass for one column. */
+  private void rejectTitleOfOneField(ObjectMetadata file, CsvPreamble preamble) {
     List<String> names = preamble.fieldNames();
-    // A title of one field shows no delimiter.
-    for (CsvDialect candidate :
-        names.size() == 1 ? dialect.listCandidates() : List.<CsvDialect>of()) {
+    if (names.size() != 1) {
+      return;
+    }
+    for (CsvDialect candidate : dialect.listCandidates()) {
       List<List<String>> records =
-          readNextRecords(file, new CsvPreamble(candidate, names, false, preamble.endPosition()))
-              .stream()
-              .dropWhile(texts -> texts.size() == 1)
-              .toList();
-      if (records.size() > 1 && records.stream().map(List::size).distinct().count() == 1) {
-        throw createHeaderAmbiguityError(file, HeaderEvidence.examineRecord(names, records, 0));
+          readNextRecords(file, new CsvPreamble(candidate, names, false, preamble.endPosition()));
+      for (int index = 0; index < records.size(); index++) {
+        HeaderEvidence evidence = HeaderEvidence.examineRecord(names, records, index);
+        int fieldCount = evidence.texts().size();
+        boolean mayBeHeader =
+            storedColumns.isEmpty()
+                ? index < evidence.rows().size()
+                : countMatches(evidence.texts()) > 0;
+        if (fieldCount > 1
+            && mayBeHeader
+            && evidence.rows().stream().allMatch(row -> row.size() == fieldCount)) {
+          throw createHeaderAmbiguityError(file, evidence);
+        }
       }
     }
-    return HeaderEvidence.findDecisiveRecord(names, readNextRecords(file, preamble));
   }
 
   private boolean mayHaveTitle(CsvPreamble preamble) {

@@ -84,8 +84,17 @@ final class CopyDetector {
   }
 
   private boolean mayHaveInput(Copy copy) {
+    FilePosition original = copy.repetition.original();
+    // An atomic update renames its copy over the original.
+    boolean hasReplacedOriginal =
+        findFile(original)
+            .filter(file -> !FilePositions.getVersion(file).equals(original.getCompletedVersion()))
+            .map(FilePositions::readIdentity)
+            .filter(identity -> identity.isEmpty() || !identity.equals(original.getIdentity()))
+            .isPresent();
     return directory.repeatedTextPolicy() != RepeatedTextPolicy.SKIP
-        && !FileNames.isDerivedFrom(copy.file.name(), copy.repetition.original().getName());
+        && !hasReplacedOriginal
+        && !FileNames.isDerivedFrom(copy.file.name(), original.getName());
   }
 
   /** Makes a file without a position count as evidence for the listing's other files. */

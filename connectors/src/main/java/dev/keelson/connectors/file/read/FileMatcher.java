@@ -4,7 +4,9 @@ import com.google.common.base.Suppliers;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.MonitoredPath;
+import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.protocol.connector.FilePosition.MoveHistory;
 import dev.keelson.storage.ObjectMetadata;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -292,9 +294,11 @@ final class FileMatcher {
   }
 
   private boolean isSameWaitingFile(ListedFile file, FilePosition position) {
-    return position.getOffset() == 0
-        && !copies.isWaiting(file.name())
-        && (FilePositions.mayBeMoving(position) || position.getName().equals(file.name()));
+    return FilePositions.isUnread(position)
+        && (FileNames.isDerivedFrom(file.name(), position.getName())
+            || (FilePositions.mayBeMoving(position)
+                && (!copies.isWaiting(file.name())
+                    || FileNames.keepsNumbers(file.name(), position.getName()))));
   }
 
   private void addNewFile(ListedFile file, List<UnreadFile> unreadFiles) {
@@ -323,6 +327,13 @@ final class FileMatcher {
             .clearMissingSinceMillis()
             .clearRemainingMoveListingCount();
     String identity = FilePositions.readIdentity(file);
+    if (!name.equals(position.getName())) {
+      boolean isRenumbered =
+          position.getMoveHistory() == MoveHistory.UNMOVED
+              && FileNames.isRenumbered(name, position.getName())
+              && (identity.isEmpty() || !identity.equals(position.getIdentity()));
+      builder.setMoveHistory(isRenumbered ? MoveHistory.RENUMBERED : MoveHistory.MOVED);
+    }
     if (!identity.isEmpty()) {
       builder.setIdentity(identity);
     }
@@ -364,6 +375,11 @@ final class FileMatcher {
   }
 
   private void handleMissingFile(String key, FilePosition position, boolean hasUnidentifiedFile) {
+    if (FilePositions.isUnread(position)
+        && directory.repeatedTextPolicy() == RepeatedTextPolicy.SKIP) {
+      positions.removePosition(key);
+      return;
+    }
     if (!position.hasMissingSinceMillis()) {
       positions.updatePosition(
           key,
@@ -397,6 +413,11 @@ final class FileMatcher {
     String reason =
         "%s/%s was %s after %d bytes of it were read; a monitored file may only grow"
             .formatted(directory.uri(), position.getName(), change, position.getOffset());
+    if (FilePositions.isUnread(position)) {
+      reason +=
+          ". It was waiting as a possible copy; if it was one, set the table option '%s' to 'skip'"
+              .formatted(RepeatedTextPolicy.OPTION);
+    }
     directory.dataLossPolicy().checkCanSkip(ErrorCode.INPUT_CHANGED, reason);
     positions.releasePosition(key);
     events.accept(new ScanEvent.LostInput(key, position, reason));

@@ -69,6 +69,13 @@ final class FileNames {
             && Collections.indexOfSubList(listNumbers(ObjectUris.getFileName(name)), numbers) >= 0);
   }
 
+  /** Returns whether two files of one directory differ only in the numbers of a producer. */
+  static boolean isRenumbered(String name, String originalName) {
+    return isSameSeries(name, originalName)
+        && name.startsWith(originalName.substring(0, originalName.lastIndexOf('/') + 1))
+        && !hasRotationCounter(name);
+  }
+
   static boolean hasRotationCounter(String name) {
     return ROTATION_COUNTER.matcher(EXTENSIONS.matcher(name).replaceFirst("")).find();
   }

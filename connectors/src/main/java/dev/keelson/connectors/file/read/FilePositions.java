@@ -108,6 +108,11 @@ final class FilePositions {
     return !position.hasMissingSinceMillis() || position.getRemainingMoveListingCount() > 0;
   }
 
+  /** Returns whether {@code position} stands for a file that disappeared while it waited. */
+  static boolean isUnread(FilePosition position) {
+    return position.getOffset() == 0 && position.hasFirstLineChecksum();
+  }
+
   /** Returns a key that no other file has, also in another reader. */
   static String createKey() {
     return "/" + Long.toHexString(ThreadLocalRandom.current().nextLong());

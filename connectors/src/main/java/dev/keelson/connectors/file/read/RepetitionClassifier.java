@@ -72,14 +72,23 @@ final class RepetitionClassifier {
     }
     boolean isDerived = getEvidenceRank(original) > 0;
     boolean isPaired = isDerived || hasUniqueFileName(original);
+    boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
     if (isRecurring && !isPaired) {
-      if (policy != RepeatedTextPolicy.SKIP && FileNames.isSuccessor(name, original.getName())) {
+      boolean allowsRepetition =
+          policy == RepeatedTextPolicy.READ || (policy == RepeatedTextPolicy.FAIL && isShort);
+      if (allowsRepetition && FileNames.isSuccessor(name, original.getName())) {
         return new Repetition(key, original, comparison, Outcome.NEW_INPUT, Duration.ZERO);
       }
       isPaired = policy != RepeatedTextPolicy.READ && hasUniqueCopiedTime(original);
     }
     if (replacesOriginal && state == OriginalState.JUST_DELETED) {
-      Outcome outcome = isPaired || !isRecurring ? Outcome.MOVED : Outcome.UNDECIDED;
+      // A producer that keeps only its latest file never shows a third one.
+      boolean mayBeNextFile =
+          isRecurring
+              || (FileNames.isRenumbered(name, original.getName())
+                  && (original.getMoveHistory() == FilePosition.MoveHistory.RENUMBERED
+                      || policy == RepeatedTextPolicy.READ));
+      Outcome outcome = isPaired || !mayBeNextFile ? Outcome.MOVED : Outcome.UNDECIDED;
       return new Repetition(key, original, comparison, outcome, Duration.ZERO);
     }
 
@@ -101,7 +110,6 @@ final class RepetitionClassifier {
           : new Repetition(key, original, comparison, Outcome.UNDECIDED, RENAME_TIMEOUT);
     }
 
-    boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
     Outcome outcome = mayBeInput ? Outcome.NEW_INPUT : Outcome.UNDECIDED;
     Duration timeout = MOVE_TIMEOUT;
     if (!isPaired && policy != RepeatedTextPolicy.SKIP) {

@@ -11,13 +11,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the read and unread files that have one short text. Only the scanner's thread calls it. */
+/** Finds the read and unread files that have one text. Only the scanner's thread calls it. */
 final class TextOccurrences {
   record Occurrence(String name, String version) {}
 
   private final FilePositions positions;
 
-  /** The short files of the current listing that have no position, by checksum and name. */
+  /** The files of the current listing that have no position, by head checksum and name. */
   private final Table<Integer, String, Occurrence> unreadFiles = HashBasedTable.create();
 
   TextOccurrences(FilePositions positions) {
@@ -29,12 +29,11 @@ final class TextOccurrences {
   }
 
   void addUnreadFile(ListedFile file) {
-    if (file.head().getLength() < FileHead.MAX_LENGTH) {
-      unreadFiles.put(
-          file.head().getChecksum(),
-          file.name(),
-          new Occurrence(file.name(), FilePositions.getVersion(file.metadata())));
-    }
+
+    unreadFiles.put(
+        file.head().getChecksum(),
+        file.name(),
+        new Occurrence(file.name(), FilePositions.getVersion(file.metadata())));
   }
 
   void removeUnreadFile(ListedFile file) {
@@ -43,7 +42,7 @@ final class TextOccurrences {
 
   /**
    * Returns a function that lists the files other than {@code file} and an original that have the
-   * original's short text, or that start with it if it is one line, such as a header record.
+   * original's text, or that start with it if it is one line, such as a header record.
    */
   Function<FilePosition, Stream<Occurrence>> indexThirdFiles(ListedFile file) {
     FileHead head = file.head();
@@ -54,9 +53,7 @@ final class TextOccurrences {
                     .listPositions(head.getFirstLineChecksum())
                     .collect(Collectors.groupingBy(FilePosition::getHeadChecksum)));
     return original -> {
-      if (original.getOffset() >= FileHead.MAX_LENGTH) {
-        return Stream.empty();
-      }
+      boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
       Stream<FilePosition> readFiles =
           original.getOffset() <= head.getLength() && head.hasSingleLineBefore(original.getOffset())
               ? positions.listPositions(head.getFirstLineChecksum())
@@ -67,8 +64,13 @@ final class TextOccurrences {
       return Stream.concat(
           readFiles
               .filter(other -> other.getOffset() > 0 && !other.equals(original))
+              .filter(
+                  other -> isShort || other.getContentChecksum() == original.getContentChecksum())
               .map(other -> new Occurrence(other.getName(), other.getCompletedVersion())),
           unreadFiles.row(original.getHeadChecksum()).values().stream()
+              // The head and the length stand for the text of a long unread file.
+              .filter(
+                  other -> isShort || other.version().startsWith(file.metadata().length() + ":"))
               .filter(
                   other ->
                       !FileNames.isDerivedFrom(other.name(), original.getName())

@@ -605,6 +605,50 @@ final class DirectoryReaderTest {
     Files.delete(directory.resolve("south.json"));
 
     assertEveryRestartFails("south.json was deleted after 0 bytes");
+    repeatedTextPolicy = RepeatedTextPolicy.SKIP;
+    startReaders(1);
+    advanceClock();
+    assertThat(ids).containsExactly(1L);
+  }
+
+  @Test
+  void continuesFileThatItsWaitingCopyReplaces() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 3);
+    startReaders(1);
+    Path copy = Files.copy(file, directory.resolve("edited"));
+    waitForScans();
+    Files.move(appendEvents(copy, 1), file, StandardCopyOption.ATOMIC_MOVE);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void readsFileThatIsCompressedWhileItWaits() throws IOException {
+    writeAtomically("north.json", "{\"id\":1}\n");
+    writeAtomically("south.json", "{\"id\":1}\n");
+    startReaders(1);
+    Files.write(directory.resolve("south.json.gz"), compressFile(directory.resolve("south.json")));
+    waitForScans();
+    Files.delete(directory.resolve("south.json"));
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 1L);
+  }
+
+  /** Each file has the same text, and the producer keeps only its latest files. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "500,1", "500,2"})
+  void readsRetainedEqualFilesOnlyOnRequest(int lineCount, int retainedFileCount) {
+    startReaders(1);
+    assertThatThrownBy(() -> produceEqualFiles("a", 1, lineCount, retainedFileCount))
+        .hasMessageContaining("repeats text");
+    stopReaders();
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
+    startReaders(1);
+    produceEqualFiles("b", 2, lineCount, retainedFileCount);
+
+    assertThat(ids).filteredOn(id -> id == 2).hasSize(5 * lineCount);
   }
 
   @Test
@@ -940,6 +984,16 @@ final class DirectoryReaderTest {
   private void extractFile(String name) throws IOException {
     Path file = Files.writeString(outsideDirectory.resolve(name), "{\"id\":1}\n");
     Files.move(Files.setLastModifiedTime(file, FileTime.fromMillis(5000)), directory.resolve(name));
+  }
+
+  private void produceEqualFiles(String prefix, int id, int lineCount, int retainedFileCount) {
+    for (int index = 0; index < 5; index++) {
+      writeAtomically(prefix + index + ".json", "{\"id\":%d}\n".formatted(id).repeat(lineCount));
+      waitForScans();
+      store.deleteObject(
+          ObjectUris.toUri(directory.resolve(prefix + (index - retainedFileCount) + ".json")));
+      waitForScans();
+    }
   }
 
   /** Leaves the readers stopped. */
