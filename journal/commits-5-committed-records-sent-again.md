@@ -28,5 +28,4 @@ A second model's review found four more paths.
 | A deposed leader's false hanging report counted once the record had expired. | A report stores its leader epoch, and proves the abort of an expired record only in that epoch. | `doesNotResendExpiredRecordsThatAFormerLeaderReportedAsHanging` |
 | One partition that seemed to lack a later commit let a stale marker pass, although others held that commit. | Any committed partition contradicts the marker. | None |
 
-**Limit, from reading the code.** A deposed leader that still answers clients reports an old high watermark, exactly as a truncated partition does.
-A job can then fail with a false report of a truncated topic. Nothing is lost, and `--resume` continues it.
+An independent model tester reproduced the first on real processes, as ledger-5. ledger-3 keeps new clients away from deposed leaders.

@@ -24,6 +24,13 @@ public interface TablePins {
     pinTable(tableIdentity);
   }
 
+  /**
+   * Returns whether some job commits to the table together with another one that this job reads.
+   */
+  default boolean sharesWriterWithOtherInput(String tableIdentity) {
+    return false;
+  }
+
   /** Returns the earliest time at which an unfinished job pinned the table. */
   OptionalLong findOldestPinMillis(String tableIdentity);
 }

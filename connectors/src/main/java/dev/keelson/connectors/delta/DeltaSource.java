@@ -55,11 +55,11 @@ final class DeltaSource implements TableSource.Bounded {
     this.format = format;
     listing =
         Suppliers.memoize(
-            () -> {
-              context.pins().beginRead(ObjectUris.resolveCanonicalUri(tableUri));
-              return DeltaListing.readLatestVersion(
-                  context.objectStore(), new DeltaLog(context, format, tableUri), declaredColumns);
-            });
+            () ->
+                DeltaListing.readLatestVersion(
+                    context.objectStore(),
+                    new DeltaLog(context, format, tableUri),
+                    declaredColumns));
     files = new FileTableSource(declaredColumns, format, listing::get);
   }
 
@@ -78,6 +78,7 @@ final class DeltaSource implements TableSource.Bounded {
 
   @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
+    context.pins().beginRead(ObjectUris.resolveCanonicalUri(tableUri));
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
     Predicate<List<PartitionValue>> partitionFilter =
         values -> PartitionPaths.canMatch(values, filter);

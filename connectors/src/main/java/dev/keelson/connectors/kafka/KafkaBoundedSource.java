@@ -49,7 +49,8 @@ final class KafkaBoundedSource implements TableSource.Bounded {
         Suppliers.memoize(
             () -> {
               context.pins().beginRead(table.toString());
-              context.pins().beginRead(table.readCanonicalIdentity());
+              String identity = table.readCanonicalIdentity();
+              context.pins().beginRead(identity);
               Uuid topicId = table.readLayout().topicId();
               Map<TopicPartition, Long> startOffsets = start.resolveOffsets(table);
               if (!endsAtLatestOffset) {
@@ -57,9 +58,15 @@ final class KafkaBoundedSource implements TableSource.Bounded {
               }
               CommitBoundary boundary = new CommitBoundary(context, table, topicId);
               Map<TopicPartition, Long> endOffsets = boundary.resolveEndOffsets();
-              return isCompacted.get() && boundary.hasCommits()
-                  ? List.of(combinePartitions(topicId, startOffsets, endOffsets))
-                  : divideOffsets(topicId, startOffsets, endOffsets);
+              List<KafkaRange> partitionRanges = divideOffsets(topicId, startOffsets, endOffsets);
+              if (!isCompacted.get() || !boundary.hasCommits()) {
+                return partitionRanges;
+              }
+              return context.pins().sharesWriterWithOtherInput(identity)
+                  ? partitionRanges.stream()
+                      .map(range -> range.toBuilder().setHasFixedEnd(true).build())
+                      .toList()
+                  : List.of(combinePartitions(topicId, startOffsets, endOffsets));
             });
   }
 

@@ -21,11 +21,14 @@ import dev.keelson.protocol.connector.KafkaHangingTransaction;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.publish.WriteTracker;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
@@ -37,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -410,24 +414,46 @@ class KafkaCommitFaultTest {
     }
   }
 
-  /** This is the expected failure of the known issue commits-5. A fix reports an outage. */
-  @Test
-  void takesAStaleHighWatermarkForATruncatedTopic() throws Exception {
-    SinkCommit commit = stageCommit(1, true, 0);
-    publishCommit(commit);
-    reportStaleHighWatermark();
-    try {
-      assertFailure(ErrorCode.SINK_CONFLICT, () -> publishCommit(commit), "truncated");
-    } finally {
-      proxy.clearReplacements();
-    }
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void compactedReadBesideAnotherTableKeepsItsEndOrFails(boolean rollsSegment, boolean addsKeys)
+      throws Exception {
+    publishAfterCompaction();
+    tables =
+        new TestTables(
+            new ObjectStores(Map.of()),
+            ObjectUris.toUri(directory),
+            new TablePins() {
+              @Override
+              public void pinTable(String tableIdentity) {}
 
-    publishCommit(commit);
-    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+              @Override
+              public boolean sharesWriterWithOtherInput(String tableIdentity) {
+                return true;
+              }
+
+              @Override
+              public OptionalLong findOldestPinMillis(String tableIdentity) {
+                return OptionalLong.empty();
+              }
+            });
+    configureTopic(
+        Map.of("segment.ms", rollsSegment ? "1" : "3600000", "min.compaction.lag.ms", "3600000"));
+    // Broker 2 applies the metadata log in order.
+    second.createTopic("t" + UUID.randomUUID(), 1);
+    IntSupplier read = planBatchRead();
+
+    publishCommit(stageCommit(2, true, addsKeys ? ROW_COUNT : 0));
+
+    if (rollsSegment && addsKeys) {
+      assertFailure(ErrorCode.INPUT_CHANGED, read::getAsInt, "other tables");
+    } else {
+      assertThat(read.getAsInt()).isEqualTo(ROW_COUNT);
+    }
   }
 
-  @Test
-  void compactedReadContinuesToTheSameCommitInAllPartitions() throws Exception {
+  /** Leaves an offset gap before commit 1 in partition 1. */
+  private void publishAfterCompaction() throws Exception {
     table = table.toBuilder().addPrimaryKey("id").build();
     SinkCommit commit = stageCommit(1, true, 0);
     injectBeforeCommit(
@@ -439,6 +465,25 @@ class KafkaCommitFaultTest {
     deleteRecords(0);
     compactPartition(new TopicPartition(topic, 1));
     publishCommit(commit);
+  }
+
+  @Test
+  void resolutionCommitsThePartitionThatGotNoCommitMarker() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    leaveHangingCommit(commit);
+
+    try (SinkCommitter committer = createCommitter()) {
+      committer.abortPendingWrites(true);
+    }
+
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+    publishCommit(commit);
+    assertThat(readIds().size()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void compactedReadContinuesToTheSameCommitInAllPartitions() throws Exception {
+    publishAfterCompaction();
     IntSupplier read = planBatchRead();
 
     publishCommit(stageCommit(2, true, ROW_COUNT));
@@ -809,21 +854,12 @@ class KafkaCommitFaultTest {
     assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
   }
 
-  /** Rolls the segment with aborted records, until the cleaner has removed the first record. */
-  private void compactPartition(TopicPartition partition) throws Exception {
+  private void configureTopic(Map<String, String> properties) throws Exception {
     admin
         .incrementalAlterConfigs(
             Map.of(
                 new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                Map.of(
-                        "cleanup.policy",
-                        "compact",
-                        "segment.ms",
-                        "1",
-                        "min.cleanable.dirty.ratio",
-                        "0")
-                    .entrySet()
-                    .stream()
+                properties.entrySet().stream()
                     .map(
                         entry ->
                             new AlterConfigOp(
@@ -832,6 +868,12 @@ class KafkaCommitFaultTest {
                     .toList()))
         .all()
         .get();
+  }
+
+  /** Rolls the segment with aborted records, until the cleaner has removed the first record. */
+  private void compactPartition(TopicPartition partition) throws Exception {
+    configureTopic(
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     try (KafkaProducer<String, String> producer =
             createProducer(Map.of("transactional.id", topic));
         KafkaConsumer<String, String> consumer =

@@ -24,6 +24,7 @@ final class RequestProxy implements AutoCloseable {
 
   private final Map<ApiKeys, byte[]> lastRequests = new ConcurrentHashMap<>();
   private int attachedPort;
+  private volatile boolean dropsRequests;
 
   RequestProxy() throws IOException {}
 
@@ -55,6 +56,14 @@ final class RequestProxy implements AutoCloseable {
     responseReplacements.put(new String(target, ISO_8859_1), new String(replacement, ISO_8859_1));
   }
 
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  void dropAllRequests() {
+    dropsRequests = true;
+  }
+
   void clearReplacements() {
     responseReplacements.clear();
   }
@@ -79,7 +88,7 @@ final class RequestProxy implements AutoCloseable {
           ApiKeys key = ApiKeys.forId(Shorts.fromByteArray(request));
           lastRequests.put(key, request);
           Callable<Boolean> fault = faults.remove(key);
-          if (fault != null && !fault.call()) {
+          if (dropsRequests || (fault != null && !fault.call())) {
             return;
           }
           broker.getOutputStream().write(Bytes.concat(Ints.toByteArray(request.length), request));

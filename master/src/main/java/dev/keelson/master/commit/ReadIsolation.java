@@ -21,9 +21,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +46,7 @@ public final class ReadIsolation {
 
   private final Duration readTimeout;
   private final LongSupplier nanoClock;
-  private final Supplier<List<JobRecord>> partlyPublishedJobs;
+  private final ReplicatedState state;
   private final Map<String, SinkNames> publicationsByJobId = new HashMap<>();
   private final Map<String, Long> deferralStartNanosByJobId = new HashMap<>();
   private final Set<ReadSession> sessions = new HashSet<>();
@@ -86,16 +86,15 @@ public final class ReadIsolation {
 
   /** Also isolates the tables of the finished jobs in {@code state}. */
   public ReadIsolation(Duration readTimeout, ReplicatedState state) {
-    this(readTimeout, System::nanoTime, () -> PartialCheckpoints.listJobs(state));
+    this(readTimeout, System::nanoTime, state);
   }
 
   ReadIsolation(Duration readTimeout, LongSupplier nanoClock) {
-    this(readTimeout, nanoClock, List::of);
+    this(readTimeout, nanoClock, new ReplicatedState());
   }
 
-  private ReadIsolation(
-      Duration readTimeout, LongSupplier nanoClock, Supplier<List<JobRecord>> partlyPublishedJobs) {
-    this.partlyPublishedJobs = partlyPublishedJobs;
+  private ReadIsolation(Duration readTimeout, LongSupplier nanoClock, ReplicatedState state) {
+    this.state = state;
     this.readTimeout = readTimeout;
     this.nanoClock = nanoClock;
   }
@@ -104,6 +103,10 @@ public final class ReadIsolation {
   public final class ReadSession implements AutoCloseable {
     private final Priority priority;
     private final Set<String> readUris = new HashSet<>();
+    // Unlike `readUris`, these omit the sinks whose schemas the planner has read.
+    private final Set<String> scannedIdentities = ConcurrentHashMap.newKeySet();
+    // The tables whose sources were told that they share no writer with another input.
+    private final Set<String> independentIdentities = ConcurrentHashMap.newKeySet();
     private final Map<String, SinkNames> overlapsByJobId = new HashMap<>();
     private long firstReadNanos;
     private Optional<String> awaitedUri = Optional.empty();
@@ -123,7 +126,17 @@ public final class ReadIsolation {
         @Override
         public void beginRead(String tableIdentity) {
           ReadSession.this.beginRead(tableIdentity);
+          scannedIdentities.add(tableIdentity);
           pinTable(tableIdentity);
+        }
+
+        @Override
+        public boolean sharesWriterWithOtherInput(String tableIdentity) {
+          if (listSharedWriterIds(Set.of(tableIdentity)).isEmpty()) {
+            independentIdentities.add(tableIdentity);
+            return false;
+          }
+          return true;
         }
 
         @Override
@@ -178,7 +191,9 @@ public final class ReadIsolation {
      * returns the priority with which to repeat it.
      */
     public Optional<Priority> validateReads() {
-      List<JobRecord> finishedJobs = partlyPublishedJobs.get();
+      List<JobRecord> finishedJobs = PartialCheckpoints.listJobs(state);
+      // A source that has asked before the job scanned its other tables has to be planned again.
+      Set<String> sharedWriterIds = listSharedWriterIds(independentIdentities);
       synchronized (ReadIsolation.this) {
         close();
         finishedJobs.forEach(this::checkFinishedJob);
@@ -187,6 +202,7 @@ public final class ReadIsolation {
             new TreeSet<>(
                 Maps.filterValues(overlapsByJobId, sinks -> sinks.countReadSinks(readUris) > 1)
                     .keySet());
+        jobIds.addAll(sharedWriterIds);
         if (jobIds.isEmpty()) {
           return Optional.empty();
         }
@@ -198,6 +214,20 @@ public final class ReadIsolation {
       }
     }
 
+    /** Returns the jobs that write one of {@code identities} and another input of the session. */
+    private Set<String> listSharedWriterIds(Set<String> identities) {
+      Set<String> jobIds = new HashSet<>();
+      for (JobRecord job : identities.isEmpty() ? List.<JobRecord>of() : state.listJobs()) {
+        SinkNames sinks = SinkNames.ofSubmission(job.getSubmission());
+        if (sinks.countReadSinks(identities) > 0
+            && (sinks.countReadSinks(scannedIdentities) > 1
+                || priority.jobIds.contains(job.getJobId()))) {
+          jobIds.add(job.getJobId());
+        }
+      }
+      return jobIds;
+    }
+
     /** Throws if the session reads one table with the job's last checkpoint and one without. */
     private void checkFinishedJob(JobRecord job) {
       List<List<String>> names = SinkNames.ofSubmission(job.getSubmission()).namesBySink();
@@ -205,7 +235,7 @@ public final class ReadIsolation {
           IntStream.range(0, names.size())
               .filter(
                   index -> !job.getPublicationProgress().getIdleSinkIndexesList().contains(index))
-              .filter(index -> TableIdentities.haveOverlap(names.get(index), readUris))
+              .filter(index -> TableIdentities.haveOverlap(names.get(index), scannedIdentities))
               .mapToObj(job.getPublicationProgress().getPublishedSinkIndexesList()::contains)
               .distinct()
               .count();

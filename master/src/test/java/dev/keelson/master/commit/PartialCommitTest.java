@@ -20,6 +20,7 @@ import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.spi.TablePins;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -359,10 +360,42 @@ class PartialCommitTest {
     assertThat(validateReads("a", "b")).isEmpty();
   }
 
+  @Test
+  void resumeMayReadTheSchemasOfAPartlyPublishedCheckpointsTables() {
+    fixture.submitJob("job", true, "a", "b");
+    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    decideCheckpoint();
+    fixture.advanceTime(100);
+    ReadIsolation.ReadSession session =
+        fixture.readIsolation.openSession(ReadIsolation.Priority.NONE);
+
+    List.of("file:///a/_delta_log", "file:///b/_delta_log").forEach(session::beginRead);
+
+    assertThat(session.validateReads()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "unrelated"})
+  void sourceLearnsWhetherALaterInputSharesItsWriter(String laterInput) {
+    fixture.submitJob("job", true, "a", "b");
+    List<Boolean> answers = new ArrayList<>();
+    for (Optional<ReadIsolation.Priority> priority = Optional.of(ReadIsolation.Priority.NONE);
+        priority.isPresent(); ) {
+      ReadIsolation.ReadSession session = fixture.readIsolation.openSession(priority.get());
+      TablePins pins = session.observePins(TablePins.NONE);
+      pins.beginRead("a");
+      answers.add(pins.sharesWriterWithOtherInput("a"));
+      pins.beginRead(laterInput);
+      priority = session.validateReads();
+    }
+
+    assertThat(answers).isEqualTo(laterInput.equals("b") ? List.of(false, true) : List.of(false));
+  }
+
   private Optional<ReadIsolation.Priority> validateReads(String... tableNames) {
     try (ReadIsolation.ReadSession session =
         fixture.readIsolation.openSession(ReadIsolation.Priority.NONE)) {
-      List.of(tableNames).forEach(session::beginRead);
+      List.of(tableNames).forEach(session.observePins(TablePins.NONE)::beginRead);
       return session.validateReads();
     }
   }

@@ -40,6 +40,7 @@ final class Publisher implements AutoCloseable {
 
   private final ConnectorContext context;
   private final ObjectStore store;
+  private final FencingToken token;
   private final ReportedPins pins = new ReportedPins();
   private final JobCommitters committers;
   private final RejectedRowStore rejectedRowStore;
@@ -48,6 +49,7 @@ final class Publisher implements AutoCloseable {
   Publisher(ConnectorContext context, FencingToken token) {
     this.context = context;
     store = context.objectStore();
+    this.token = token;
     committers = new JobCommitters(new ConnectorRegistry(context.withPins(pins)), token);
     rejectedRowStore = new RejectedRowStore(context, token);
     deadLetters = new DeadLetterPublisher(context, committers, rejectedRowStore);
@@ -238,7 +240,14 @@ final class Publisher implements AutoCloseable {
   private void publishGroup(
       PublishRequest request, List<SinkWrites> group, RequestProgress progress) {
     List<Integer> sinkIndexes = group.stream().map(SinkWrites::getSinkIndex).toList();
-    WriteTracker tracker = progress.createTracker(sinkIndexes);
+    WriteTracker tracker =
+        progress.createTracker(
+            sinkIndexes,
+            () -> {
+              if (group.stream().anyMatch(writes -> writes.getSequenceNumber() <= 1)) {
+                ResolutionFence.locateFence(context, request, token).checkToken();
+              }
+            });
     List<GroupMember> members = new ArrayList<>();
     for (SinkWrites writes : group) {
       progress.setCurrentSink(writes.getSinkIndex());
@@ -345,6 +354,9 @@ final class Publisher implements AutoCloseable {
   private void abortPendingWrites(PublishRequest request, RequestProgress progress) {
     if (!request.getAbortsPendingWrites()) {
       return;
+    }
+    if (request.getIsCommitInDoubt()) {
+      tryStep(request, progress, ResolutionFence.locateFence(context, request, token)::writeToken);
     }
     for (int sinkIndex = 0; sinkIndex < request.getSinksCount(); sinkIndex++) {
       progress.setCurrentSink(sinkIndex);

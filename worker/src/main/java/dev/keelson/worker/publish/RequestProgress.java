@@ -44,6 +44,11 @@ final class RequestProgress {
 
   /** Returns the tracker of sinks that one atomic write changes. */
   WriteTracker createTracker(List<Integer> sinkIndexes) {
+    return createTracker(sinkIndexes, () -> {});
+  }
+
+  /** {@code writeCheck} runs just before each write, and throws to prevent it. */
+  WriteTracker createTracker(List<Integer> sinkIndexes, Runnable writeCheck) {
     return new WriteTracker() {
       private WriteOutcome outcomeBeforeWrite = WriteOutcome.WRITE_UNKNOWN;
 
@@ -54,6 +59,7 @@ final class RequestProgress {
 
       @Override
       public void beginWrite() {
+        writeCheck.run();
         outcomeBeforeWrite =
             getResponse().getOutcomesOrDefault(sinkIndexes.getFirst(), WriteOutcome.WRITE_NOT_SENT);
         setOutcomes(sinkIndexes, WriteOutcome.WRITE_UNKNOWN);

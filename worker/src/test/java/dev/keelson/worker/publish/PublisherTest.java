@@ -69,6 +69,24 @@ class PublisherTest {
   }
 
   @Test
+  void publisherThatPrecedesAResolutionCreatesNoTable() {
+    try (Publisher sweeper = new Publisher(createContext(), new FencingToken("cluster", 1, 1))) {
+      sweeper.executeRequest(
+          PublishRequest.newBuilder()
+              .setOperation(PublishRequest.Operation.ABORT)
+              .setJobId("job")
+              .setAbortsPendingWrites(true)
+              .setIsCommitInDoubt(true)
+              .build(),
+          new RequestProgress());
+    }
+
+    executeRequest(PublishRequest.newBuilder());
+
+    assertThat(directory.resolve("0")).doesNotExist();
+  }
+
+  @Test
   void skipsPublishedSinks() {
     assertThat(executeRequest(PublishRequest.newBuilder().addPublishedSinkIndexes(0)))
         .doesNotContainKey(0);

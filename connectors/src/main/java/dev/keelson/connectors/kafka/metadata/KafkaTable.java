@@ -30,6 +30,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -48,6 +49,7 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.utils.Utils;
 
 /** A topic and the client properties to reach it, which may hold secrets. */
 public final class KafkaTable {
@@ -112,9 +114,22 @@ public final class KafkaTable {
     return addProperties(configuration, AdminClientConfig.configNames());
   }
 
+  /** Returns a broker that knows the topic's current leaders. Its metadata omits fenced brokers. */
   private String findBroker() {
     return runRequest(
-        () -> new BrokerProbe(new AdminClientConfig(createAdminConfiguration())).findBroker());
+        () -> {
+          String address =
+              new BrokerProbe(new AdminClientConfig(createAdminConfiguration())).findBroker();
+          Map<String, Object> configuration =
+              createFetchConfiguration(Duration.ofMillis(500)).originals();
+          configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, address);
+          try (BrokerClient client = new BrokerClient(topic, new ConsumerConfig(configuration))) {
+            return new LeaderMonitor(topic, client)
+                .awaitLeaders()
+                .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                .orElse(address);
+          }
+        });
   }
 
   /** Applies {@code requests} to an admin client that exists only for this call. */
@@ -142,12 +157,14 @@ public final class KafkaTable {
   }
 
   /** Creates a consumer without a group, which starts at the earliest offsets. */
-  public KafkaConsumer<byte[], byte[]> createConsumer(int maxPollRecordCount) {
+  public KafkaConsumer<byte[], byte[]> createConsumer(
+      int maxPollRecordCount, IsolationLevel isolationLevel) {
     Map<String, Object> configuration = createFetchConfiguration(REQUEST_TIMEOUT).originals();
     configuration.keySet().removeIf(key -> key.startsWith("group."));
     configuration.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     configuration.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     configuration.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, maxPollRecordCount);
+    configuration.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolationLevel.toString());
     configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
     return runRequest(
         () ->

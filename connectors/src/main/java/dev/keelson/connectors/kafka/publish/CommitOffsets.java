@@ -3,6 +3,7 @@ package dev.keelson.connectors.kafka.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -89,6 +90,10 @@ final class CommitOffsets {
         continuesCommit ? offsets.toBuilder() : includePendingAttempts(offsets);
     next.clearUnconfirmedOwnerIds().addAllUnconfirmedOwnerIds(listOtherOwners(ownerId));
     writeOffsets(next.addUnconfirmedOwnerIds(ownerId).addPendingAttempts(attempt).build());
+  }
+
+  Optional<KafkaIntent> findLastAttempt() {
+    return Streams.findLast(offsets.getPendingAttemptsList().stream());
   }
 
   boolean isUnconfirmed(String ownerId) {

@@ -1,7 +1,7 @@
 package dev.keelson.connectors.kafka.publish;
 
+import dev.keelson.connectors.kafka.metadata.BrokerClient;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.connectors.kafka.read.BrokerClient;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -56,9 +56,12 @@ final class CoordinatorClient implements AutoCloseable {
     return new Producer(response.producerId(), response.producerEpoch());
   }
 
-  /** Makes the coordinator write an abort marker to {@code partitions} and {@code groups}. */
-  void writeAbortMarkers(
-      Producer producer, List<TopicPartition> partitions, Collection<String> groups) {
+  /** Makes the coordinator write a transaction marker to {@code partitions} and {@code groups}. */
+  void writeMarkers(
+      Producer producer,
+      List<TopicPartition> partitions,
+      Collection<String> groups,
+      boolean isCommit) {
     for (String group : groups) {
       sendRequest(
           new AddOffsetsToTxnRequest.Builder(
@@ -79,7 +82,7 @@ final class CoordinatorClient implements AutoCloseable {
                 .setTransactionalId(transactionalId)
                 .setProducerId(producer.id())
                 .setProducerEpoch(producer.epoch())
-                .setCommitted(false),
+                .setCommitted(isCommit),
             false));
   }
 

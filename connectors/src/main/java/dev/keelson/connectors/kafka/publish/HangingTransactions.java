@@ -209,14 +209,54 @@ record HangingTransactions(
           table,
           transaction.getFirstOffsetsMap(),
           transaction.getGroupOffsetsMap().keySet());
-      coordinator.writeAbortMarkers(
-          producer,
-          transaction.getFirstOffsetsMap().keySet().stream()
-              .map(index -> new TopicPartition(table.getTopic(), index))
-              .toList(),
-          transaction.getGroupOffsetsMap().keySet());
+      writeMarkers(coordinator, producer, transaction, false);
     }
     awaitCompletion();
+  }
+
+  /**
+   * Commits the hanging parts of {@code intent} if the coordinator has committed it elsewhere. This
+   * can end in an abort, so it serves only a job that will not send them again.
+   */
+  void completeCommit(KafkaIntent intent, Collection<String> groups) {
+    TransactionDescription description = describeTransaction().orElse(null);
+    if (description == null
+        || description.state() != TransactionState.COMPLETE_COMMIT
+        || findParts(intent, groups).isEmpty()) {
+      return;
+    }
+    try (CoordinatorClient coordinator =
+        new CoordinatorClient(table, transactionalId, description.coordinatorId())) {
+      CoordinatorClient.Producer producer =
+          coordinator.initializeProducer(description.transactionTimeoutMs());
+      findParts(intent, groups)
+          .ifPresent(parts -> writeMarkers(coordinator, producer, parts, true));
+    }
+    awaitCompletion();
+  }
+
+  private Optional<KafkaHangingTransaction> findParts(
+      KafkaIntent intent, Collection<String> groups) {
+    return Optional.of(findOpenParts(id -> id == intent.getProducerId(), groups).build())
+        .filter(
+            parts ->
+                parts.getFirstOffsetsCount() > 0
+                    && selectRecords(intent, parts.getFirstOffsetsMap()).size()
+                        == parts.getFirstOffsetsCount());
+  }
+
+  private void writeMarkers(
+      CoordinatorClient coordinator,
+      CoordinatorClient.Producer producer,
+      KafkaHangingTransaction parts,
+      boolean isCommit) {
+    coordinator.writeMarkers(
+        producer,
+        parts.getFirstOffsetsMap().keySet().stream()
+            .map(index -> new TopicPartition(table.getTopic(), index))
+            .toList(),
+        parts.getGroupOffsetsMap().keySet(),
+        isCommit);
   }
 
   /** Throws if a partition has no leader, because ending a transaction would make it hang there. */

@@ -329,6 +329,12 @@ public final class KafkaCommitter implements SinkCommitter {
    */
   @Override
   public void abortPendingWrites(boolean isCommitInDoubt) {
+    if (isCommitInDoubt) {
+      HangingTransactions transactions = locateTransactions();
+      new CommitOffsets(transactions.files(), token)
+          .findLastAttempt()
+          .ifPresent(intent -> transactions.completeCommit(intent, List.of(streamGroup)));
+    }
     fenceTable();
   }
 
@@ -337,6 +343,7 @@ public final class KafkaCommitter implements SinkCommitter {
     closeSession();
     if (admin != null) {
       admin.close(Duration.ZERO);
+      admin = null;
     }
   }
 
@@ -431,8 +438,9 @@ public final class KafkaCommitter implements SinkCommitter {
       if (session != null && e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
         session.abortTransaction(e);
       }
-      // The next session completes or aborts what this one left open.
-      closeSession();
+      // The next session completes or aborts what this one left open. It gets a new admin client,
+      // because this one may use a fenced broker.
+      close();
       throw e;
     }
   }

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -90,7 +91,8 @@ record KeyPartitionCount(KafkaTable table, Admin admin, TopicFiles files, String
     if (endOffsets.isEmpty() || partitions.size() == 1) {
       return;
     }
-    try (KafkaConsumer<byte[], byte[]> consumer = table.createConsumer(SAMPLE_RECORD_COUNT)) {
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        table.createConsumer(SAMPLE_RECORD_COUNT, IsolationLevel.READ_UNCOMMITTED)) {
       consumer.assign(List.copyOf(endOffsets.keySet()));
       long progressNanos = System.nanoTime();
       while (!endOffsets.isEmpty()) {

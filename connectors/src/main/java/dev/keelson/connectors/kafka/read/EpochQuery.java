@@ -1,16 +1,20 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.connectors.kafka.metadata.BrokerClient;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,28 @@ final class EpochQuery {
    */
   static EpochQuery sendQuery(
       BrokerClient client, Node leader, String topic, Map<Integer, Integer> epochs) {
+    EpochQuery query = new EpochQuery();
+    client.sendRequest(
+        leader,
+        createRequest(topic, epochs),
+        response -> query.response = response,
+        (int) KafkaTable.REQUEST_TIMEOUT.toMillis());
+    return query;
+  }
+
+  /** Blocks, and returns nothing if the query has failed. */
+  static Optional<Long> awaitEndOffset(
+      BrokerClient client, Node leader, TopicPartition partition, int epoch) {
+    AbstractResponse response =
+        client.awaitResponse(
+            leader.id(),
+            createRequest(partition.topic(), Map.of(partition.partition(), epoch)),
+            System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos());
+    return Optional.ofNullable(parseEndOffsets(response).get(partition.partition()));
+  }
+
+  private static OffsetsForLeaderEpochRequest.Builder createRequest(
+      String topic, Map<Integer, Integer> epochs) {
     OffsetForLeaderTopic entry = new OffsetForLeaderTopic().setTopic(topic);
     epochs.forEach(
         (index, epoch) ->
@@ -38,13 +64,7 @@ final class EpochQuery {
                 .add(new OffsetForLeaderPartition().setPartition(index).setLeaderEpoch(epoch)));
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
     topics.add(entry);
-    EpochQuery query = new EpochQuery();
-    client.sendRequest(
-        leader,
-        OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
-        response -> query.response = response,
-        (int) KafkaTable.REQUEST_TIMEOUT.toMillis());
-    return query;
+    return OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
   }
 
   boolean isPending() {
@@ -64,7 +84,11 @@ final class EpochQuery {
 
   /** Returns the end offsets by partition index, except for the partitions that have failed. */
   Map<Integer, Long> getEndOffsets() {
-    return response != null && response.responseBody() instanceof OffsetsForLeaderEpochResponse body
+    return response == null ? Map.of() : parseEndOffsets(response.responseBody());
+  }
+
+  private static Map<Integer, Long> parseEndOffsets(AbstractResponse response) {
+    return response instanceof OffsetsForLeaderEpochResponse body
         ? body.data().topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .filter(partition -> partition.errorCode() == Errors.NONE.code())

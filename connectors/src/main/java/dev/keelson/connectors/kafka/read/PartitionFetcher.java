@@ -2,7 +2,9 @@ package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.BrokerClient;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.LeaderMonitor;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.protocol.connector.KafkaBatchIdentity;
 import java.time.Duration;
@@ -44,13 +46,14 @@ final class PartitionFetcher implements AutoCloseable {
   private static final long LOG_END_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
-  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
+  static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
 
   private final KafkaTable table;
   private final LossHandler lossHandler;
   private final ConsumerConfig configuration;
   private final BrokerClient client;
   private final ReplicationMonitor replication;
+  private final LeaderMonitor leaders;
   private final Map<Integer, PartitionState> partitions = new LinkedHashMap<>();
   private final Map<Node, BrokerState> brokers = new HashMap<>();
 
@@ -142,6 +145,7 @@ final class PartitionFetcher implements AutoCloseable {
     configuration = table.createFetchConfiguration(metadataMaxAge);
     client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
     replication = new ReplicationMonitor(table.getTopic(), client);
+    leaders = new LeaderMonitor(table.getTopic(), client);
   }
 
   boolean isWritable(TopicPartition partition) {
@@ -213,6 +217,7 @@ final class PartitionFetcher implements AutoCloseable {
     Map<Node, List<PartitionState>> partitionsByLeader = new HashMap<>();
     for (PartitionState state : partitions.values()) {
       if (!state.isInFlight) {
+        leaders.sendRequests(state.partition);
         client
             .getMetadata()
             .currentLeader(state.partition)
@@ -385,6 +390,12 @@ final class PartitionFetcher implements AutoCloseable {
       FetchResponseData.PartitionData data,
       long logEndOffset) {
     Errors error = Errors.forCode(data.errorCode());
+    // The records of a deposed leader are valid, but its end of the log is not.
+    if ((error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)
+        && FetchResponse.recordsSize(data) == 0
+        && !leaders.isConfirmed(state.partition)) {
+      return false;
+    }
     if (FetchResponse.isDivergingEpoch(data)
         && data.divergingEpoch().endOffset() >= state.fetchOffset) {
       // A new replica does not know an epoch whose records compaction has removed. The last batch
@@ -506,6 +517,14 @@ final class PartitionFetcher implements AutoCloseable {
     return error == Errors.NONE;
   }
 
+  private boolean isLeaderReplaced(TopicPartition partition) {
+    int epoch = client.getMetadata().currentLeader(partition).epoch.orElse(Integer.MAX_VALUE);
+    return table
+            .callAdmin(admin -> OffsetSelector.readLeaderEpochs(table, admin, List.of(partition)))
+            .getOrDefault(partition.partition(), epoch)
+        > epoch;
+  }
+
   private void skipLostRecords(PartitionState state, OptionalLong truncationOffset) {
     if (state.cursor.getNextOffset() != state.fetchOffset) {
       // The fetched records precede the loss, so they are emitted first.
@@ -515,6 +534,9 @@ final class PartitionFetcher implements AutoCloseable {
         OffsetSelector.selectEarliest().resolveOffsets(table).getOrDefault(state.partition, 0L);
     long endOffset =
         OffsetSelector.selectLatest().resolveOffsets(table).getOrDefault(state.partition, 0L);
+    if (isLeaderReplaced(state.partition)) {
+      return;
+    }
 
     long nextOffset =
         Math.max(startOffset, Math.min(state.fetchOffset, truncationOffset.orElse(endOffset)));

@@ -35,11 +35,20 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
       if (!range.getIsCompacted() || !mayLackKeys(cursor, endOffset)) {
         return;
       }
-      if (!canExtend) {
+      if (!canExtend || range.getHasFixedEnd()) {
+        if (new CompactionProbe(table, range).isRangeIntact(cursor.getStableOffset())) {
+          return;
+        }
         throw new KeelsonException(
             ErrorCode.INPUT_CHANGED,
-            "%s: compaction has removed records of partition %d before the end offset %d, so keys may be missing; use 'scan.bounded.mode' = 'latest-offset'"
-                .formatted(table, range.getPartition(), endOffset));
+            "%s: compaction has removed records of partition %d before the end offset %d, so keys may be missing; %s"
+                .formatted(
+                    table,
+                    range.getPartition(),
+                    endOffset,
+                    canExtend
+                        ? "their later records belong to commits that the job's other tables lack. Run the job again, or raise the topic's segment.ms and segment.bytes"
+                        : "use 'scan.bounded.mode' = 'latest-offset'"));
       }
       remaining =
           range.toBuilder()

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import dev.keelson.connectors.kafka.metadata.BrokerClient;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,6 @@
-package dev.keelson.connectors.kafka.read;
+package dev.keelson.connectors.kafka.metadata;
 
 import com.google.common.primitives.Ints;
-import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.spi.read.ReaderStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,29 +116,29 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** Returns when the current metadata was requested. */
-  long getDiscoveryTimeMillis() {
+  public long getDiscoveryTimeMillis() {
     return discoveryTimeMillis == ReaderStatus.UNKNOWN_TIME
         ? ReaderStatus.UNKNOWN_TIME
         : time.toWallClockMillis(discoveryTimeMillis);
   }
 
-  Metadata getMetadata() {
+  public Metadata getMetadata() {
     return metadata;
   }
 
   /** Returns whether a request can be sent now, and otherwise starts to connect. */
-  boolean prepareConnection(Node broker) {
+  public boolean prepareConnection(Node broker) {
     NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     return client.ready(broker, time.milliseconds());
   }
 
   /** Requires a connection to {@code broker} that is ready. */
-  short getMaxFetchVersion(Node broker) {
+  public short getMaxFetchVersion(Node broker) {
     return apiVersions.get(broker.idString()).latestUsableVersion(ApiKeys.FETCH);
   }
 
   /** Calls {@code callback} exactly once, in {@link #pollNetwork}, also after a timeout. */
-  void sendRequest(
+  public void sendRequest(
       Node broker,
       AbstractRequest.Builder<?> request,
       Consumer<ClientResponse> callback,
@@ -173,7 +172,7 @@ public final class BrokerClient implements AutoCloseable {
     return responses.getFirst().responseBody();
   }
 
-  void pollNetwork(long timeoutMillis) {
+  public void pollNetwork(long timeoutMillis) {
     client.poll(timeoutMillis, time.milliseconds());
     metadata.maybeThrowAnyException();
   }

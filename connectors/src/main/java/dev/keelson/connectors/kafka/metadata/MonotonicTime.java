@@ -1,4 +1,4 @@
-package dev.keelson.connectors.kafka.read;
+package dev.keelson.connectors.kafka.metadata;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

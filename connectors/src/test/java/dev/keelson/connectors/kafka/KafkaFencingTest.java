@@ -1,0 +1,166 @@
+package dev.keelson.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.connector.KafkaRange;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.StreamReader;
+import dev.keelson.testservices.KafkaServer;
+import dev.keelson.testservices.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Broker 2 has lost its controller, and still answers clients as the leader of a topic with one
+ * record. Broker 1 has taken over, and has three records.
+ */
+@Timeout(60)
+class KafkaFencingTest {
+  private static final String TOPIC = "events";
+
+  private static RequestProxy controllerProxy;
+  private static KafkaServer first;
+  private static KafkaServer second;
+  private static StreamReader runningReader;
+
+  @TempDir private static Path directory;
+
+  @BeforeAll
+  @Timeout(180)
+  static void fenceSecondBroker() throws Exception {
+    int controllerPort = LoopbackPorts.findFreePort();
+    String properties =
+        """
+        controller.quorum.voters=1@127.0.0.1:%d
+        broker.heartbeat.interval.ms=200
+        listeners=PLAINTEXT://127.0.0.1:%d%s
+        """;
+    first =
+        KafkaServer.start(
+            port ->
+                properties.formatted(
+                    controllerPort, port, ",CONTROLLER://127.0.0.1:" + controllerPort));
+    controllerProxy = new RequestProxy();
+    var _ = controllerProxy.attachBroker(controllerPort);
+    second =
+        KafkaServer.start(
+            port ->
+                properties.formatted(
+                    controllerProxy.getPort(), port, "\nnode.id=2\nprocess.roles=broker"));
+    first.createTopic(new NewTopic(TOPIC, Map.of(0, List.of(2, 1))));
+    sendRecord(0);
+    runningReader = openReader(0);
+    assertThat(pollIds(runningReader)).containsExactly(0);
+
+    controllerProxy.dropAllRequests();
+    while (readLeaderId() != 1) {
+      Thread.sleep(100);
+    }
+    sendRecord(1);
+    sendRecord(2);
+  }
+
+  @AfterAll
+  static void stopBrokers() throws IOException {
+    runningReader.close();
+    second.close();
+    first.close();
+    controllerProxy.close();
+  }
+
+  @Test
+  void runningReaderMovesToTheNewLeader() {
+    assertThat(pollIds(runningReader)).startsWith(1);
+  }
+
+  @Test
+  void newReaderDoesNotTakeTheOldEndForATruncation() {
+    try (StreamReader reader = openReader(2)) {
+      assertThat(pollIds(reader)).containsExactly(2);
+    }
+  }
+
+  @RepeatedTest(5)
+  void batchReadEndsAtTheOffsetOfTheNewLeader() {
+    assertThat(
+            new TestTables(directory)
+                .readRows(
+                    defineTable().toBuilder()
+                        .putOptions("scan.bounded.mode", "latest-offset")
+                        .build()))
+        .hasSize(3);
+  }
+
+  private static TableDefinition defineTable() {
+    return TestTables.defineTable(
+        List.of(new Field("id", DataType.INTEGER)),
+        "connector",
+        "kafka",
+        "topic",
+        TOPIC,
+        "scan.topic-partition-discovery.interval",
+        "1 h",
+        "properties.bootstrap.servers",
+        second.getBootstrapServers());
+  }
+
+  private static StreamReader openReader(long offset) {
+    KafkaRange position =
+        KafkaRange.newBuilder()
+            .setTopicId(Uuid.ZERO_UUID.toString())
+            .setStartOffset(offset)
+            .build();
+    return ((TableSource.Unbounded) new TestTables(directory).createSource(defineTable()))
+        .openReader(
+            new int[] {0}, 0, 1, Map.of(TOPIC + "-0", position.toByteString()), (_, _, _, _) -> {});
+  }
+
+  private static List<Object> pollIds(StreamReader reader) {
+    List<Object> ids = new ArrayList<>();
+    while (ids.isEmpty()) {
+      reader.pollRecords(
+          Duration.ofMillis(10),
+          batch -> ColumnValues.getRows(List.of(DataType.INTEGER), batch).forEach(ids::addAll));
+    }
+    return ids;
+  }
+
+  private static void sendRecord(int id) throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer()) {
+      producer.send(new ProducerRecord<>(TOPIC, "{\"id\":" + id + "}")).get();
+    }
+  }
+
+  /** A new client gets its first metadata from broker 1. */
+  private static int readLeaderId() {
+    try (KafkaProducer<String, String> producer = createProducer()) {
+      return producer.partitionsFor(TOPIC).getFirst().leader().id();
+    }
+  }
+
+  private static KafkaProducer<String, String> createProducer() {
+    Map<String, Object> configuration =
+        Map.of("bootstrap.servers", first.getBootstrapServers(), "enable.idempotence", false);
+    return new KafkaProducer<>(configuration, new StringSerializer(), new StringSerializer());
+  }
+}
