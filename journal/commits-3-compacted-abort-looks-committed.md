@@ -11,5 +11,5 @@ Once retention has deleted the records and the marker, the topic has no evidence
 also stores the leader epochs. A deleted record of an unconfirmed commit takes its transaction's outcome only if its epoch is unchanged. Otherwise the job stops, and
 `sink.last-applied-commit` decides those partitions. That costs availability if a publisher fails during a commit, a leader changes, and the outage outlasts the retention.
 
-**Test.** `KafkaCommitFaultTest.resendsThePartitionThatAnOperatorHasAborted`, `asksForTheOutcomeOfExpiredRecordsThatAnOperatorMayHaveAborted` and
+**Test.** `KafkaCommitFaultTest.resendsThePartitionThatAnOperatorHasAborted`, `KafkaExpiredRecordsTest.asksForTheOutcomeOfExpiredRecordsThatAnOperatorMayHaveAborted` and
 `continuesAfterItsRecordsHaveExpiredIfNoneCanHaveHung`.

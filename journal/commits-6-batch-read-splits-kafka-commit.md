@@ -20,5 +20,5 @@ cluster has written is no longer read in parallel.
 such a moment 20 times. No general rule exists. If the transactions of two producers always overlap, every offset splits one. And before transaction
 version 2, a committed batch in one partition and an open one in another look the same whether they are one transaction or two.
 
-**Test.** The `batchRead` tests of `KafkaCommitFaultTest`, and `compactedReadContinuesToTheSameCommitInAllPartitions`.
+**Test.** The `batchRead` tests of `KafkaBatchReadTest`, and `compactedReadContinuesToTheSameCommitInAllPartitions`.
 `batchReadSplitsOverlappingTransactionsOfOtherProducers` is the expected failure.

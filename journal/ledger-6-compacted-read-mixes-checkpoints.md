@@ -10,4 +10,4 @@ a record before the end. Without either, a later key may be new or may have lost
 
 **Cost.** Such a query fails if a segment rolls and a new key arrives between its submission and its read. It may be planned twice.
 
-**Test.** `KafkaCommitFaultTest.compactedReadBesideAnotherTableKeepsItsEndOrFails` and `PartialCommitTest.sourceLearnsWhetherALaterInputSharesItsWriter`.
+**Test.** `KafkaBatchReadTest.compactedReadBesideAnotherTableKeepsItsEndOrFails` and `PartialCommitTest.sourceLearnsWhetherALaterInputSharesItsWriter`.

@@ -9,4 +9,4 @@ of a successful job.
 extends to them and waits. Always reading to the high watermark was rejected, because every long transaction would then stall
 queries. Each commit costs two more broker requests.
 
-**Test.** `KafkaCommitFaultTest.batchReadIncludesACommitBehindAnotherProducersTransaction`.
+**Test.** `KafkaBatchReadTest.batchReadIncludesACommitBehindAnotherProducersTransaction`.
