@@ -8,7 +8,7 @@
 
 **Fix.** Only a member of the copied log's group raises the term. The leader refuses a new master with a later term before it changes the group.
 
-**Lead.** With two of five masters gone, neither could be replaced, because the new master's vote gate waits for the other. The leader now accepts a new master whose gate is open,
+**admin-14.** With two of five masters gone, neither could be replaced, because the new master's vote gate waits for the other. The leader now accepts a new master whose gate is open,
 if a quorum remains. The gate itself is unchanged; the operator skips it for an id that has never voted.
 
 **Test.** `MasterReplacementTest`.

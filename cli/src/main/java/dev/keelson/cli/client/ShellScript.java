@@ -239,9 +239,13 @@ final class ShellScript {
       // The table takes the index of its predecessor, because later views may read it.
       int index = (int) definitions.stream().takeWhile(earlier -> !earlier.hasName(name)).count();
       definitions.removeIf(earlier -> earlier.hasName(name));
-      definitions.add(
-          index, new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
-      if (index + 1 < definitions.size()) {
+      boolean hasLaterDefinitions = index < definitions.size();
+      if (!createsUntypedTable(text)) {
+        definitions.add(
+            index,
+            new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
+      }
+      if (hasLaterDefinitions) {
         staleDefinitionCount = definitions.size();
       }
     } else if (isDefinition(text)) {
@@ -303,6 +307,16 @@ final class ShellScript {
               long line = Long.parseLong(match.group(2)) - definitionLineCount;
               return line > 0 ? "$1" + line + "$3" : "$0 of the earlier definitions";
             });
+  }
+
+  /**
+   * Returns whether {@code text} writes text files without a column list. A read would infer other
+   * types.
+   */
+  boolean createsUntypedTable(String text) {
+    return parseStatement(text) instanceof Statement.CreateTableAs creation
+        && creation.declaration().table().getColumnsCount() == 0
+        && creation.declaration().table().getOptionsOrDefault("format", "").matches("csv|json");
   }
 
   /** Returns whether {@code text} changes neither a table nor the session. */

@@ -160,6 +160,10 @@ final class SqlShell {
     }
     ClientSession.requireSuccess(status);
     script.recordStatement(statement);
+    if (script.createsUntypedTable(statement)) {
+      errorOutput.println(
+          "CSV and JSON files store no types. To read this table, declare it with CREATE TABLE and a column list.");
+    }
     if (!isDefinition) {
       session.printResult(job, status, format);
     }

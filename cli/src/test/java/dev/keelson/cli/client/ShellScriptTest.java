@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShellScriptTest {
@@ -211,6 +212,22 @@ class ShellScriptTest {
     assertThat(request.options()).containsOnlyKeys("batch.task.timeot");
     assertThat(catchThrowable(() -> planRequest(request)))
         .hasMessageContaining("batch.task.timeot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv, '', false", "json, '', false", "csv, (cents INT), true", "parquet, '', true"})
+  void keepsCreatedTableOnlyIfItsTypesAreKnown(String format, String columns, boolean isKept) {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");
+    script.recordStatement("CREATE VIEW v AS SELECT * FROM t;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t %s WITH ('path' = 'p', 'format' = '%s') AS SELECT 10 AS cents;"
+            .formatted(columns, format));
+
+    String nextScript = buildScript(script, "SELECT MAX(cents) FROM t;");
+
+    assertThat(nextScript.contains("CREATE TABLE")).isEqualTo(isKept);
+    assertThat(nextScript).doesNotContain("'old'", "VIEW");
   }
 
   @Test
