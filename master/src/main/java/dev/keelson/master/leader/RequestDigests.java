@@ -11,6 +11,7 @@ import dev.keelson.protocol.log.Submission;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Keyed digests of submissions, which compare scripts without storing their secrets. */
 record RequestDigests(EncryptionKey key) {
@@ -29,6 +30,17 @@ record RequestDigests(EncryptionKey key) {
           JobOptions.MAX_CLOCK_SKEW,
           JobOptions.WATERMARK_RESET);
 
+  /** The table options that an error can ask for. A kept plan takes them over. */
+  private static final Set<String> RECOVERY_OPTIONS =
+      Set.of(
+          "scan.on-data-loss",
+          "sink.on-data-loss",
+          "sink.last-applied-commit",
+          "source.on-repeated-text",
+          "csv.date-order",
+          "csv.decimal-separator",
+          "csv.skip-lines");
+
   long computeRequestDigest(SubmitJobRequest request) {
     String text =
         ApiJson.format(
@@ -38,6 +50,10 @@ record RequestDigests(EncryptionKey key) {
   }
 
   long computeScriptDigest(SubmitJobRequest request) {
+    return computeTextDigest(removeTableOptions(request, RECOVERY_OPTIONS));
+  }
+
+  private long computeTextDigest(SubmitJobRequest request) {
     return computeRequestDigest(removeOptions(request, TUNING_OPTIONS).withResumeJobId(null));
   }
 
@@ -50,14 +66,19 @@ record RequestDigests(EncryptionKey key) {
 
   /** Returns whether {@code request} has the script and the variables of {@code submission}. */
   boolean hasSameScript(SubmitJobRequest request, Submission submission) {
-    return key.listKeys().stream()
-        .map(RequestDigests::new)
-        .anyMatch(digests -> digests.hasSameScriptDigest(request, submission));
+    // The digests of earlier releases cover those of the options that their script had.
+    return Sets.powerSet(Sets.filter(RECOVERY_OPTIONS, request.script()::contains)).stream()
+        .map(addedOptions -> removeTableOptions(request, addedOptions))
+        .anyMatch(
+            candidate ->
+                key.listKeys().stream()
+                    .map(RequestDigests::new)
+                    .anyMatch(digests -> digests.hasSameScriptDigest(candidate, submission)));
   }
 
   private boolean hasSameScriptDigest(SubmitJobRequest request, Submission submission) {
     if (submission.getScriptDigest() != 0) {
-      return submission.getScriptDigest() == computeScriptDigest(request);
+      return submission.getScriptDigest() == computeTextDigest(request);
     }
     SubmitJobRequest original =
         request.withResumeJobId(Strings.emptyToNull(submission.getResumedJobId()));
@@ -65,6 +86,16 @@ record RequestDigests(EncryptionKey key) {
     return Sets.powerSet(Sets.intersection(TUNING_OPTIONS, request.options().keySet())).stream()
         .map(addedOptions -> removeOptions(original, addedOptions))
         .anyMatch(candidate -> submission.getRequestDigest() == computeRequestDigest(candidate));
+  }
+
+  /** Removes each of {@code names} with the comma before it, or after it if it starts its list. */
+  private static SubmitJobRequest removeTableOptions(SubmitJobRequest request, Set<String> names) {
+    String script = request.script();
+    for (String name : names) {
+      String option = "'%s'\\s*=\\s*'[^']*'".formatted(Pattern.quote(name));
+      script = script.replaceAll(",\\s*%1$s|%1$s\\s*,\\s*".formatted(option), "");
+    }
+    return SubmitJobRequest.forScript(script).withOptions(request.options());
   }
 
   private static SubmitJobRequest removeOptions(SubmitJobRequest request, Set<String> names) {

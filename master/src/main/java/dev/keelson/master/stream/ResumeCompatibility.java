@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
@@ -43,21 +44,23 @@ public final class ResumeCompatibility {
     Submission previous = predecessor.job().getSubmission();
     int oldIndex =
         previous.getTableIdentitiesList().indexOf(submission.getTableIdentities(sinkIndex));
-    if (oldIndex < 0) {
-      oldIndex =
-          previous
-              .getCanonicalTableIdentitiesList()
-              .indexOf(submission.getCanonicalTableIdentities(sinkIndex));
-    }
     if (oldIndex >= 0) {
       return oldIndex == sinkIndex;
     }
     int unpublishedCount = predecessor.job().getUnpublishedCommitsCount();
     TableDefinition oldTable = previous.getSinks(sinkIndex).getTable();
-    // Unpublished commits refer to files that are staged under the old path.
-    boolean hasStagedFiles = unpublishedCount > 0 && oldTable.containsOptions(TableOptions.PATH);
-    return !hasStagedFiles
-        && oldTable.getName().equals(submission.getSinks(sinkIndex).getTable().getName())
+    if (unpublishedCount > 0 && oldTable.containsOptions(TableOptions.PATH)) {
+      // Unpublished commits name their staged files by the old spelling of the path.
+      return false;
+    }
+    oldIndex =
+        previous
+            .getCanonicalTableIdentitiesList()
+            .indexOf(submission.getCanonicalTableIdentities(sinkIndex));
+    if (oldIndex >= 0) {
+      return oldIndex == sinkIndex;
+    }
+    return oldTable.getName().equals(submission.getSinks(sinkIndex).getTable().getName())
         && sinkIndex < predecessor.checkpoint().getSinksCount()
         && predecessor.checkpoint().getSinks(sinkIndex).getSequenceNumber() > unpublishedCount;
   }
@@ -88,7 +91,9 @@ public final class ResumeCompatibility {
     if (checkpoint.getCheckpointId() == 0) {
       return Map.of();
     }
-    StateDescription current = StateDescriber.describePlan(plan);
+    StateDescription current =
+        StateDescriber.describeSuccessor(
+            plan, predecessor.plan().orElse(JobPlan.getDefaultInstance()).getStream());
     Optional<StateDescription> previous = predecessor.findDescription();
     checkSources(checkpoint, previous.orElse(current), current);
     Map<String, String> newIdsByOldId =

@@ -183,28 +183,53 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
                     && !ResumeCompatibility.isCompatible(plan, predecessor));
   }
 
-  /** Gives {@code target} the options that may differ between two runs of an unchanged script. */
+  /**
+   * Gives {@code target} the options that may differ between two runs of an unchanged script. They
+   * include relative paths, which depend on the client's directory.
+   */
   private static void copyOptions(StreamPlan plan, StreamPlan.Builder target) {
     target.setSettings(
         plan.getSettings().toBuilder()
             .clearMaxStageParallelisms()
             .addAllMaxStageParallelisms(target.getSettings().getMaxStageParallelismsList()));
     Map<String, SourceNode> sourcesById = new HashMap<>();
-    plan.getStagesList().stream()
-        .flatMap(stage -> stage.getFragment().getNodesList().stream())
-        .filter(node -> node.getStream().hasSource())
-        .map(node -> node.getStream().getSource())
-        .forEach(source -> sourcesById.put(source.getSourceId(), source));
-    for (Stage.Builder stage : target.getStagesBuilderList()) {
-      for (PlanNode.Builder node : stage.getFragmentBuilder().getNodesBuilderList()) {
-        SourceNode source = sourcesById.get(node.getStream().getSource().getSourceId());
-        if (source != null) {
-          node.getStreamBuilder()
-              .getSourceBuilder()
-              .setIdleTimeoutMillis(source.getIdleTimeoutMillis())
-              .setMaxClockSkewMillis(source.getMaxClockSkewMillis());
+    Map<String, TableDefinition> scannedTablesByName = new HashMap<>();
+    Map<Integer, TableDefinition> sinkTablesByIndex = new HashMap<>();
+    for (Stage stage : plan.getStagesList()) {
+      for (PlanNode node : stage.getFragment().getNodesList()) {
+        if (node.getStream().hasSource()) {
+          sourcesById.put(node.getStream().getSource().getSourceId(), node.getStream().getSource());
+        } else if (node.hasScan()) {
+          scannedTablesByName.put(node.getScan().getTable().getName(), node.getScan().getTable());
+        } else if (node.hasSink()) {
+          sinkTablesByIndex.put(node.getSink().getSinkIndex(), node.getSink().getSink().getTable());
         }
       }
     }
+    for (Stage.Builder stage : target.getStagesBuilderList()) {
+      for (PlanNode.Builder node : stage.getFragmentBuilder().getNodesBuilderList()) {
+        if (sourcesById.get(node.getStream().getSource().getSourceId())
+            instanceof SourceNode source) {
+          copyTableOptions(
+              source.getTable(),
+              node.getStreamBuilder()
+                  .getSourceBuilder()
+                  .setIdleTimeoutMillis(source.getIdleTimeoutMillis())
+                  .setMaxClockSkewMillis(source.getMaxClockSkewMillis())
+                  .getTableBuilder());
+        } else if (scannedTablesByName.get(node.getScan().getTable().getName())
+            instanceof TableDefinition table) {
+          copyTableOptions(table, node.getScanBuilder().getTableBuilder());
+        } else if (node.hasSink()
+            && sinkTablesByIndex.get(node.getSink().getSinkIndex())
+                instanceof TableDefinition table) {
+          copyTableOptions(table, node.getSinkBuilder().getSinkBuilder().getTableBuilder());
+        }
+      }
+    }
+  }
+
+  private static void copyTableOptions(TableDefinition table, TableDefinition.Builder target) {
+    target.clearOptions().putAllOptions(table.getOptionsMap());
   }
 }

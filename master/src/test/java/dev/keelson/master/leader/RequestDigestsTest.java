@@ -10,6 +10,27 @@ import org.junit.jupiter.api.Test;
 
 final class RequestDigestsTest {
   @Test
+  void scriptWithAddedRecoveryOptionIsUnchanged() {
+    String script = "CREATE TABLE t WITH ('topic' = 'a', 'scan.on-data-loss' = 'fail'\n)";
+    RequestDigests digests = new RequestDigests(new EncryptionKey("key"));
+    SubmitJobRequest request = SubmitJobRequest.forScript(script);
+
+    // 272d3c3b stored a digest of the whole text.
+    for (long digest :
+        List.of(digests.computeScriptDigest(request), digests.computeRequestDigest(request))) {
+      Submission submission = Submission.newBuilder().setScriptDigest(digest).build();
+      assertThat(
+              List.of(
+                  script,
+                  script.replace("\n", ",\n  'sink.last-applied-commit' = '7'\n"),
+                  script.replace("(", "('sink.last-applied-commit'='7', "),
+                  script.replace("'a'", "'b'")))
+          .map(edited -> digests.hasSameScript(SubmitJobRequest.forScript(edited), submission))
+          .containsExactly(true, true, true, false);
+    }
+  }
+
+  @Test
   void recognizesRequestAndScriptUnderPreviousKey() {
     SubmitJobRequest request = SubmitJobRequest.forScript("SELECT 1");
     SubmitJobRequest edited = SubmitJobRequest.forScript("SELECT 2");

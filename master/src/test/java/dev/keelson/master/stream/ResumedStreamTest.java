@@ -419,11 +419,11 @@ final class ResumedStreamTest {
   @Test
   void keptPlanNeverReadsEarlierRowsOfTableThatItMustReload() throws Exception {
     String script = TABLES + "SELECT k, SUM(v * rate) FROM events JOIN rates USING (k) GROUP BY k";
-    String retyped = PRICED.replace("rate BIGINT", "rate INT");
+    String retyped = PRICED.replace("rate BIGINT", "rate DECIMAL(9, 0)");
     Predecessor retaining = createPredecessor(PRICED, true);
 
     assertRefusal(
-        script.replace("rate BIGINT", "rate INT"),
+        script.replace("rate BIGINT", "rate DECIMAL(9, 0)"),
         createPredecessor(script, true),
         "table rates with the columns (k INTEGER, rate BIGINT)");
     assertRefusal(
@@ -432,6 +432,50 @@ final class ResumedStreamTest {
         "table rates with the columns");
     assertThat(resumeJob(retyped, retaining).plan())
         .isEqualTo(retaining.plan().orElseThrow().getStream());
+  }
+
+  @Test
+  void keptPlanGetsCurrentPaths() throws Exception {
+    Files.createDirectories(directory.resolve("moved-events"));
+    String moved = SUMS.replace("'events'", "'moved-events'").replace("'sink'", "'moved-sink'");
+
+    assertThat(resumeJob(moved.replace("SUM(w)", "MAX(w)"), createPredecessor(SUMS, true)).plan())
+        .isEqualTo(planScript(moved).getStream());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rate", "v"})
+  void retypedColumnContinuesStateOnceCastToFormerType(String column) throws Exception {
+    String script =
+        TABLES + "SELECT k, COUNT(DISTINCT %s) FROM events JOIN rates USING (k) GROUP BY k";
+    String retyped = script.replace(" " + column + " BIGINT", " " + column + " DOUBLE");
+    Predecessor predecessor = createPredecessor(script.formatted(column), false);
+
+    ResumedStream resumed =
+        resumeJob(retyped.formatted("CAST(" + column + " AS BIGINT)"), predecessor);
+
+    assertThat(StatefulOperator.listIds(resumed.checkpoint()))
+        .isEqualTo(StatefulOperator.listIds(resumed.plan()));
+    assertRefusal(retyped.formatted(column), predecessor, "input expressions");
+    assertRefusal(
+        retyped.formatted("CAST(" + column + " AS INT)"), predecessor, "input expressions");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAliasOfSinkPathOnlyWithoutStagedFiles(boolean hasUnpublishedCommit) {
+    JobRecord.Builder job = JobRecord.newBuilder().setSubmission(createSubmission("a"));
+    job.getSubmissionBuilder().getSinksBuilder(0).getTableBuilder().putOptions("path", "a");
+    if (hasUnpublishedCommit) {
+      job.addUnpublishedCommitsBuilder();
+    }
+
+    assertThat(
+            ResumeCompatibility.hasSameSinks(
+                job.getSubmission().toBuilder().setTableIdentities(0, "alias").build(),
+                new Predecessor(
+                    job.build(), Optional.empty(), StreamCheckpoint.getDefaultInstance(), false)))
+        .isEqualTo(!hasUnpublishedCommit);
   }
 
   /** Returns {@code plan} as 272d3c3b stored it. */

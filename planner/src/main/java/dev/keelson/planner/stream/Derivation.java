@@ -5,13 +5,16 @@ import com.google.common.collect.Sets;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -41,23 +44,36 @@ record Derivation(
    * @param strictDigest also covers the editable filters of each input in which a further row can
    *     change a value or remove a row of the derivation
    * @param sourceDigests {@code digest}, and those of the terms whose values this one repeats
+   * @param formerType present if the column has another type than in the compared plan. The digests
+   *     are then those of its cast to the former type.
    */
   record Term(
-      String digest, Set<String> tableNames, String strictDigest, Set<String> sourceDigests) {
+      String digest,
+      Set<String> tableNames,
+      String strictDigest,
+      Set<String> sourceDigests,
+      Optional<TypeDescriptor> formerType) {
     static Term createTerm(String operation, List<Term> operands) {
+      boolean lacksCast = operands.stream().anyMatch(operand -> operand.formerType.isPresent());
+      return combineOperands(lacksCast ? "retyped " + operation : operation, operands);
+    }
+
+    private static Term combineOperands(String operation, List<Term> operands) {
       String digest =
           OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList());
-      return new Term(digest, Set.of(), digest, Set.of(digest)).withDependencies(operands);
+      return new Term(digest, Set.of(), digest, Set.of(digest), Optional.empty())
+          .withDependencies(operands);
     }
 
     /** Returns a column that repeats values of {@code operands}. */
     static Term createCopy(String operation, List<Term> operands) {
-      Term term = createTerm(operation, operands);
+      Term term = combineOperands(operation, operands);
       return new Term(
           term.digest,
           term.tableNames,
           term.strictDigest,
-          uniteSets(Nodes.concatenate(operands, List.of(term)), Term::sourceDigests));
+          uniteSets(Nodes.concatenate(operands, List.of(term)), Term::sourceDigests),
+          operands.stream().flatMap(operand -> operand.formerType.stream()).findFirst());
     }
 
     /** Returns this term with the tables and editable filters of {@code terms} only. */
@@ -66,7 +82,8 @@ record Derivation(
           digest,
           uniteSets(terms, Term::tableNames),
           OperatorIds.computeDigest(digest + terms.stream().map(Term::strictDigest).toList()),
-          sourceDigests);
+          sourceDigests,
+          formerType);
     }
 
     /** Returns a term whose digest covers {@code strictDigest}. */
@@ -75,7 +92,11 @@ record Derivation(
     }
 
     Term withTableNames(Set<String> names) {
-      return new Term(digest, names, strictDigest, sourceDigests);
+      return new Term(digest, names, strictDigest, sourceDigests, formerType);
+    }
+
+    Term withFormerType(Optional<TypeDescriptor> type) {
+      return new Term(digest, tableNames, strictDigest, sourceDigests, type);
     }
 
     private static Set<String> uniteSets(List<Term> terms, Function<Term, Set<String>> getSet) {
@@ -85,20 +106,31 @@ record Derivation(
     }
   }
 
-  static Derivation createForTable(TableDefinition table, List<Integer> columnIndexes) {
+  /** {@code formerColumns} are the columns of the table in the compared plan, if there is one. */
+  static Derivation createForTable(
+      TableDefinition table, List<Integer> columnIndexes, List<FieldDescriptor> formerColumns) {
     Term rows = Term.createTerm(table.getName(), List.of());
     return new Derivation(
         rows,
         columnIndexes.stream()
-            .map(
-                column ->
-                    Term.createTerm(
-                        OperatorIds.formatMessage(table.getColumns(column)), List.of(rows)))
+            .map(column -> describeColumn(table.getColumns(column), rows, formerColumns))
             .toList(),
         List.of(StateDescription.Origin.newBuilder().setDigest(rows.digest()).build()),
         false,
         Set.of(),
         Set.of());
+  }
+
+  private static Term describeColumn(
+      FieldDescriptor column, Term rows, List<FieldDescriptor> formerColumns) {
+    FieldDescriptor former =
+        formerColumns.stream()
+            .filter(other -> other.getName().equals(column.getName()))
+            .findFirst()
+            .orElse(column);
+    return Term.createTerm(OperatorIds.formatMessage(former), List.of(rows))
+        .withFormerType(
+            Optional.of(former.getType()).filter(type -> !type.equals(column.getType())));
   }
 
   /** Returns the derivation of an operator without state. */
@@ -166,7 +198,8 @@ record Derivation(
         OperatorIds.computeDigest(
             rows.strictDigest()
                 + origins.stream().map(StateDescription.Origin::getFiltersList).toList());
-    return new Term(rows.digest(), rows.tableNames(), strictDigest, rows.sourceDigests());
+    return new Term(
+        rows.digest(), rows.tableNames(), strictDigest, rows.sourceDigests(), Optional.empty());
   }
 
   /** Returns one term for the rows and all columns in order. */
@@ -234,12 +267,18 @@ record Derivation(
         Expressions.isCall(expression, BuiltInScalar.EXACT_CAST)
             ? "cast"
             : expression.getCall().getFunctionName();
+    List<Term> arguments =
+        Expressions.getArguments(expression).stream()
+            .map(argument -> describeExpression(argument, columns))
+            .toList();
+    if (name.equals("cast")
+        && arguments.getFirst().formerType().equals(Optional.of(expression.getType()))) {
+      return arguments.getFirst().withFormerType(Optional.empty());
+    }
     return Term.createTerm(
         name
             + expression.getCall().getClassName()
             + OperatorIds.formatMessage(expression.getType()),
-        Expressions.getArguments(expression).stream()
-            .map(argument -> describeExpression(argument, columns))
-            .toList());
+        arguments);
   }
 }

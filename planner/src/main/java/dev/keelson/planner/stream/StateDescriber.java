@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 public final class StateDescriber {
   private final StreamPlan plan;
   private final RelationKinds kinds;
+  private final Map<String, List<FieldDescriptor>> formerColumnsByTable = new HashMap<>();
   private final KeyFilters keyFilters = new KeyFilters();
   private final List<List<Derivation>> derivationsByStage = new ArrayList<>();
   private final Map<String, List<String>> filtersByOperatorId = new HashMap<>();
@@ -53,6 +54,29 @@ public final class StateDescriber {
 
   public static StateDescription describePlan(StreamPlan plan) {
     return new StateDescriber(plan).describeStages();
+  }
+
+  /**
+   * Describes {@code plan} for a comparison of its state with that of {@code previousPlan}. A
+   * column whose type has changed equals the former column once it is cast to the former type.
+   */
+  public static StateDescription describeSuccessor(StreamPlan plan, StreamPlan previousPlan) {
+    StateDescriber describer = new StateDescriber(plan);
+    previousPlan.getStagesList().stream()
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(
+            node ->
+                node.hasScan()
+                    ? node.getScan().getTable()
+                    : node.getStream().getSource().getTable())
+        .forEach(
+            table -> describer.formerColumnsByTable.put(table.getName(), table.getColumnsList()));
+    return describer.describeStages();
+  }
+
+  private Derivation describeTable(TableDefinition table, List<Integer> columnIndexes) {
+    return Derivation.createForTable(
+        table, columnIndexes, formerColumnsByTable.getOrDefault(table.getName(), List.of()));
   }
 
   private StateDescription describeStages() {
@@ -90,7 +114,7 @@ public final class StateDescriber {
       }
       case SCAN -> {
         Derivation table =
-            Derivation.createForTable(node.getScan().getTable(), node.getScan().getColumnsList());
+            describeTable(node.getScan().getTable(), node.getScan().getColumnsList());
         tableNamesByDigest.put(table.rows().digest(), node.getScan().getTable().getName());
         yield table;
       }
@@ -123,7 +147,7 @@ public final class StateDescriber {
         if (source.hasTimeColumn()) {
           description.putTimeColumns(source.getSourceId(), source.getTable().getWatermarkColumn());
         }
-        yield Derivation.createForTable(source.getTable(), source.getColumnsList());
+        yield describeTable(source.getTable(), source.getColumnsList());
       }
       case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(node.getStream(), inputs);
       case MINI_BATCH -> inputs.getFirst();

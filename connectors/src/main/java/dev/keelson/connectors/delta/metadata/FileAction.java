@@ -7,7 +7,9 @@ import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
@@ -36,6 +38,12 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
   }
 
   public static FileAction ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
+    if (!file.getUri().startsWith(tableUri + "/")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "The staged file %s is not below the table's path %s; restore the 'path' that the job has written to"
+              .formatted(file.getUri(), tableUri));
+    }
     String path =
         Splitter.on('/')
             .splitToStream(file.getUri().substring(tableUri.length() + 1))
