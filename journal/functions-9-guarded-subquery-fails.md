@@ -11,6 +11,8 @@
   keeps the earlier behavior through its SQL version (`InitialSqlVersionTest`).
 - **Later cases:** The guard also reaches an uncorrelated subquery within a correlated one, and the default of `LAG`. An outer join with a
   nondeterministic condition finds its unmatched rows by a row id. A subquery stays before the join only if every key has one.
+  In a select list, a fallible expression over an uncorrelated subquery's aggregates is computed in the outer rows, so an empty table causes no division by zero.
 - **Remaining:** An uncorrelated subquery outside a conditional operand runs even without outer rows. The same guard would store the outer
-  table of every `day = (SELECT MAX(CAST(...)))`, and disable its runtime filter. Stream jobs lack both batch rewrites, which would add state.
+  table of every `day = (SELECT MAX(CAST(...)))`, and disable its runtime filter. In a trial, a sum over 200 million rows wrote all of them to disk under that guard, so
+  valid jobs would run out of disk. Stream jobs lack both batch rewrites, which would add state.
 - **Test:** `QueryStructureTest`.

@@ -250,6 +250,7 @@ final class RelTranslator {
    * that may fail and follows a subquery is applied again at the end, and only then can fail.
    */
   void applyConjuncts(RowScope scope, List<RexNode> conjuncts) {
+    scope.markAsCondition();
     List<RexNode> subqueryConjuncts = new ArrayList<>();
     List<Expression> simpleConjuncts = new ArrayList<>();
     List<RexNode> guardedConjuncts = new ArrayList<>();

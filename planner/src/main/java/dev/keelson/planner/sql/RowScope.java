@@ -35,6 +35,7 @@ final class RowScope implements RexTranslator.Scope {
   private LogicalNode node;
   private boolean hasPartialSubquery;
   private boolean hasStoredOperand;
+  private boolean isCondition;
 
   /** Creates the scope of a node whose columns are its fields, then those of {@code domain}. */
   RowScope(RelTranslator translator, LogicalNode node, Domain domain) {
@@ -69,6 +70,15 @@ final class RowScope implements RexTranslator.Scope {
   /** Returns whether a column holds an operand that guards a subquery, and that may fail. */
   boolean hasStoredOperand() {
     return hasStoredOperand;
+  }
+
+  /** Returns whether the scope's expressions filter its rows. */
+  boolean isCondition() {
+    return isCondition;
+  }
+
+  void markAsCondition() {
+    isCondition = true;
   }
 
   int getSqlVersion() {

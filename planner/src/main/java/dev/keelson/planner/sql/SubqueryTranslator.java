@@ -253,6 +253,15 @@ final class SubqueryTranslator {
   /** Appends the columns from which the returned expression computes the subquery's value. */
   Expression translateValue(RexCall expression) {
     SubqueryCall call = SubqueryCall.splitCall(expression);
+    if (call.kind() == SqlKind.SCALAR_QUERY
+        && call.relation() instanceof Project project
+        && shouldDeferOutput(project)) {
+      List<Expression> fields =
+          joinSubquery(
+              JoinNode.Type.LEFT, planSubquery(project.input(), List.of(), true), _ -> List.of());
+      return new RowScope(translator, scope.getNode(), fields, List.of())
+          .translateExpression(project.outputs().getFirst());
+    }
     List<Expression> operands = scope.translateExpressions(call.comparedValues());
     if (usesGuards()) {
       // The joins and the result each evaluate the operands.
@@ -267,6 +276,24 @@ final class SubqueryTranslator {
       case EXISTS -> isPositive(joinAggregates(subquery, countRows()).getFirst());
       default -> translateQuantified(call.kind(), operands, subquery);
     };
+  }
+
+  /**
+   * Returns whether {@code project} can fail for its only row, and is therefore computed in the
+   * outer rows that need it. A condition keeps a column instead, which can become a runtime filter.
+   */
+  private boolean shouldDeferOutput(Project project) {
+    RexNode output = project.outputs().getFirst();
+    return usesGuards()
+        && !translator.isStream()
+        && (!scope.isCondition() || !guard.equals(Expressions.TRUE))
+        && project.input() instanceof Aggregate
+        && hasAtMostOneRow(project)
+        && !project.isCorrelated()
+        && RexNodes.isDeterministic(output)
+        && !RelTranslator.hasSubquery(output)
+        && !RexNodes.hasCall(output, Operation.WindowFunction.class)
+        && translator.matchesTerm(output, Predicates::needsGuard);
   }
 
   private Expression translateScalar(Subquery subquery, boolean hasAtMostOneRow) {
