@@ -92,11 +92,15 @@ final class JoinSelection {
     if (Joins.emitsUnmatchedRows(type, inputIndex)) {
       return false;
     }
-    if (path.grain() == Grain.TABLE) {
-      return true;
-    }
+
     List<Expression> values = listInputValues(joinedColumns);
     List<Integer> ownColumns = new ArrayList<>(listWrittenColumns(inputIndex));
+    if (path.grain() == Grain.TABLE) {
+      // One row, such as the latest day, is a parameter unless the join can drop a written total.
+      return type != JoinNode.Type.INNER
+          || ownColumns.isEmpty()
+          || path.values().stream().anyMatch(scan::readsPartitionColumn);
+    }
     if (!scan.isPartitionLevel(ownColumns.stream().map(values::get).toList())) {
       return false;
     }
@@ -203,7 +207,9 @@ final class JoinSelection {
     // not written, or if the value belongs to another written row of the table, whose own path is
     // checked.
     boolean writesOtherRows =
-        Joins.emitsUnmatchedRows(type, 1 - inputIndex) || listWrittenColumns(inputIndex).isEmpty();
+        Joins.emitsUnmatchedRows(type, 1 - inputIndex)
+            || listWrittenColumns(inputIndex).isEmpty()
+            || path.grain() == Grain.TABLE;
     boolean hasOtherPath = writesTableRows(1 - inputIndex);
     List<Expression> otherValues = new ArrayList<>();
     for (ColumnSource source : ColumnSource.listOutputs(other)) {

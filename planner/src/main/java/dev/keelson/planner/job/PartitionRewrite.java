@@ -324,13 +324,7 @@ record PartitionRewrite(
 
     BitSet usedColumns = findUsedColumns(pending, 0);
     scan.partitionColumns().forEach(usedColumns::set);
-    List<Integer> keys = tableColumns.stream().filter(usedColumns::get).toList();
-    rows = Nodes.createDistinct(rows.selectColumns(keys));
-    rows =
-        rows.selectColumns(
-            IntStream.range(0, scan.getColumnCount())
-                .mapToObj(column -> Math.max(0, keys.indexOf(column)))
-                .toList());
+    rows = selectDistinctValues(rows, usedColumns, scan.getColumnCount());
     for (int index = 0; index < joins.size(); index++) {
       PartitionSelection.PartitionJoin join = joins.get(index);
       int start = rows.getColumnCount();
@@ -339,13 +333,31 @@ record PartitionRewrite(
           || !findUsedColumns(pending, index + 1).get(start, end).isEmpty()) {
         rows =
             Joins.createJoin(
-                join.type(), rows, join.other(), Expressions.splitConjuncts(join.condition()));
+                join.type(),
+                rows,
+                selectDistinctValues(
+                    join.other(), findUsedColumns(pending, index).get(start, end), end - start),
+                Expressions.splitConjuncts(join.condition()));
       }
       List<Expression> padding = Collections.nCopies(end - rows.getColumnCount(), Expressions.TRUE);
       rows =
           applyConditions(rows.addProject(Nodes.concatenate(rows.getColumns(), padding)), pending);
     }
     return rows;
+  }
+
+  /**
+   * Returns {@code columnCount} columns, of which {@code usedColumns} have the distinct values of
+   * {@code rows}.
+   */
+  private static LogicalNode selectDistinctValues(
+      LogicalNode rows, BitSet usedColumns, int columnCount) {
+    List<Integer> keys = usedColumns.get(0, rows.getColumnCount()).stream().boxed().toList();
+    return (keys.isEmpty() ? createMarker(rows) : Nodes.createDistinct(rows.selectColumns(keys)))
+        .selectColumns(
+            IntStream.range(0, columnCount)
+                .mapToObj(column -> Math.max(0, keys.indexOf(column)))
+                .toList());
   }
 
   /** Returns the columns that {@code pending} and the joins from {@code joinIndex} on read. */

@@ -286,18 +286,22 @@ record PartitionSelection(
   /** A call such as MIN(day) may return the scanned row's own argument. */
   private Expression getCallValue(AggregateCall call) {
     List<Expression> arguments = call.getArgumentColumnsList().stream().map(values::get).toList();
-    if (arguments.isEmpty()) {
+    if (Expressions.findColumns(arguments).isEmpty()) {
       return scan.createUnknownValue(call.getResultType());
     }
     if (arguments.stream().allMatch(scan::isForeign)) {
       return scan.createForeignValue(call.getResultType());
     }
-    Expression value =
-        BuiltInAggregate.getFunction(call) == BuiltInAggregate.PERCENTILE_DISC
-            ? arguments.getLast()
-            : arguments.getFirst();
-    return value.getType().equals(call.getResultType()) && call.getClassName().isEmpty()
-        ? scan.createChoice(List.of(value))
+    List<Expression> results =
+        switch (BuiltInAggregate.getFunction(call)) {
+          case PERCENTILE_DISC -> List.of(arguments.getLast());
+          case LAG, LEAD ->
+              List.of(arguments.getFirst(), arguments.get(arguments.size() == 3 ? 2 : 0));
+          default -> List.of(arguments.getFirst());
+        };
+    return results.getFirst().getType().equals(call.getResultType())
+            && call.getClassName().isEmpty()
+        ? scan.createChoice(results)
         : scan.createUnknownValue(call.getResultType());
   }
 }
