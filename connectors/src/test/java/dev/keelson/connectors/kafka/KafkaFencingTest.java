@@ -55,13 +55,17 @@ class KafkaFencingTest {
         broker.heartbeat.interval.ms=200
         listeners=PLAINTEXT://127.0.0.1:%d%s
         """;
+    controllerProxy = new RequestProxy();
+    var _ = controllerProxy.attachBroker(controllerPort);
     first =
         KafkaServer.start(
             port ->
                 properties.formatted(
-                    controllerPort, port, ",CONTROLLER://127.0.0.1:" + controllerPort));
-    controllerProxy = new RequestProxy();
-    var _ = controllerProxy.attachBroker(controllerPort);
+                        controllerProxy.getPort(),
+                        port,
+                        ",CONTROLLER://127.0.0.1:" + controllerPort)
+                    + "advertised.listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d"
+                        .formatted(port, controllerProxy.getPort()));
     second =
         KafkaServer.start(
             port ->
@@ -72,7 +76,7 @@ class KafkaFencingTest {
     runningReader = openReader(0);
     assertThat(pollIds(runningReader)).containsExactly(0);
 
-    controllerProxy.dropAllRequests();
+    controllerProxy.dropRequests(clientId -> clientId.endsWith("2"));
     while (readLeaderId() != 1) {
       Thread.sleep(100);
     }

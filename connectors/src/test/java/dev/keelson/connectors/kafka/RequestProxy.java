@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /** A loopback proxy that injects a fault just before a request reaches a broker. */
 final class RequestProxy implements AutoCloseable {
@@ -24,7 +27,7 @@ final class RequestProxy implements AutoCloseable {
 
   private final Map<ApiKeys, byte[]> lastRequests = new ConcurrentHashMap<>();
   private int attachedPort;
-  private volatile boolean dropsRequests;
+  private volatile Predicate<String> droppedClientIds = _ -> false;
 
   RequestProxy() throws IOException {}
 
@@ -60,8 +63,8 @@ final class RequestProxy implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  void dropAllRequests() {
-    dropsRequests = true;
+  void dropRequests(Predicate<String> clientIds) {
+    droppedClientIds = clientIds;
   }
 
   void clearReplacements() {
@@ -88,7 +91,8 @@ final class RequestProxy implements AutoCloseable {
           ApiKeys key = ApiKeys.forId(Shorts.fromByteArray(request));
           lastRequests.put(key, request);
           Callable<Boolean> fault = faults.remove(key);
-          if (dropsRequests || (fault != null && !fault.call())) {
+          if (droppedClientIds.test(RequestHeader.parse(ByteBuffer.wrap(request)).clientId())
+              || (fault != null && !fault.call())) {
             return;
           }
           broker.getOutputStream().write(Bytes.concat(Ints.toByteArray(request.length), request));
