@@ -8,4 +8,6 @@ Found by an independent model tester who checked recorded requests against the p
 (`PartialCheckpoints`). The refusal ends when a resumed job has published the checkpoint, a new stream job writes one of the
 tables, the job leaves the history, or the operator accepts the difference with `job resolve`.
 
+A resumed job stays in the history while its successor has not published the checkpoint either.
+
 **Test.** `PartialCommitTest.readOfBothTablesIsRefusedWhileAnEndedJobHasPublishedOnlyOne`.

@@ -155,7 +155,10 @@ public final class GarbageCollector {
     addExpiredJobs(
         sweep,
         nowMillis,
-        finishedJobs.stream().filter(job -> !JobRecords.isResumable(job)).toList());
+        finishedJobs.stream()
+            .filter(job -> !JobRecords.isResumable(job))
+            .filter(job -> !describesPartialCheckpoint(job))
+            .toList());
     if (!sweep.build().equals(Sweep.getDefaultInstance())) {
       context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
     }
@@ -196,6 +199,14 @@ public final class GarbageCollector {
                         nowMillis,
                         () -> stagedDataDeleter.accept(job)))
         .forEach(job -> sweep.addExpiredJobIds(job.getJobId()));
+  }
+
+  /** A successor that has published nothing does not record which tables hold the checkpoint. */
+  private boolean describesPartialCheckpoint(JobRecord job) {
+    return job.getPublicationProgress().getPublishedSinkIndexesCount() > 0
+        && context.state().findJob(job.getSuccessorJobId()).isPresent()
+        && !PublishRequests.isPublished(
+            context.state(), job, job.getPublicationProgress().getCheckpointId());
   }
 
   private boolean needsSweep(JobRecord job) {

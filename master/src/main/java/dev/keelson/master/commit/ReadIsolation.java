@@ -74,6 +74,11 @@ public final class ReadIsolation {
       return new SinkNames(namesBySink);
     }
 
+    /** The planner also reads the log of a Delta sink. A scan reports the table's own URI too. */
+    long countScannedSinks(Set<String> uris) {
+      return countReadSinks(Sets.filter(uris, uri -> !(uri + "/").contains("/_delta_log/")));
+    }
+
     long countReadSinks(Set<String> uris) {
       return namesBySink.stream().filter(names -> TableIdentities.haveOverlap(names, uris)).count();
     }
@@ -181,7 +186,7 @@ public final class ReadIsolation {
           .filter(
               entry ->
                   !isStalled(entry.getKey())
-                      || entry.getValue().countReadSinks(Sets.union(readUris, Set.of(uri))) > 1)
+                      || entry.getValue().countScannedSinks(Sets.union(readUris, Set.of(uri))) > 1)
           .map(Map.Entry::getKey)
           .findAny();
     }
@@ -200,7 +205,9 @@ public final class ReadIsolation {
         // One table changes in one step, so the reader of only one of a job's tables is unaffected.
         Set<String> jobIds =
             new TreeSet<>(
-                Maps.filterValues(overlapsByJobId, sinks -> sinks.countReadSinks(readUris) > 1)
+                Maps.filterEntries(
+                        overlapsByJobId,
+                        entry -> readsSeveralSinks(entry.getKey(), entry.getValue()))
                     .keySet());
         jobIds.addAll(sharedWriterIds);
         if (jobIds.isEmpty()) {
@@ -212,6 +219,12 @@ public final class ReadIsolation {
             new Priority(
                 jobIds, Duration.ofNanos(Math.min(deferralNanos, MAX_DEFERRAL.toNanos()))));
       }
+    }
+
+    /** Repeating a session is harmless unless the publication has stalled. */
+    private boolean readsSeveralSinks(String jobId, SinkNames sinks) {
+      return (isStalled(jobId) ? sinks.countScannedSinks(readUris) : sinks.countReadSinks(readUris))
+          > 1;
     }
 
     /** Returns the jobs that write one of {@code identities} and another input of the session. */

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -343,21 +344,44 @@ class PartialCommitTest {
     switch (repair) {
       case "resolve" -> appendRecord(CommitRecords.createResolution(job, List.of()));
       case "replace" -> fixture.submitJob("new", true, "a", "b");
-      default ->
-          fixture
-              .context
-              .log()
-              .appendRecord(
-                  LogRecord.newBuilder()
-                      .setJobId("resumed")
-                      .setSubmission(
-                          CommitFixture.createSubmission("resumed", true, "a", "b")
-                              .setResumedJobId("job")
-                              .setResumedCommit(job.getLastCommit())
-                              .addAllUnpublishedCommits(job.getUnpublishedCommitsList())));
+      default -> resumeJob(job);
     }
     fixture.runCoordinator();
     assertThat(validateReads("a", "b")).isEmpty();
+  }
+
+  @Test
+  void partlyPublishedJobStaysInTheHistoryWhileItsSuccessorHasPublishedNothing() {
+    fixture.submitJob("job", true, "a", "b");
+    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    decideCheckpoint();
+    fixture.advanceTime(100);
+    failSteps("before publish a", ErrorCode.ROW_REJECTED);
+    resumeJob(fixture.getJob("job"));
+    fixture.advanceTime(100);
+    fixture.submitJob("later", false);
+    fixture.endJob("later", JobOutcome.CANCELLED);
+    GarbageCollector collector =
+        new GarbageCollector(
+            fixture.context, Runnable::run, Runnable::run, _ -> {}, _ -> true, 1, 0);
+
+    LongStream.range(0, 10).forEach(index -> collector.collectGarbage(200_000 * index));
+
+    assertThatThrownBy(() -> validateReads("a", "b")).hasMessageContaining("job resolve");
+  }
+
+  private void resumeJob(JobRecord job) {
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId("resumed")
+                .setSubmission(
+                    CommitFixture.createSubmission("resumed", true, "a", "b")
+                        .setResumedJobId("job")
+                        .setResumedCommit(job.getLastCommit())
+                        .addAllUnpublishedCommits(job.getUnpublishedCommitsList())));
   }
 
   @Test

@@ -55,6 +55,20 @@ class ReadIsolationTest {
   }
 
   @Test
+  void deltaLogLookupsCountOnlyOnceTheirTablesAreScanned() {
+    assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+    nowNanos += ReadIsolation.STALL_TIMEOUT.toNanos();
+
+    assertThat(beginReads(Priority.NONE, "b", "file:///a/_delta_log/0.json").validateReads())
+        .isEmpty();
+
+    ReadSession session = beginReads(Priority.NONE, "file:///a/_delta_log");
+    isolation.endPublication("job");
+    List.of("file:///a", "b").forEach(session::beginRead);
+    assertThat(session.validateReads()).isPresent();
+  }
+
+  @Test
   void pinOfADeclaredTableIsNoRead() {
     assertThat(isolation.tryBeginPublication(JOB)).isTrue();
     TablePins pins = beginReads(Priority.NONE).observePins(TablePins.NONE);
