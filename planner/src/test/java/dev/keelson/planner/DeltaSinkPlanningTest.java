@@ -230,6 +230,7 @@ class DeltaSinkPlanningTest {
         "SELECT id, email, r FROM u JOIN t ON k > id AND r IS NOT DISTINCT FROM region",
         "SELECT id, email, r FROM t JOIN u ON r IS NOT DISTINCT FROM region WHERE id = 1",
         "SELECT * FROM t WHERE id NOT IN (SELECT k FROM u)",
+        "SELECT * FROM t WHERE id = 1 AND ARRAY_CONTAINS((SELECT ARRAY_AGG(region) FROM t WHERE id = 1), region)",
         "SELECT id, email, LAG('c', 1, region) OVER (ORDER BY id) FROM t WHERE id = 1",
         "SELECT id, email, CHR(96 + NTILE(2) OVER (ORDER BY id)) FROM t WHERE id = 1",
         "SELECT m, r, 'b' FROM (SELECT MAX(id) m FROM t WHERE region = 'b' AND id = 1), u WHERE k = m",

@@ -63,15 +63,16 @@ final class JoinSelection {
       PartitionSelection rows = joinRows(selectByPartitionKeys());
       return extendsOtherRows() ? List.of(rows, selectPartitionsOfOtherRows()) : List.of(rows);
     }
-    if (!readsPartition(condition)) {
-      return List.of(joinPartitions(JoinNode.Type.LEFT, dropsRows()));
-    }
-    if (joinsFilteredValues()) {
+    boolean selectsPartitions = readsPartition(condition);
+    if (selectsPartitions && joinsFilteredValues()) {
       return List.of(joinRows(path));
     }
     JoinNode.Type pairingType = dropsRows() ? JoinNode.Type.INNER : JoinNode.Type.LEFT;
     PartitionSelection matches =
-        joinPartitions(Joins.isFiltering(type) ? type : pairingType, type == JoinNode.Type.ANTI);
+        selectsPartitions
+            ? joinPartitions(
+                Joins.isFiltering(type) ? type : pairingType, type == JoinNode.Type.ANTI)
+            : joinPartitions(JoinNode.Type.LEFT, dropsRows());
     return mayLackEmptiedPartitions()
         ? List.of(matches, joinRows(selectEmptiedPartitions()))
         : List.of(matches);
@@ -171,12 +172,20 @@ final class JoinSelection {
   private PartitionSelection selectEmptiedPartitions() {
     LogicalNode input = node.getInput(inputIndex);
     List<Expression> inputColumns = path.listJoinedColumns(input);
-    List<Expression> equalities =
+    List<Integer> keys =
         Expressions.findColumns(Joins.listConjuncts(node)).stream()
             .filter(column -> ColumnSource.getInputIndex(node, column) == inputIndex)
-            .map(column -> ColumnSource.findInput(node, column).column())
-            .mapToObj(
-                key -> Joins.createNullSafeEquality(path.values().get(key), inputColumns.get(key)))
+            .mapToObj(column -> ColumnSource.findInput(node, column).column())
+            .toList();
+    List<Expression> equalities =
+        Nodes.listRange(0, input.getColumnCount()).stream()
+            .filter(
+                column ->
+                    keys.isEmpty()
+                        ? scan.isPartitionLevel(List.of(path.values().get(column)))
+                            && path.values().get(column).hasColumnIndex()
+                        : keys.contains(column))
+            .map(key -> Joins.createNullSafeEquality(path.values().get(key), inputColumns.get(key)))
             .toList();
     return path.addJoin(
             new PartitionJoin(JoinNode.Type.ANTI, input, Expressions.combineConjuncts(equalities)))

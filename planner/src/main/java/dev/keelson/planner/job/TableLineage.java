@@ -18,8 +18,8 @@ import java.util.Set;
 
 /**
  * The column lineage of a query that overwrites a table that it reads. An origin is the name of a
- * column of that table, {@link #PARTITION} or {@link #ROWS}. The result of an aggregate without
- * keys, such as the latest day, is a parameter and has no origin.
+ * column of that table, {@link #PARTITION} or {@link #ROWS}. A scalar result of an aggregate
+ * without keys, such as the latest day, is a parameter and has no origin.
  */
 final class TableLineage {
   /** Any partition column. Column names are in lower case, so none has this name. */
@@ -40,12 +40,17 @@ final class TableLineage {
                 .breadthFirst(ColumnSource.listOutputs(rows)));
     scans.forEach(this::addScan);
     for (LogicalNode node : new LogicalPlan(List.of(rows)).listNodes()) {
-      PlanNode operator = node.getOperator();
-      if (!node.getInputs().isEmpty()
-          && !(operator.hasAggregate() && operator.getAggregate().getKeyColumnsCount() == 0)) {
+      if (!node.getInputs().isEmpty() && !isParameter(node)) {
         addConsumer(node);
       }
     }
+  }
+
+  private static boolean isParameter(LogicalNode node) {
+    PlanNode operator = node.getOperator();
+    return operator.hasAggregate()
+        && operator.getAggregate().getKeyColumnsCount() == 0
+        && node.getTypes().stream().allMatch(type -> type.getFieldsCount() == 0);
   }
 
   private void addScan(PartitionedScan scan) {
