@@ -65,16 +65,18 @@ public final class NodeProcess {
 
   /** A node's working directory is the log directory of its cluster, also after a rename. */
   private boolean belongsToOtherDirectory(ProcessHandle process) {
-    Path workingDirectory = Path.of("/proc/" + process.pid() + "/cwd");
     Path logDirectory = requireNonNull(logFile.getParent());
     try {
       // A starting JVM briefly changes to its performance data directory, which is no cluster's.
-      if (Files.notExists(workingDirectory.resolve("../run/" + nodeId + ".pid"))) {
+      // The link is read once, so that all comparisons see the same directory.
+      Path workingDirectory = Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd"));
+      Path parentDirectory = workingDirectory.getParent();
+      if (parentDirectory == null
+          || Files.notExists(parentDirectory.resolve("run/" + nodeId + ".pid"))) {
         return false;
       }
       // The log directory may have been deleted, or may be a symbolic link.
-      return !Files.isSameFile(
-              workingDirectory.resolve(".."), requireNonNull(logDirectory.getParent()))
+      return !Files.isSameFile(parentDirectory, requireNonNull(logDirectory.getParent()))
           && !(Files.exists(logDirectory) && Files.isSameFile(workingDirectory, logDirectory));
     } catch (IOException e) {
       // The process is exiting or belongs to another user, or the system has no /proc.
