@@ -20,6 +20,11 @@ public interface OperatorContext {
    */
   MemoryReservation createReservation(String ownerName);
 
+  /** Returns the spillable memory that the task may hold at present. */
+  default long getMemoryShareBytes() {
+    return Long.MAX_VALUE;
+  }
+
   SpillFile createSpillFile(List<DataType> types);
 
   /**

@@ -87,6 +87,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  public long getMemoryShareBytes() {
+    return memory.getShareBytes();
+  }
+
+  @Override
   public OperatorContext createOperatorContext(BooleanSupplier isIdle) {
     return new NodeContext(isIdle);
   }
@@ -182,6 +187,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     @Override
     public MemoryReservation createReservation(String ownerName) {
       return memory.createReservation(ownerName, isIdle);
+    }
+
+    @Override
+    public long getMemoryShareBytes() {
+      return memory.getShareBytes();
     }
 
     @Override

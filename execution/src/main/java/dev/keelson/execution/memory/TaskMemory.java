@@ -70,6 +70,11 @@ public final class TaskMemory implements AutoCloseable {
     }
   }
 
+  /** Returns the spillable memory that the task may hold at present. */
+  public long getShareBytes() {
+    return manager.computeTaskLimit(this);
+  }
+
   public long getPeakBytes() {
     synchronized (manager) {
       return peakBytes;

@@ -5,18 +5,17 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PartitionedSpill;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums the weights of equal rows, so that an insertion and a deletion cancel each other. Beyond a
- * fixed size it divides the rows among spill files.
+ * Sums the weights of equal rows, so that an insertion and a deletion cancel each other. Beyond
+ * twice its scope's buffer size it divides the rows among spill files.
  */
 final class ChangeBuffer {
-  private static final long MAX_MEMORY_BYTES = 2 * RowBuffer.MAX_MEMORY_BYTES;
-
   private final List<DataType> types;
   private final SpillScope scope;
   private final int spillLevel;
@@ -71,7 +70,7 @@ final class ChangeBuffer {
     for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
       weights[groupIndexes[rowIndex]] += addedWeights[rowIndex];
     }
-    if (rows.getRetainedBytes() > MAX_MEMORY_BYTES
+    if (rows.getRetainedBytes() > 2 * scope.getMaxBufferBytes()
         && rows.getGroupCount() > PartitionedSpill.PARTITION_COUNT
         && spillLevel < PartitionedSpill.LEVEL_COUNT) {
       spillRows();
@@ -82,8 +81,9 @@ final class ChangeBuffer {
     if (spill == null) {
       spill = scope.createPartitions(types, spillLevel);
     }
-    for (int start = 0; start < rows.getGroupCount(); start += RowBatch.TARGET_ROW_COUNT) {
-      int count = Math.min(RowBatch.TARGET_ROW_COUNT, rows.getGroupCount() - start);
+    int batchRowCount = computeBatchRowCount();
+    for (int start = 0; start < rows.getGroupCount(); start += batchRowCount) {
+      int count = Math.min(batchRowCount, rows.getGroupCount() - start);
       spill.addBatch(
           Changes.addWeights(
               rows.getKeys(start, count), Arrays.copyOfRange(weights, start, start + count)));
@@ -111,8 +111,13 @@ final class ChangeBuffer {
     }
   }
 
+  private int computeBatchRowCount() {
+    return BatchSizes.limitRowCount(
+        RowBatch.TARGET_ROW_COUNT, rows.getRetainedBytes() / Math.max(1, rows.getGroupCount()));
+  }
+
   private void emitRowsInMemory(long weight, BatchConsumer output) {
-    int[] groupIndexes = new int[RowBatch.TARGET_ROW_COUNT];
+    int[] groupIndexes = new int[computeBatchRowCount()];
     int count = 0;
     for (int groupIndex = 0; groupIndex < rows.getGroupCount(); groupIndex++) {
       for (long copy = weights[groupIndex] * weight; copy > 0; copy--) {

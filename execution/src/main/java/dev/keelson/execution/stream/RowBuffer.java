@@ -9,10 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Holds rows in memory up to a fixed size, and on disk beyond it. */
+/** Holds rows in memory up to its scope's buffer size, and on disk beyond it. */
 final class RowBuffer implements BatchConsumer, RowSource {
-  static final long MAX_MEMORY_BYTES = 16 << 20;
-
   private final List<DataType> types;
   private final SpillScope scope;
   private final List<RowBatch> batches = new ArrayList<>();
@@ -27,7 +25,7 @@ final class RowBuffer implements BatchConsumer, RowSource {
   @Override
   public void addBatch(RowBatch batch) {
     byteCount += BatchSizes.computeCopyBytes(batch);
-    if (byteCount <= MAX_MEMORY_BYTES) {
+    if (file == null && byteCount <= scope.getMaxBufferBytes()) {
       batches.add(batch);
       return;
     }

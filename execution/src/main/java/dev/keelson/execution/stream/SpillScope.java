@@ -8,13 +8,25 @@ import dev.keelson.execution.memory.PartitionedSpill;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Owns the spill files of the buffers of one evaluation. */
+/** Sizes the buffers of one evaluation, and owns their spill files. */
 final class SpillScope implements AutoCloseable {
+  private static final long MIN_BUFFER_BYTES = 4 << 20;
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
+
+  /** An evaluation holds several buffers at once. */
+  private static final int BUFFERS_PER_SHARE = 4;
+
   private final OperatorContext context;
   private final List<Runnable> deletions = new ArrayList<>();
 
   SpillScope(OperatorContext context) {
     this.context = context;
+  }
+
+  /** Returns the bytes of rows that one buffer may hold in memory. */
+  long getMaxBufferBytes() {
+    return Math.clamp(
+        context.getMemoryShareBytes() / BUFFERS_PER_SHARE, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
   }
 
   SpillFile createFile(List<DataType> types) {

@@ -75,7 +75,9 @@ final class StoredInput {
 
   /** Returns nothing if {@code keys} must be divided before their lists can be selected. */
   Optional<Selection> trySelectLists(KeySet keys, SpillScope scope) {
-    return state.tryOpenLists(keys.encoded()).map(lists -> new Selection(keys, lists, scope));
+    return state
+        .tryOpenLists(keys.encoded(), scope.getMaxBufferBytes())
+        .map(lists -> new Selection(keys, lists, scope));
   }
 
   KeyedStateStore getStore() {
@@ -144,7 +146,7 @@ final class StoredInput {
 
     /** Returns whether there are several keys, and together they have too many rows for memory. */
     boolean needsSplit() {
-      return lists.isLarge() && keys.encoded().getKeyCount() > 1;
+      return lists.isLarge(scope.getMaxBufferBytes()) && keys.encoded().getKeyCount() > 1;
     }
 
     long getRowCount() {
@@ -170,7 +172,9 @@ final class StoredInput {
       }
       RowSource rows =
           output -> lists.emitRows(batch -> output.addBatch(Changes.removeWeights(batch)));
-      return lists.isLarge() ? rows : RowSource.ofBatches(rows.collectBatches());
+      return lists.isLarge(scope.getMaxBufferBytes())
+          ? rows
+          : RowSource.ofBatches(rows.collectBatches());
     }
 
     /** Makes {@code rows} the only rows of the keys. */

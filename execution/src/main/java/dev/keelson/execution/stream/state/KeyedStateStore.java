@@ -48,6 +48,7 @@ public final class KeyedStateStore implements AutoCloseable {
   private final KeyGroupRange keyGroups;
   private final long maxMemoryBytes;
   private final MemoryReservation reservation;
+  private final SortedRun.LookupBuffers lookupBuffers = new SortedRun.LookupBuffers();
   private MemTable memTable = new MemTable();
 
   /**
@@ -192,17 +193,21 @@ public final class KeyedStateStore implements AutoCloseable {
   }
 
   private static void emitKeys(EntryCursor cursor, Consumer<BytesColumn> output) {
-    int keyCount;
-    do {
+    boolean hasEntry = cursor.advance();
+    while (hasEntry) {
       ByteWriter keys = new ByteWriter(32 * RowBatch.TARGET_ROW_COUNT);
       int[] offsets = new int[RowBatch.TARGET_ROW_COUNT + 1];
-      for (keyCount = 0; keyCount < RowBatch.TARGET_ROW_COUNT && cursor.advance(); keyCount++) {
+      int keyCount = 0;
+      while (hasEntry
+          && keyCount < RowBatch.TARGET_ROW_COUNT
+          && keys.getSize() < RowBatch.TARGET_BYTE_COUNT) {
         Entry entry = cursor.getEntry();
         keys.writeBytes(entry.data, entry.keyStart, entry.valueStart - entry.keyStart);
-        offsets[keyCount + 1] = keys.getSize();
+        offsets[++keyCount] = keys.getSize();
+        hasEntry = cursor.advance();
       }
       output.accept(new BytesColumn(keyCount, keys.getArray(), offsets, null));
-    } while (keyCount == RowBatch.TARGET_ROW_COUNT);
+    }
   }
 
   /**
@@ -272,6 +277,7 @@ public final class KeyedStateStore implements AutoCloseable {
           keys,
           candidateIndexes,
           missingCount,
+          lookupBuffers,
           (entry, keyIndex) -> {
             foundIndexes.set(keyIndex);
             matches.accept(entry, keyIndex);

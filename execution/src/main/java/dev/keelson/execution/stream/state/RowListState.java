@@ -32,12 +32,13 @@ public record RowListState(KeyedStateStore store, List<DataType> types) {
   }
 
   /**
-   * As {@link #openLists}, but returns nothing if the heads of several keys are too large for
-   * memory.
+   * As {@link #openLists}, but returns nothing if the heads of several keys exceed {@code maxBytes}
+   * or {@code MAX_HEAD_BYTES}.
    */
-  public Optional<RowLists> tryOpenLists(StateKeys keys) {
+  public Optional<RowLists> tryOpenLists(StateKeys keys, long maxBytes) {
     return store
-        .tryReadValues(keys, keys.getKeyCount() > 1 ? MAX_HEAD_BYTES : Long.MAX_VALUE)
+        .tryReadValues(
+            keys, keys.getKeyCount() > 1 ? Math.min(maxBytes, MAX_HEAD_BYTES) : Long.MAX_VALUE)
         .map(heads -> new RowLists(store, types, keys, heads));
   }
 

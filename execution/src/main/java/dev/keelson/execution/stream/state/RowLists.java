@@ -25,8 +25,7 @@ public final class RowLists {
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_BYTES = 32 << 10;
   private static final int CHUNKS_PER_READ = 32;
-  private static final int LARGE_ROW_COUNT = 1 << 17;
-  private static final int LARGE_CHUNK_COUNT = 512;
+  private static final int MIN_DECODED_ROW_BYTES = 128;
   private static final long KEY_GROUP_MASK = -1L << (Long.SIZE - KeyGroupRange.KEY_GROUP_BITS);
 
   private final KeyedStateStore store;
@@ -68,9 +67,10 @@ public final class RowLists {
     return totals.retractionCount() > 0;
   }
 
-  /** Returns whether the rows are too many to hold in memory at once. */
-  public boolean isLarge() {
-    return totals.rowCount() > LARGE_ROW_COUNT || totals.chunkCount() > LARGE_CHUNK_COUNT;
+  /** Returns whether the rows may need over {@code maxBytes} of memory. */
+  public boolean isLarge(long maxBytes) {
+    return totals.rowCount() > maxBytes / MIN_DECODED_ROW_BYTES
+        || totals.chunkCount() > maxBytes / MAX_CHUNK_BYTES;
   }
 
   /** Returns the indexes of the keys in whose lists at least half of the rows cancel each other. */

@@ -30,6 +30,14 @@ final class SortedRun implements AutoCloseable {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int READ_BUFFER_BYTES = 64 << 10;
 
+  /** All runs of a store share one instance, because a backlog can create thousands of runs. */
+  static final class LookupBuffers {
+    private final Entry entry = new Entry();
+    private final ByteWriter bucket = new ByteWriter(0);
+    private final PackedBucket packedBucket = new PackedBucket();
+    private long[] filterWords = new long[0];
+  }
+
   private final String uri;
   private final Path path;
   private final FileChannel channel;
@@ -40,10 +48,6 @@ final class SortedRun implements AutoCloseable {
   private final RunLayout layout;
   private final HashScale filterScale;
   private final HashScale bucketScale;
-  private final Entry entry = new Entry();
-  private final ByteWriter bucketBuffer = new ByteWriter(0);
-  private final PackedBucket packedBucket = new PackedBucket();
-  private long[] filterWords = new long[0];
 
   // The filter and the directory are mapped at the first lookup. They are page cache, not heap.
   private @Nullable Arena arena;
@@ -131,7 +135,12 @@ final class SortedRun implements AutoCloseable {
    * Looks up the keys {@code keyIndexes[0..keyCount)}, and passes each entry found to {@code
    * matches} with its key's index. Overwrites {@code keyIndexes}.
    */
-  void findKeys(StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
+  void findKeys(
+      StateKeys keys,
+      int[] keyIndexes,
+      int keyCount,
+      LookupBuffers buffers,
+      ObjIntConsumer<Entry> matches) {
     int rangeCount = layout.keyRanges().selectKeys(keys, keyIndexes, keyCount);
     if (rangeCount == 0) {
       return;
@@ -145,22 +154,27 @@ final class SortedRun implements AutoCloseable {
       candidateCount += keyGroups.containsHash(keys.getHash(keyIndex)) ? 1 : 0;
     }
     for (int wordIndex = 0; wordIndex < RunLayout.FILTER_BLOCK_WORDS; wordIndex++) {
-      candidateCount = applyFilter(segment, wordIndex, keys, keyIndexes, candidateCount);
+      candidateCount = applyFilter(segment, wordIndex, keys, keyIndexes, candidateCount, buffers);
     }
     for (int position = 0; position < candidateCount; position++) {
-      if (findKey(keys, keyIndexes[position])) {
-        matches.accept(entry, keyIndexes[position]);
+      if (findKey(keys, keyIndexes[position], buffers)) {
+        matches.accept(buffers.entry, keyIndexes[position]);
       }
     }
   }
 
   /** Keeps the keys whose bit is set in one word of their filter block, and returns their count. */
   private int applyFilter(
-      MemorySegment segment, int wordIndex, StateKeys keys, int[] keyIndexes, int keyCount) {
-    if (filterWords.length < keyCount) {
-      filterWords = new long[keyCount];
+      MemorySegment segment,
+      int wordIndex,
+      StateKeys keys,
+      int[] keyIndexes,
+      int keyCount,
+      LookupBuffers buffers) {
+    if (buffers.filterWords.length < keyCount) {
+      buffers.filterWords = new long[keyCount];
     }
-    long[] words = filterWords;
+    long[] words = buffers.filterWords;
     long wordOffset = RunLayout.HEADER_BYTES + (long) wordIndex * Long.BYTES;
     for (int position = 0; position < keyCount; position++) {
       long blockIndex = filterScale.getIndex(keys.getHash(keyIndexes[position]));
@@ -177,20 +191,21 @@ final class SortedRun implements AutoCloseable {
     return passedCount;
   }
 
-  private boolean findKey(StateKeys keys, int keyIndex) {
+  private boolean findKey(StateKeys keys, int keyIndex, LookupBuffers buffers) {
+    Entry entry = buffers.entry;
     long directoryOffset = getDirectoryOffset(keys.getHash(keyIndex));
     long start = index.get(LONG, directoryOffset);
     int length = Math.toIntExact(index.get(LONG, directoryOffset + Long.BYTES) - start);
     if (length == 0) {
       return false;
     }
-    byte[] data = bucketBuffer.reserve(length);
+    byte[] data = buffers.bucket.reserve(length);
     readFully(start, data, 0, length);
     verifyBucket(data, 0, length - RunLayout.BUCKET_HEADER_BYTES);
     if (getBucketFlags(data, 0) != 0) {
-      packedBucket.loadBucket(
+      buffers.packedBucket.loadBucket(
           data, RunLayout.BUCKET_HEADER_BYTES, length - RunLayout.BUCKET_HEADER_BYTES);
-      return packedBucket.findKey(keys, keyIndex, entry);
+      return buffers.packedBucket.findKey(keys, keyIndex, entry);
     }
     for (int offset = RunLayout.BUCKET_HEADER_BYTES; offset < length; offset = entry.end) {
       entry.moveTo(data, offset);

@@ -3,6 +3,7 @@ package dev.keelson.execution.stream.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
@@ -20,6 +21,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +181,47 @@ final class KeyedStateStoreTest {
         assertThat(storedKeys).hasSameSizeAs(expectedKeys);
         assertThat(new HashSet<>(storedKeys)).isEqualTo(expectedKeys);
       }
+    }
+  }
+
+  @Test
+  void scansLargeKeysInBatchesOfBoundedSize() {
+    List<List<Object>> rows =
+        LongStream.range(0, 300)
+            .mapToObj(id -> List.<Object>of(id + "x".repeat(32 << 10)))
+            .toList();
+    List<BytesColumn> batches = new ArrayList<>();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+      store.addAbsentKeys(
+          StateKeys.encodeKeys(ColumnValues.createBatch(List.of(DataType.VARCHAR), rows)),
+          new int[rows.size()]);
+      store.scanKeys(batches::add);
+    }
+
+    assertThat(batches.stream().mapToInt(BytesColumn::getRowCount).sum()).isEqualTo(rows.size());
+    assertThat(batches).allMatch(keys -> keys.computeValueBytes() < 2 * RowBatch.TARGET_BYTE_COUNT);
+  }
+
+  @Test
+  void runsShareLookupBuffers() {
+    int runCount = 40;
+    int valueBytes = 256 << 10;
+    List<StateFile> files = new ArrayList<>();
+    for (int key = 0; key < runCount; key++) {
+      try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), Runnable::run)) {
+        writeValues(store, key, key + 1, "x".repeat(valueBytes));
+        files.addAll(store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join());
+      }
+    }
+    ThreadMXBean allocations = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, files, Runnable::run)) {
+      // The first lookup also loads classes.
+      addKeys(store, 0, 1);
+      long startBytes = allocations.getCurrentThreadAllocatedBytes();
+      addKeys(store, 1, runCount);
+
+      assertThat(allocations.getCurrentThreadAllocatedBytes() - startBytes)
+          .isLessThan(runCount / 4L * valueBytes);
     }
   }
 
