@@ -9,7 +9,7 @@ that followed it.
 
 **Fix.** After a jump in event time, `EventTimeOutliers` follows the median of the partition's next 1,000 events or 5 s. The times that remain far ahead are
 discarded if events keep arriving, and the status names the partition. They count after 5 s if the input ends, because an unordered file must still close its windows.
-A checkpoint records the evidence, so a restart does not trust its first event. The cost is up to 5 s for the windows before a real gap in a backlog or a busy partition.
+A checkpoint records the evidence, so a restart does not trust its first event. The cost is up to 5 s for the windows before a real gap in a backlog or a busy partition, and about 10 s if nearly every event follows a gap.
 
 **Failed attempts.** Letting the next event refute a time [kept windows open](state-1-late-events-block-watermark.md) beside a clock in 1970. Letting two refuted times
 confirm each other [trusted two wrong events](followup-1-distant-outliers-confirm-each-other.md) among 100,000. Clustering the sample by value was rejected by reasoning:

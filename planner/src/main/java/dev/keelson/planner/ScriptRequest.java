@@ -15,7 +15,8 @@ import java.util.Map;
  * @param resumedSourceIds the sources that have positions in that checkpoint
  * @param resumesUnchangedScript whether the job resumes one that had the same script
  * @param sqlVersion one of {@link SqlVersions}: that of the resumed job, or the current one
- * @param columnsByTable the columns of tables that the script declares without a column list
+ * @param columnsByTable the tables whose splits another plan reads, so that no filter may prune
+ *     them. A table without a column list gets these columns, unless there are none.
  */
 public record ScriptRequest(
     String jobId,

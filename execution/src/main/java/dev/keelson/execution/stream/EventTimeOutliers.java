@@ -27,11 +27,8 @@ final class EventTimeOutliers {
 
   private static final int MAX_SAMPLE_SIZE = 1000;
 
-  /** After this long without a pause or a gap in event time, another event is expected. */
+  /** After this long without a pause, another event is expected. */
   private static final long MIN_BUSY_MILLIS = 60_000;
-
-  /** A longer jump to the worker's clock may be a UTC time among local times. */
-  private static final long MAX_CATCH_UP_MICROS = TimeUnit.MINUTES.toMicros(30);
 
   private final long maxDistanceMicros;
   private long confirmedMicros = NO_TIME;
@@ -122,9 +119,6 @@ final class EventTimeOutliers {
     if (timeMicros <= confirmedMicros) {
       return;
     }
-    if (isFarAhead(timeMicros, confirmedMicros)) {
-      busyStartMillis = lastReadMillis;
-    }
     confirmedMicros = timeMicros;
     if (confirmedMicros >= maxMicros) {
       clearWithheldTimes();
@@ -154,20 +148,14 @@ final class EventTimeOutliers {
     return lastReadMillis - busyStartMillis >= MIN_BUSY_MILLIS;
   }
 
-  /**
-   * Confirms or discards the withheld times, as far as {@code state} allows.
-   *
-   * @param clockMicros the event time of a punctual event that is appended now
-   */
-  void recordState(PartitionState state, long nowMillis, long clockMicros) {
+  /** Confirms or discards the withheld times, as far as {@code state} allows. */
+  void recordState(PartitionState state, long nowMillis) {
     boolean isCaughtUp = state == PartitionState.CAUGHT_UP;
     boolean hasPaused = isCaughtUp && nowMillis - lastReadMillis >= CONFIRMATION_TIMEOUT_MILLIS;
     if (hasPaused) {
       busyStartMillis = nowMillis;
     }
-    boolean hasReachedClock =
-        !isFarAhead(clockMicros, maxMicros) && confirmedMicros > clockMicros - MAX_CATCH_UP_MICROS;
-    boolean expectsEvent = !isCaughtUp || (isBusy() && !hasReachedClock);
+    boolean expectsEvent = !isCaughtUp || isBusy();
     if (hasPaused || (!expectsEvent && !isContradicted)) {
       confirmTime(maxMicros);
     } else if (sampleSize > 0) {

@@ -213,8 +213,7 @@ public final class WatermarkTracker {
         (name, partition) ->
             partition.outliers.recordState(
                 status.partitions().getOrDefault(name, PartitionState.CAUGHT_UP),
-                getMonotonicMillis(),
-                toEventTimeMicros(nowMillis)));
+                getMonotonicMillis()));
     isIdlenessOutdated =
         status.discoveryTimeMillis() < nowMillis - IDLE_DISCOVERY_INTERVAL_MILLIS
             && partitions.values().stream().anyMatch(partition -> isIdle(partition, nowMillis));

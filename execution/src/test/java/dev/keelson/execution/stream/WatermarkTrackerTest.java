@@ -17,7 +17,6 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are in seconds. The watermark delay is 2 s. */
@@ -231,16 +230,15 @@ final class WatermarkTrackerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600, 659", "3600, 58"})
-  void followsBusyPartitionToClockAtOnceUnlessTimeZoneExplainsJump(
-      long ageSeconds, long expectedSeconds) {
-    nowSeconds = ageSeconds;
-    tracker = createTracker(0);
+  @ValueSource(longs = {0, 120})
+  void ignoresCurrentTimeInBusyPartitionThatLagsAlsoAfterGap(long gapSeconds) {
     addLiveEvents(0, 60);
+    addLiveEvents(gapSeconds + 61, gapSeconds + 75);
     addEvents(nowSeconds);
     recordStatus(PartitionState.CAUGHT_UP);
+    addLiveEvents(gapSeconds + 76, gapSeconds + 90);
 
-    assertThat(getWatermarkSeconds()).isEqualTo(expectedSeconds);
+    assertThat(getWatermarkSeconds()).isEqualTo(gapSeconds + 88);
   }
 
   @Test

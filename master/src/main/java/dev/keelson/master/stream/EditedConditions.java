@@ -1,8 +1,6 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.script.JobOptions;
-import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StateDescription.Condition;
 import dev.keelson.protocol.plan.StateDescription.Conditions;
@@ -24,7 +22,7 @@ final class EditedConditions {
     if (predecessor.checkpoint().getCheckpointId() == 0 || previous.isEmpty()) {
       return;
     }
-    StateDescription current = StateDescriber.describePlan(plan);
+    StateDescription current = predecessor.describeSuccessor(plan);
     // The deletion of a sink row must pass every condition after the last stateful operator.
     for (Map.Entry<Integer, Conditions> sink : current.getSinkConditionsMap().entrySet()) {
       Conditions oldConditions =
@@ -64,29 +62,31 @@ final class EditedConditions {
       throws IncompatibleResumeException {
     for (Operator operator : current.getOperatorsList()) {
       for (Operator oldOperator : previous.getOperatorsList()) {
-        if (operator.getOperatorId().equals(newIdsByOldId.get(oldOperator.getOperatorId()))
-            && !(hasKeyConditionsOf(operator, oldOperator)
-                && hasKeyConditionsOf(oldOperator, operator))) {
-          throw new IncompatibleResumeException(
-              (oldOperator.getAreKeyConditionsKnown() || !hasKeyConditionsOf(oldOperator, operator)
-                      ? "it adds, changes or removes a condition on the keys of the %s, such as a HAVING. An excluded key would keep its last value, and an admitted one would lack its earlier events. Restore the condition, or set '%s' to 'true'"
-                      : "it changes or removes a filter on the keys of the %s, and the earlier release's plan does not show whether that was a HAVING. An admitted key would lack its earlier events. To accept that, set '%s' to 'true'")
-                  .formatted(
-                      OperatorMatcher.formatOperator(plan, operator), JobOptions.ALLOW_STALE_ROWS));
+        if (operator.getOperatorId().equals(newIdsByOldId.get(oldOperator.getOperatorId()))) {
+          checkKeyConditions(oldOperator, operator, OperatorMatcher.formatOperator(plan, operator));
         }
       }
     }
   }
 
   /** In an earlier release's plan, each filter on the keys may have been a key condition. */
-  private static boolean hasKeyConditionsOf(Operator operator, Operator other) {
-    if (operator.getAreKeyConditionsKnown() && other.getAreKeyConditionsKnown()) {
-      return operator.getKeyConditionsList().containsAll(other.getKeyConditionsList());
+  private static void checkKeyConditions(Operator previous, Operator current, String name)
+      throws IncompatibleResumeException {
+    boolean isEdited =
+        previous.getAreKeyConditionsKnown()
+            ? !previous.getKeyConditionsList().equals(current.getKeyConditionsList())
+            : current.getKeyConditionsCount() > 0
+                && !previous.getKeyFiltersList().containsAll(current.getKeyFiltersList());
+    if (isEdited) {
+      throw new IncompatibleResumeException(
+          "it adds, changes or removes a condition on the keys of the %s, such as a HAVING. An excluded key would keep its last value, and an admitted one would lack its earlier events. Restore the condition, or set '%s' to 'true'"
+              .formatted(name, JobOptions.ALLOW_STALE_ROWS));
     }
-    return Nodes.concatenate(operator.getKeyConditionsList(), operator.getKeyFiltersList())
-        .containsAll(
-            other.getAreKeyConditionsKnown()
-                ? other.getKeyConditionsList()
-                : other.getKeyFiltersList());
+    if (!previous.getAreKeyConditionsKnown()
+        && !current.getKeyFiltersList().containsAll(previous.getKeyFiltersList())) {
+      throw new IncompatibleResumeException(
+          "it changes or removes a filter on the keys of the %s, and the earlier release's plan does not show whether that was a HAVING. An admitted key would lack its earlier events. To accept that, set '%s' to 'true'"
+              .formatted(name, JobOptions.ALLOW_STALE_ROWS));
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StateDescription;
+import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,6 +34,13 @@ public record Predecessor(
                 Optional.of(job.getSubmission())
                     .filter(Submission::hasStateDescription)
                     .map(Submission::getStateDescription));
+  }
+
+  /** Only an edit can cast a retyped column. An unchanged script keeps its plan instead. */
+  StateDescription describeSuccessor(StreamPlan successor) {
+    return plan.filter(_ -> !isScriptUnchanged)
+        .map(stored -> StateDescriber.describeSuccessor(successor, stored.getStream()))
+        .orElseGet(() -> StateDescriber.describePlan(successor));
   }
 
   /** 272d3c3b kept no copy of a table that only a keyed sink depended on. */

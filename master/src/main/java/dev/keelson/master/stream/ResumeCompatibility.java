@@ -1,10 +1,8 @@
 package dev.keelson.master.stream;
 
 import com.google.common.collect.Sets;
-import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
@@ -91,9 +89,7 @@ public final class ResumeCompatibility {
     if (checkpoint.getCheckpointId() == 0) {
       return Map.of();
     }
-    StateDescription current =
-        StateDescriber.describeSuccessor(
-            plan, predecessor.plan().orElse(JobPlan.getDefaultInstance()).getStream());
+    StateDescription current = predecessor.describeSuccessor(plan);
     Optional<StateDescription> previous = predecessor.findDescription();
     checkSources(checkpoint, previous.orElse(current), current);
     Map<String, String> newIdsByOldId =

@@ -99,7 +99,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
    */
   public static JobPlan keepSinkColumns(JobPlan job, Predecessor predecessor) {
     JobPlan.Builder result = job.toBuilder();
-    findKeptPlan(job.getStream(), predecessor)
+    findKeptPlan(job, predecessor)
         .ifPresent(
             previous -> {
               for (int index = 0;
@@ -116,15 +116,18 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
   }
 
   /**
-   * Returns the columns with which to plan {@code job} again, by table name. This version infers
-   * other types for PostgreSQL tables than the earlier releases.
+   * Returns the {@code ScriptRequest.columnsByTable} with which to plan {@code job} again. This
+   * version infers other types for PostgreSQL tables than the earlier releases.
    */
   public static Map<String, List<FieldDescriptor>> findFormerColumns(
       JobPlan job, Predecessor predecessor) {
     Map<String, List<FieldDescriptor>> columnsByTable = new TreeMap<>();
-    listUnmatchedTables(job, predecessor).stream()
-        .filter(table -> table.getOptionsOrDefault("connector", "").equals("jdbc"))
-        .forEach(table -> columnsByTable.put(table.getName(), table.getColumnsList()));
+    for (TableDefinition table : listUnmatchedTables(job, predecessor)) {
+      boolean isPostgres = table.getOptionsOrDefault("connector", "").equals("jdbc");
+      columnsByTable.put(
+          table.getName(),
+          isPostgres || hasColumnsOf(job.getStream(), table) ? table.getColumnsList() : List.of());
+    }
     return columnsByTable;
   }
 
@@ -133,12 +136,23 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
    * columns.
    */
   private static List<TableDefinition> listUnmatchedTables(JobPlan job, Predecessor predecessor) {
-    return findKeptPlan(job.getStream(), predecessor)
+    return findKeptPlan(job, predecessor)
         .map(
             kept ->
                 RetainedTables.listUnmatchedTables(
                     job.getStream(), kept.getStream(), predecessor, getReloadMode(job)))
         .orElse(List.of());
+  }
+
+  /** Returns whether {@code plan} scans {@code table} with all of its columns, in any order. */
+  private static boolean hasColumnsOf(StreamPlan plan, TableDefinition table) {
+    return plan.getStagesList().stream()
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(node -> node.getScan().getTable())
+        .anyMatch(
+            other ->
+                other.getName().equals(table.getName())
+                    && other.getColumnsList().containsAll(table.getColumnsList()));
   }
 
   private static StreamPlan choosePlan(JobPlan job, Predecessor predecessor)
@@ -154,7 +168,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
                       .collect(Collectors.joining(", "))));
     }
     StreamPlan plan = job.getStream();
-    Optional<JobPlan> keptPlan = findKeptPlan(plan, predecessor);
+    Optional<JobPlan> keptPlan = findKeptPlan(job, predecessor);
     if (keptPlan.isPresent()) {
       StreamPlan.Builder adapted = RetainedTables.copySplits(plan, keptPlan.get().getStream());
       copyOptions(plan, adapted);
@@ -170,17 +184,20 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
   }
 
   /**
-   * An unchanged script keeps its previous plan if this version plans its state or its conditions
-   * differently, or if it uses the time of submission. Only that plan retracts exactly the rows
-   * that it inserted.
+   * An unchanged script keeps its previous plan if this version plans its state, conditions or
+   * retained scans differently, or if it uses the time of submission. Only that plan retracts
+   * exactly the rows that it inserted.
    */
-  private static Optional<JobPlan> findKeptPlan(StreamPlan plan, Predecessor predecessor) {
+  private static Optional<JobPlan> findKeptPlan(JobPlan job, Predecessor predecessor) {
     return predecessor
         .plan()
         .filter(
             _ ->
                 predecessor.isScriptUnchanged()
-                    && !ResumeCompatibility.isCompatible(plan, predecessor));
+                    && (!ResumeCompatibility.isCompatible(job.getStream(), predecessor)
+                        || (getReloadMode(job).equals("false")
+                            && RetainedTables.hasOtherRetainedScans(
+                                job.getStream(), predecessor))));
   }
 
   /**
@@ -190,6 +207,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
   private static void copyOptions(StreamPlan plan, StreamPlan.Builder target) {
     target.setSettings(
         plan.getSettings().toBuilder()
+            .clearUnprunedTableNames()
             .clearMaxStageParallelisms()
             .addAllMaxStageParallelisms(target.getSettings().getMaxStageParallelismsList()));
     Map<String, SourceNode> sourcesById = new HashMap<>();

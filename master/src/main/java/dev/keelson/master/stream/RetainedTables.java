@@ -195,7 +195,7 @@ final class RetainedTables {
     StateDescription description = StateDescriber.describePlan(source);
     StreamPlan.Builder result = target.toBuilder();
     for (Scan scan : StateDescriber.describePlan(target).getScansList()) {
-      findCounterpart(description, scan)
+      findScan(description, scan)
           .ifPresent(
               match ->
                   setSplits(
@@ -209,13 +209,13 @@ final class RetainedTables {
 
   /**
    * Returns the tables whose current rows {@code target} needs, but for which {@link #copySplits}
-   * finds no scan of the same columns in {@code source}.
+   * finds no scan with the same columns and all needed splits in {@code source}.
    */
   static List<TableDefinition> listUnmatchedTables(
       StreamPlan source, StreamPlan target, Predecessor predecessor, String reloadMode) {
     StateDescription description = StateDescriber.describePlan(source);
     return StateDescriber.describePlan(target).getScansList().stream()
-        .filter(scan -> findCounterpart(description, scan).isEmpty())
+        .filter(scan -> findScan(description, scan).isEmpty())
         .filter(
             scan ->
                 !scan.getIsRetained()
@@ -226,12 +226,12 @@ final class RetainedTables {
         .toList();
   }
 
-  /** Another release may plan the filter of a table's only scan differently. */
-  private static Optional<Scan> findCounterpart(StateDescription description, Scan scan) {
-    List<Scan> candidates = listScans(description, scan.getDigest());
-    return candidates.size() == 1
-        ? Optional.of(candidates.getFirst())
-        : findScan(description, scan);
+  /** Returns whether only the predecessor's own scans can read the rows that it has retained. */
+  static boolean hasOtherRetainedScans(StreamPlan plan, Predecessor predecessor) {
+    StateDescription previous = predecessor.findDescription().orElseThrow();
+    return StateDescriber.describePlan(plan).getScansList().stream()
+        .filter(scan -> scan.getIsRetained() && !predecessor.hasLostCopy(scan.getTableName()))
+        .anyMatch(scan -> findScan(previous, scan).isEmpty());
   }
 
   /** Returns a scan whose splits have all rows that {@code scan} needs. */

@@ -20,6 +20,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
@@ -370,6 +371,7 @@ final class ResumedStreamTest {
         "SUM(v) FROM (SELECT rate AS k, v, w FROM events JOIN rates USING (k)) WHERE %s GROUP BY k HAVING %s",
         "v FROM events WHERE %s QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1 AND (%s)",
         "COUNT(*) FROM (SELECT SUM(v) AS k FROM events e WHERE %s GROUP BY e.k HAVING e.%s) GROUP BY k",
+        "SUM(v) FROM (SELECT COALESCE(rate, 0) / 9 AS k, v, w FROM events JOIN rates USING (k)) WHERE %s GROUP BY k HAVING %s",
         "1 FROM (SELECT k FROM events WHERE %s EXCEPT SELECT id FROM events) WHERE %s",
         "SUM(v) FROM events WHERE %s GROUP BY k, CAST(t AS DATE) HAVING %s"
       })
@@ -419,11 +421,11 @@ final class ResumedStreamTest {
   @Test
   void keptPlanNeverReadsEarlierRowsOfTableThatItMustReload() throws Exception {
     String script = TABLES + "SELECT k, SUM(v * rate) FROM events JOIN rates USING (k) GROUP BY k";
-    String retyped = PRICED.replace("rate BIGINT", "rate DECIMAL(9, 0)");
+    String retyped = PRICED.replace("rate BIGINT", "rate INT");
     Predecessor retaining = createPredecessor(PRICED, true);
 
     assertRefusal(
-        script.replace("rate BIGINT", "rate DECIMAL(9, 0)"),
+        script.replace("rate BIGINT", "rate INT"),
         createPredecessor(script, true),
         "table rates with the columns (k INTEGER, rate BIGINT)");
     assertRefusal(
@@ -447,7 +449,8 @@ final class ResumedStreamTest {
   @ValueSource(strings = {"rate", "v"})
   void retypedColumnContinuesStateOnceCastToFormerType(String column) throws Exception {
     String script =
-        TABLES + "SELECT k, COUNT(DISTINCT %s) FROM events JOIN rates USING (k) GROUP BY k";
+        TABLES
+            + "SELECT k, COUNT(DISTINCT %s) FROM events JOIN rates USING (k) GROUP BY k HAVING COUNT(*) > 0";
     String retyped = script.replace(" " + column + " BIGINT", " " + column + " DOUBLE");
     Predecessor predecessor = createPredecessor(script.formatted(column), false);
 
@@ -476,6 +479,71 @@ final class ResumedStreamTest {
                 new Predecessor(
                     job.build(), Optional.empty(), StreamCheckpoint.getDefaultInstance(), false)))
         .isEqualTo(!hasUnpublishedCommit);
+  }
+
+  @Test
+  void earlierPlanAcceptsInputFilterBelowUnchangedHaving() throws Exception {
+    String script = TABLES + "SELECT n, COUNT(*) FROM charges GROUP BY n HAVING n > 0";
+    Predecessor predecessor = createPredecessor(removeKeyConditions(planScript(script)), false);
+
+    assertThat(resumeJob(script.replace("'charge'", "'fee'"), predecessor).checkpoint())
+        .isEqualTo(predecessor.checkpoint());
+  }
+
+  /** The edited text stands for the plan that another release derives from the same script. */
+  @Test
+  void keptPlanReadsSplitsThatNewFilterWouldPrune() throws Exception {
+    for (String zone : List.of("a", "b")) {
+      Files.writeString(
+          Files.createDirectories(directory.resolve("zones/zone=" + zone)).resolve("rows"),
+          "{\"k\":1}");
+    }
+    String script =
+        "CREATE TABLE zones (k INT, zone VARCHAR) PARTITIONED BY (zone) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'zones');"
+            + TABLES.replace("tables' = 'rates'", "tables' = 'zones'")
+            + "SELECT id, %s(v) FROM events e JOIN zones y ON y.k = e.k JOIN zones z ON z.k = id WHERE y.zone = '%s' AND z.zone <= '%2$s' GROUP BY id";
+    Predecessor predecessor = createPredecessor(script.formatted("SUM", "a"), true);
+    String replanned = script.formatted("MAX", "b");
+    JobPlan plan =
+        planScript(
+            replanned,
+            SqlVersions.INITIAL,
+            ResumedStream.findFormerColumns(planScript(replanned), predecessor));
+
+    StreamPlan resumed = resumePlan(plan, predecessor).plan();
+
+    assertThat(StateDescriber.describePlan(resumed).getScansList())
+        .map(
+            scan ->
+                StateDescriber.listSplits(resumed.getStages(scan.getStageId()), scan.getNodeIndex())
+                    .toString())
+        .hasSize(2)
+        .allMatch(splits -> splits.contains("zone=a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(v) FROM events a WHERE NOT EXISTS (SELECT 1 FROM events b WHERE a.id = b.id AND %s.w > %s.w) GROUP BY k",
+        "n FROM charges WHERE n IN (SELECT rate FROM rates a WHERE NOT EXISTS (SELECT 1 FROM rates b WHERE a.k = b.k AND %s.rate > %s.rate))",
+        "SUM(%s.rate - %s.rate) FROM events JOIN rates a USING (k) JOIN rates b USING (k) WHERE a.rate > 5 GROUP BY k"
+      })
+  void refusesExchangedColumnsOfSelfJoin(String query) {
+    String script = TABLES + "SELECT k, " + query;
+
+    assertRefusal(
+        script.formatted("b", "a"), createPredecessor(script.formatted("a", "b"), false), "change");
+  }
+
+  /** The edited declaration stands for the inferred columns of a table that has been replaced. */
+  @Test
+  void unchangedScriptRetainsTableWhoseColumnsAreReordered() throws Exception {
+    Predecessor predecessor = createPredecessor(PRICED, true);
+
+    assertThat(
+            resumeJob(PRICED.replace("k INT, rate BIGINT", "rate BIGINT, k INT"), predecessor)
+                .plan())
+        .isEqualTo(predecessor.plan().orElseThrow().getStream());
   }
 
   /** Returns {@code plan} as 272d3c3b stored it. */
@@ -901,17 +969,23 @@ final class ResumedStreamTest {
   }
 
   private JobPlan planScript(String script, int sqlVersion) {
+    return planScript(script, sqlVersion, Map.of());
+  }
+
+  private JobPlan planScript(
+      String script, int sqlVersion, Map<String, List<FieldDescriptor>> columnsByTable) {
     return ScriptPlanner.planScript(
         new ScriptRequest(
-            "job",
-            script,
-            Map.of(),
-            directory.toString(),
-            0,
-            List.of(),
-            List.of(),
-            false,
-            sqlVersion),
+                "job",
+                script,
+                Map.of(),
+                directory.toString(),
+                0,
+                List.of(),
+                List.of(),
+                false,
+                sqlVersion)
+            .withColumnsByTable(columnsByTable),
         new ConnectorContext(
             objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }

@@ -334,7 +334,8 @@ public final class JobCompiler {
         && new EmptiedPartitionCheck(connectors, scanSources, checkedScans).addChecks(plan)) {
       Optimizer.simplifyPlan(plan, false);
     }
-    Map<LogicalNode, List<PinnedSplit>> splits = SplitListing.listSplits(plan, scanSources);
+    Map<LogicalNode, List<PinnedSplit>> splits =
+        SplitListing.listSplits(plan, scanSources, request.columnsByTable().keySet());
     boolean isBounded =
         plan.listNodes().stream()
             .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
@@ -383,6 +384,7 @@ public final class JobCompiler {
       job.setStream(planner.planStream(request.resumedOperatorIds(), request.resumedSourceIds()));
       job.getStreamBuilder()
           .getSettingsBuilder()
+          .addAllUnprunedTableNames(request.columnsByTable().keySet())
           .setMixesTextWithNumbers(streamFindings.mixesTextWithNumbers());
       return job.addAllSinks(outputs.getSinks()).build();
     }

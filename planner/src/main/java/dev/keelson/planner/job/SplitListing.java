@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Pins the input of a job. */
@@ -26,7 +27,7 @@ final class SplitListing {
 
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
   static Map<LogicalNode, List<PinnedSplit>> listSplits(
-      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
+      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, Set<String> unprunedTableNames) {
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {
@@ -34,7 +35,10 @@ final class SplitListing {
         continue;
       }
       ScanNode scan = node.getOperator().getScan();
-      List<Expression> conditions = listConditions(node, consumers);
+      List<Expression> conditions =
+          unprunedTableNames.contains(scan.getTable().getName())
+              ? List.of()
+              : listConditions(node, consumers);
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()

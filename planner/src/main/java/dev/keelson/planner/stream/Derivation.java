@@ -53,6 +53,8 @@ record Derivation(
       String strictDigest,
       Set<String> sourceDigests,
       Optional<TypeDescriptor> formerType) {
+    private static final int MAX_SOURCE_COUNT = 256;
+
     static Term createTerm(String operation, List<Term> operands) {
       boolean lacksCast = operands.stream().anyMatch(operand -> operand.formerType.isPresent());
       return combineOperands(lacksCast ? "retyped " + operation : operation, operands);
@@ -63,6 +65,20 @@ record Derivation(
           OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList());
       return new Term(digest, Set.of(), digest, Set.of(digest), Optional.empty())
           .withDependencies(operands);
+    }
+
+    /** Returns a scalar call, which repeats the same call on the sources of its arguments. */
+    static Term createCall(String operation, List<Term> arguments) {
+      Term term = createTerm(operation, arguments);
+      List<Set<String>> sources = arguments.stream().map(Term::sourceDigests).toList();
+      if (sources.stream().mapToDouble(Set::size).reduce(1, (left, right) -> left * right)
+          > MAX_SOURCE_COUNT) {
+        return term;
+      }
+      Set<String> digests = new TreeSet<>(term.sourceDigests);
+      Sets.cartesianProduct(sources)
+          .forEach(operands -> digests.add(OperatorIds.computeDigest(operation + operands)));
+      return new Term(term.digest, term.tableNames, term.strictDigest, digests, term.formerType);
     }
 
     /** Returns a column that repeats values of {@code operands}. */
@@ -275,7 +291,7 @@ record Derivation(
         && arguments.getFirst().formerType().equals(Optional.of(expression.getType()))) {
       return arguments.getFirst().withFormerType(Optional.empty());
     }
-    return Term.createTerm(
+    return Term.createCall(
         name
             + expression.getCall().getClassName()
             + OperatorIds.formatMessage(expression.getType()),

@@ -161,7 +161,7 @@ public final class StateDescriber {
     List<Term> operands = new ArrayList<>(List.of(describeKeyMatches(join, probe, build)));
     operands.add(
         Derivation.describeExpression(
-            join.getResidualCondition(), Nodes.concatenate(probe.columns(), build.columns())));
+            join.getResidualCondition(), listResidualColumns(probe, build)));
     for (StateDescription.Origin table : build.origins()) {
       if (probe.isDerivedFromState()) {
         operands.add(
@@ -175,11 +175,21 @@ public final class StateDescriber {
     UnaryOperator<Term> fixFilters =
         probe.isDerivedFromState() ? Term::coverFilters : UnaryOperator.identity();
     Term matches = fixFilters.apply(Term.createTerm("join", operands));
+    // Two equal joins with one table can match different rows of it.
+    List<String> buildDigests =
+        build.origins().stream().map(StateDescription.Origin::getDigest).toList();
+    long occurrenceIndex =
+        probe.origins().stream()
+            .filter(origin -> buildDigests.contains(origin.getDigest()))
+            .count();
     List<Term> columns =
         Nodes.concatenate(
             probe.columns(),
             build.columns().stream()
-                .map(column -> Term.createCopy("match", List.of(matches, fixFilters.apply(column))))
+                .map(
+                    column ->
+                        Term.createCopy(
+                            "match " + occurrenceIndex, List.of(matches, fixFilters.apply(column))))
                 .toList());
     // A left join emits every probe row, whatever rows the table has.
     boolean keepsProbeRows =
@@ -194,6 +204,13 @@ public final class StateDescriber {
             keepsProbeRows || !probe.isDerivedFromState()
                 ? List.of()
                 : List.of(describeJoinCondition(join, probe, build)));
+  }
+
+  /** Distinguishes the inputs of a self-join, whose columns have equal terms. */
+  private static List<Term> listResidualColumns(Derivation probe, Derivation build) {
+    return Nodes.concatenate(
+        probe.columns(),
+        build.columns().stream().map(column -> Term.createCopy("build", List.of(column))).toList());
   }
 
   /** Describes the build rows whose keys match a probe row, whichever other probe rows exist. */
@@ -216,7 +233,7 @@ public final class StateDescriber {
       JoinNode join, Derivation probe, Derivation build) {
     List<Term> terms = new ArrayList<>(List.of(describeKeyMatches(join, probe, build)));
     if (join.hasResidualCondition()) {
-      List<Term> columns = Nodes.concatenate(probe.columns(), build.columns());
+      List<Term> columns = listResidualColumns(probe, build);
       Expressions.splitConjuncts(join.getResidualCondition())
           .forEach(conjunct -> terms.add(Derivation.describeExpression(conjunct, columns)));
     }
@@ -375,6 +392,9 @@ public final class StateDescriber {
                                     consumer.getProject().getCondition(), table.columns())
                                 .digest())
                     .collect(Collectors.joining()));
+    if (plan.getSettings().getUnprunedTableNamesList().contains(tableName)) {
+      scan.clearFilterDigest();
+    }
     if (filteringTableNames.contains(tableName)
         || retractionTableNames.contains(tableName)
         || plan.getSettings().getRetainedTableNamesList().contains(tableName)) {
