@@ -250,6 +250,7 @@ class TextVariantsTest {
       strings = {
         "{'columns':['id'],'data':[[1]]}",
         "{'0':{'id':1}}",
+        "{'page':1,'columns':['id'],'data':{'row':[1]}}",
         "{'result':{'rows':[{'id':1}]}}",
         "{'data':[{'id':1}]}\n{'data':[{'id':2}]}"
       })
@@ -330,6 +331,7 @@ class TextVariantsTest {
         "Depot,Report\ndepot,2027-01-01T00:00\nHH,5\nB,6\n",
         "Depot,Report\ndepot,2027\nHH,5\nB,6\n",
         "Depot,Hamburg\n,depot\n0,HH\n",
+        "Depot,Hamburg,North\ndepot,cents,1\nHH,5,6\nB,7,8\n",
         "depot\ndepot\nHH\n",
         "Depot\ndepot\nHH\n"
       })
@@ -425,6 +427,11 @@ class TextVariantsTest {
         "Report\nname;city\nAnn;Rome\n",
         "Report,January,\nCount,2,\nname,amount,city\nAnn,5,Rome\nBob,6,Oslo\n",
         "Report,January\nDepot,Hamburg\nid,depot\n1,HH\n2,B\n",
+        "Site,Actual,,Plan,\ndepot,2025,2026,2027,2028\nHH,500,600,700,\nB,510,610,710,\n",
+        "Sender,,Receiver,\nname,city,company,depot\nAnn,Rome,Acme,hub\nBob,Oslo,Zeta,depot\n",
+        ",Sales,,Cost\ndepot,1,2,3\nHH,500,600,700\n",
+        "Report,January\nid,depot\n1,HH\n2,B\n3,M\nTotal,\n",
+        "Report,Sales,EUR\ndepot,2026,2027\nHH,10,5\nB,11,6\n",
         "Details,,Week,\nid,depot,1,2\n7,HH,5,6\n",
         ",Sales,Cost\ndepot,net,gross\nHH,1,2\n"
       })
@@ -460,6 +467,7 @@ class TextVariantsTest {
         "depot,score\nHH,1\nB,absent\nM,2\nK,3\nF,4\n",
         "depot,amount,\nHH,5,\nB,6,late\nM,7,checked\n",
         "depot,city,\nHH,Hamburg,\nB,Berlin,late\nM,Munich,\n",
+        "depot,phone\nHH,(040) 123\nB,030 456\nM,089 789\n",
         "depot,amount,\nHH,5,checked\nB,6,\n"
       })
   void infersHeaderAboveRecordThatResemblesRows(String text) {

@@ -1,5 +1,6 @@
 package dev.keelson.formats.csv;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +47,9 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
 
   /** The only number that is common as a name. */
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+
+  /** A name has at most one number besides a year, unlike a postcode or a telephone number. */
+  private static final Pattern CODE = Pattern.compile("\\d\\D+\\d");
 
   /** Examines the one of the {@code records} after {@code names} that has {@code recordIndex}. */
   static HeaderEvidence examineRecord(
@@ -100,7 +104,7 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
             index -> isUnnamed(texts, index) && !isUnnamed(names, index) && isUsed(index))) {
       return false;
     }
-    if (namesUsedGap()) {
+    if (namesUsedGap() || (precedingRecords.isEmpty() && anyField(this::differsFromColumn))) {
       return true;
     }
     boolean repeatsNames =
@@ -116,13 +120,28 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
    */
   boolean mayBeInferredHeader() {
     boolean namesGap = anyField(this::namesGap);
-    boolean differsFromColumn = anyField(this::differsFromColumn);
+    boolean differsFromColumn = anyField(this::differsFromColumn) || anyField(this::continuesYears);
+    // The names below group labels can be numbers, or occur as a value in a few rows.
+    if (anyField(index -> namesGap(index) && countValues(names.subList(index, names.size())) > 0)) {
+      return differsFromColumn || !(hasValueOfColumn(0) || anyField(this::hasUsualText));
+    }
     return resemblesRows() ? namesGap && differsFromColumn : namesGap || differsFromColumn;
   }
 
   boolean resemblesRows() {
     return anyField(
         index -> hasValueOfColumn(index) || listColumn(index).contains(getText(texts, index)));
+  }
+
+  private boolean hasUsualText(int index) {
+    return 2 * Collections.frequency(listColumn(index), getText(texts, index)) > rows.size();
+  }
+
+  private boolean continuesYears(int index) {
+    String text = getText(texts, index);
+    return YEAR.matcher(text).matches()
+        && getText(texts, index + 1).equals(Integer.toString(Integer.parseInt(text) + 1))
+        && !hasValueOfColumn(index);
   }
 
   /** A title line has few values, or a label and its value. */
@@ -157,7 +176,8 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
             .filter(other -> TextKind.classifyText(other) == kind)
             .filter(pattern.asMatchPredicate())
             .count();
-    return kind.isValue() && 2 * similarCount >= column.size();
+    return kind.isValue()
+        && (rows.isEmpty() || (similarCount > 0 && 2 * similarCount >= column.size()));
   }
 
   private boolean differsFromColumn(int index) {
@@ -166,9 +186,11 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
     List<TextKind> kinds = listColumn(index).stream().map(TextKind::classifyText).toList();
     // One value does not show the kind of a column, unless the earlier record is incomplete too.
     int minValueCount = names.contains("") && text.chars().noneMatch(Character::isDigit) ? 1 : 2;
+    long valueCount = kinds.stream().filter(other -> other.isValue() && other != kind).count();
     return kind != TextKind.MISSING
-        && kinds.size() >= minValueCount
-        && kinds.stream().allMatch(other -> other.isValue() && other != kind);
+        && !(kind == TextKind.WORD && CODE.matcher(YEAR.matcher(text).replaceAll("")).find())
+        && valueCount >= minValueCount
+        && 4 * valueCount >= 3L * kinds.size();
   }
 
   private boolean namesUsedGap() {

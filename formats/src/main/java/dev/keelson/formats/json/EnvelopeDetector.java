@@ -62,13 +62,14 @@ final class EnvelopeDetector {
   private boolean scanRecord(JsonParser parser) throws IOException {
     boolean hasColumnObjects = false;
     boolean hasScalars = false;
-    boolean hasArrayOfArrays = false;
+    long arrayCount = 0;
     String fieldWithMember = null;
     String fieldWithNameList = null;
     int depth = parser.getParsingContext().getNestingDepth();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       JsonToken previous = parser.nextToken();
       hasScalars |= previous.isScalarValue();
+      arrayCount += previous == JsonToken.START_ARRAY ? 1 : 0;
       Field column = columnsByName.get(name);
       if (column != null) {
         // By default, pandas writes each column as an object with one member per row.
@@ -100,7 +101,7 @@ final class EnvelopeDetector {
         } else if (previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT) {
           fieldWithObjects = name;
         }
-        hasArrayOfArrays |= previous == JsonToken.START_ARRAY && token == JsonToken.START_ARRAY;
+        arrayCount += token == JsonToken.START_ARRAY ? 1 : 0;
         previous = token;
       }
       if (hasPossibleValue && changesResult) {
@@ -110,7 +111,7 @@ final class EnvelopeDetector {
     // An event of another type has values of its own. A list of names describes arrays of values.
     if (fieldWithMember != null && !hasScalars) {
       fieldWithRows = fieldWithMember;
-    } else if (fieldWithNameList != null && (hasArrayOfArrays || !hasScalars)) {
+    } else if (fieldWithNameList != null && (arrayCount > 1 || !hasScalars)) {
       fieldWithRows = fieldWithNameList;
     }
     return false;

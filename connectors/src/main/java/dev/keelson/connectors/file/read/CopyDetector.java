@@ -65,7 +65,7 @@ final class CopyDetector {
     this.directory = directory;
     this.positions = positions;
     this.clock = clock;
-    occurrences = new TextOccurrences(positions);
+    occurrences = new TextOccurrences(directory, positions);
   }
 
   /**
@@ -94,6 +94,7 @@ final class CopyDetector {
             .isPresent();
     return directory.repeatedTextPolicy() != RepeatedTextPolicy.SKIP
         && !hasReplacedOriginal
+        && !FileNames.addsPrefix(copy.file.name(), original.getName())
         && !FileNames.isDerivedFrom(copy.file.name(), original.getName());
   }
 
@@ -156,6 +157,7 @@ final class CopyDetector {
     if (copy != null) {
       Repetition repetition = copy.repetition;
       RepeatedTextPolicy policy = directory.repeatedTextPolicy();
+      recordLastingCopy(copy, listingTimeMillis);
       if (repetition.outcome() == Outcome.MOVED
           || (repetition.timeout().isPositive()
               && listingTimeMillis - copy.startMillis <= repetition.timeout().toMillis())) {
@@ -169,12 +171,26 @@ final class CopyDetector {
       } else if (policy == RepeatedTextPolicy.FAIL && repetition.outcome() == Outcome.UNDECIDED) {
         undecidedCopy = copy;
         return Optional.empty();
-      } else if (repetition.outcome() == Outcome.UNCONFIRMED_INPUT) {
+      } else if (repetition.outcome() == Outcome.UNCONFIRMED_INPUT
+          && repetition.comparison() != Comparison.EXTENDED) {
         start.setUnconfirmedSinceMillis(copy.startMillis);
       }
     }
     removeCopy(file);
     return Optional.of(start.build());
+  }
+
+  /** Records in the checkpoint that an original has outlasted a rename to the name of its copy. */
+  private void recordLastingCopy(Copy copy, long listingTimeMillis) {
+    FilePosition original = copy.repetition.original();
+    String name = copy.file.name();
+    if (listingTimeMillis - copy.startMillis > Repetition.RENAME_TIMEOUT.toMillis()
+        && !original.hasMissingSinceMillis()
+        && FileNames.hasSameFileName(name, original.getName())
+        && !copiesByName.containsKey(original.getLastingCopyName())) {
+      positions.updatePosition(
+          copy.repetition.key(), original.toBuilder().setLastingCopyName(name).build());
+    }
   }
 
   /** Returns why {@link #findStartPosition} lets the file with {@code name} wait. */

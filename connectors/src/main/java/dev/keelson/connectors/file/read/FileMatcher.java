@@ -55,6 +55,7 @@ final class FileMatcher {
 
   private final GrowthVerifier verifier;
   private final CopyDetector copies;
+  private final InputConfirmer confirmer;
   private long listingTimeMillis;
   private Optional<String> deferralCause = Optional.empty();
 
@@ -73,6 +74,7 @@ final class FileMatcher {
     this.clock = clock;
     this.verifier = verifier;
     copies = new CopyDetector(directory, positions, clock);
+    confirmer = new InputConfirmer(directory, positions);
   }
 
   /** Returns why some input of the current listing is left for a later scan. */
@@ -155,7 +157,7 @@ final class FileMatcher {
   }
 
   private void confirmInput(Map<String, ObjectMetadata> files) {
-    InputConfirmer confirmer = new InputConfirmer(directory, positions);
+
     List<KeelsonException> errors = new ArrayList<>();
     for (String key : positions.listKeys()) {
       FilePosition position = positions.getPosition(key);
@@ -333,6 +335,9 @@ final class FileMatcher {
               && FileNames.isRenumbered(name, position.getName())
               && (identity.isEmpty() || !identity.equals(position.getIdentity()));
       builder.setMoveHistory(isRenumbered ? MoveHistory.RENUMBERED : MoveHistory.MOVED);
+    }
+    if (position.hasUnconfirmedSinceMillis() && confirmer.hasOutgrownOriginals(key, head)) {
+      builder.clearUnconfirmedSinceMillis();
     }
     if (!identity.isEmpty()) {
       builder.setIdentity(identity);

@@ -21,6 +21,26 @@ record InputConfirmer(MonitoredPath directory, FilePositions positions) {
             > Repetition.MOVE_TIMEOUT.toMillis();
   }
 
+  /** Returns whether a file with {@code head} has gained lines beside all of its originals. */
+  boolean hasOutgrownOriginals(String key, FileHead head) {
+    long startMillis = positions.getPosition(key).getUnconfirmedSinceMillis();
+    List<FilePosition> originals = listOriginals(key, head);
+    return !originals.isEmpty()
+        && originals.stream()
+            .allMatch(
+                original ->
+                    original.getMissingSinceMillis() < startMillis
+                        && original.getOffset() < head.getLength());
+  }
+
+  private List<FilePosition> listOriginals(String key, FileHead head) {
+    return positions.findKeys(head).stream()
+        .filter(otherKey -> !otherKey.equals(key))
+        .map(positions::getPosition)
+        .filter(original -> original.getOffset() > 0)
+        .toList();
+  }
+
   /** Returns an error if {@code file} has replaced its original instead. */
   Optional<KeelsonException> confirmInput(String key, ObjectMetadata file) {
     FilePosition original =
@@ -44,12 +64,7 @@ record InputConfirmer(MonitoredPath directory, FilePositions positions) {
   private Optional<FilePosition> findReplacedOriginal(String key, ObjectMetadata file) {
     FilePosition position = positions.getPosition(key);
     long startMillis = position.getUnconfirmedSinceMillis();
-    List<FilePosition> originals =
-        positions.findKeys(FileHead.readHead(directory, file)).stream()
-            .filter(otherKey -> !otherKey.equals(key))
-            .map(positions::getPosition)
-            .filter(other -> other.getOffset() > 0 && other.getOffset() < FileHead.MAX_LENGTH)
-            .toList();
+    List<FilePosition> originals = listOriginals(key, FileHead.readHead(directory, file));
     return originals.stream()
         .filter(
             original ->

@@ -71,9 +71,11 @@ final class RepetitionClassifier {
       return new Repetition(key, original, comparison, Outcome.MOVED, Duration.ZERO);
     }
     boolean isDerived = getEvidenceRank(original) > 0;
-    boolean isPaired = isDerived || hasUniqueFileName(original);
+    // Producers of a recurring text may number their files alike, each in its own partition.
+    boolean mayShareName = isRecurring && name.equals(original.getLastingCopyName());
+    boolean isPaired = isDerived || (hasUniqueFileName(original) && !mayShareName);
     boolean isShort = original.getOffset() < FileHead.MAX_LENGTH;
-    if (isRecurring && !isPaired) {
+    if (isRecurring && !isPaired && !mayShareName) {
       boolean allowsRepetition =
           policy == RepeatedTextPolicy.READ || (policy == RepeatedTextPolicy.FAIL && isShort);
       if (allowsRepetition && FileNames.isSuccessor(name, original.getName())) {
@@ -105,17 +107,30 @@ final class RepetitionClassifier {
                 || head.hasSingleLineBefore(repeatedLength));
     if (replacesOriginal) {
       // A restore sets the modification time only after it has written the text.
-      return policy == RepeatedTextPolicy.READ || (mayBeInput && !hasSameTime(original))
+      boolean mayHaveReturned =
+          hasSameTime(original)
+              || (!isRecurring
+                  && FileNames.keepsNumbers(name, original.getName())
+                  && !FileNames.isSuccessor(name, original.getName()));
+      return policy == RepeatedTextPolicy.READ || (mayBeInput && !mayHaveReturned)
           ? new Repetition(key, original, comparison, Outcome.NEW_INPUT, Duration.ZERO)
           : new Repetition(key, original, comparison, Outcome.UNDECIDED, RENAME_TIMEOUT);
     }
 
     Outcome outcome = mayBeInput ? Outcome.NEW_INPUT : Outcome.UNDECIDED;
     Duration timeout = MOVE_TIMEOUT;
-    if (!isPaired && policy != RepeatedTextPolicy.SKIP) {
+    if (!isPaired
+        && (policy == RepeatedTextPolicy.READ
+            || (policy == RepeatedTextPolicy.FAIL && !mayShareName))) {
+      // A partial copy is unlikely to pause exactly after a header record.
+      boolean isNextHeader =
+          isSameSeries
+              && comparison == Comparison.SHORTER
+              && head.hasSingleLineBefore(repeatedLength);
       if ((isShort || policy == RepeatedTextPolicy.READ) && hasOwnLines.get()) {
         timeout = isRecurring || policy == RepeatedTextPolicy.READ ? Duration.ZERO : RENAME_TIMEOUT;
-      } else if (isShort && (isRecurring || isSameSeries || policy == RepeatedTextPolicy.READ)) {
+      } else if (isNextHeader
+          || (isShort && (isRecurring || isSameSeries || policy == RepeatedTextPolicy.READ))) {
         boolean mayBeRenamed = !isRecurring || FileNames.keepsNumbers(name, original.getName());
         timeout = mayBeRenamed ? RENAME_TIMEOUT : Duration.ZERO;
         outcome = Outcome.UNCONFIRMED_INPUT;
@@ -148,7 +163,11 @@ final class RepetitionClassifier {
     if (hasSameTime(original)) {
       return isDistinctive || FileNames.isDerivedFrom(name, original.getName());
     }
-    return isDistinctive
+    boolean extendsSeveralLines =
+        comparison == Comparison.EXTENDED
+            && !isRecurring
+            && !head.hasSingleLineBefore(original.getOffset());
+    return (isDistinctive || extendsSeveralLines)
         && FileNames.hasSameStem(name, original.getName())
         && (comparison == Comparison.EXTENDED || !name.equals(original.getName()));
   }

@@ -1,9 +1,15 @@
 package dev.keelson.connectors.file.read;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.protocol.connector.FilePosition;
+import dev.keelson.storage.ObjectMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,12 +21,20 @@ import java.util.stream.Stream;
 final class TextOccurrences {
   record Occurrence(String name, String version) {}
 
+  private static final int MAX_CACHED_CHECKSUM_COUNT = 4096;
+
+  private final MonitoredPath directory;
   private final FilePositions positions;
 
   /** The files of the current listing that have no position, by head checksum and name. */
-  private final Table<Integer, String, Occurrence> unreadFiles = HashBasedTable.create();
+  private final Table<Integer, String, ObjectMetadata> unreadFiles = HashBasedTable.create();
 
-  TextOccurrences(FilePositions positions) {
+  /** Keeps a long file that waits from being read again at every listing. */
+  private final Cache<ObjectMetadata, Integer> checksums =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_CHECKSUM_COUNT).build();
+
+  TextOccurrences(MonitoredPath directory, FilePositions positions) {
+    this.directory = directory;
     this.positions = positions;
   }
 
@@ -30,10 +44,7 @@ final class TextOccurrences {
 
   void addUnreadFile(ListedFile file) {
 
-    unreadFiles.put(
-        file.head().getChecksum(),
-        file.name(),
-        new Occurrence(file.name(), FilePositions.getVersion(file.metadata())));
+    unreadFiles.put(file.head().getChecksum(), file.name(), file.metadata());
   }
 
   void removeUnreadFile(ListedFile file) {
@@ -67,15 +78,37 @@ final class TextOccurrences {
               .filter(
                   other -> isShort || other.getContentChecksum() == original.getContentChecksum())
               .map(other -> new Occurrence(other.getName(), other.getCompletedVersion())),
-          unreadFiles.row(original.getHeadChecksum()).values().stream()
-              // The head and the length stand for the text of a long unread file.
-              .filter(
-                  other -> isShort || other.version().startsWith(file.metadata().length() + ":"))
+          unreadFiles.row(original.getHeadChecksum()).entrySet().stream()
               .filter(
                   other ->
-                      !FileNames.isDerivedFrom(other.name(), original.getName())
-                          && !FileNames.isDerivedFrom(other.name(), file.name())
-                          && !FileNames.isDerivedFrom(file.name(), other.name())));
+                      !FileNames.isDerivedFrom(other.getKey(), original.getName())
+                          && !FileNames.isDerivedFrom(other.getKey(), file.name())
+                          && !FileNames.isDerivedFrom(file.name(), other.getKey()))
+              .filter(other -> isShort || hasText(other.getValue(), original))
+              .map(
+                  other ->
+                      new Occurrence(other.getKey(), FilePositions.getVersion(other.getValue()))));
     };
+  }
+
+  private boolean hasText(ObjectMetadata file, FilePosition original) {
+    try {
+      return original.getContentChecksum()
+          == checksums
+              .asMap()
+              .computeIfAbsent(
+                  file,
+                  _ ->
+                      ContentChecksums.readPrefix(
+                              directory, file, ContentChecksums.Prefix.EMPTY, Long.MAX_VALUE)
+                          .checksum());
+    } catch (KeelsonException e) {
+      // A changed or unfinished file is no evidence, and its own read reports the cause.
+      if (e.getErrorCode() != ErrorCode.INPUT_CHANGED
+          && e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+        throw e;
+      }
+      return false;
+    }
   }
 }

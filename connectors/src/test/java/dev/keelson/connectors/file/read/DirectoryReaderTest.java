@@ -612,6 +612,102 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void stopsAtLateDeletionOfRecurringTextWithSameFileName() throws IOException {
+    writeAtomically("depot=A/1.json", "{\"id\":1}\n");
+    writeAtomically("depot=A/2.json", "{\"id\":1}\n");
+    startReaders(1);
+    advanceClock();
+    writeAtomically("depot=B/1.json", "{\"id\":1}\n");
+    advanceClock(5000);
+    Files.delete(directory.resolve("depot=A/1.json"));
+    assertEveryRestartFails("depot=B/1.json repeats text that was read from depot=A/1.json");
+
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
+    startReaders(1);
+    writeAtomically("depot=B/2.json", "{\"id\":1}\n");
+    advanceClock(5000);
+    assertThat(ids).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state=done/scans-7.json", "archive/done-scans-7.json"})
+  void stopsAtShortFileWithTextAndNumberOfDeletedOne(String name) throws IOException {
+    writeAtomically("state=new/scans-7.json", "{\"id\":1}\n");
+    startReaders(1);
+    Files.move(directory.resolve("state=new/scans-7.json"), outsideDirectory.resolve("staged"));
+    advanceClock();
+    writeAtomically(name, "{\"id\":1}\n");
+
+    assertEveryRestartFails(name + " repeats text");
+  }
+
+  @Test
+  void confirmsFileThatGrowsBesideItsOriginal() throws IOException {
+    writeAtomically("1.json", "{\"id\":-1}\n");
+    startReaders(1);
+    writeAtomically("2.json", "{\"id\":-1}\n");
+    advanceClock(5000);
+    appendEvents(directory.resolve("2.json"), 200);
+    waitForScans();
+    Files.delete(directory.resolve("1.json"));
+    advanceClock();
+
+    assertThat(ids).hasSize(202);
+  }
+
+  @Test
+  void readsNumberedHeaderRecordOfLongFileSoon() throws IOException {
+    appendEvents(directory.resolve("1.json"), 500);
+    startReaders(1);
+    writeAtomically("2.json", "{\"id\":0}\n");
+    advanceClock(5000);
+
+    assertThat(ids).hasSize(501);
+  }
+
+  @Test
+  void ignoresTemporaryCopyWithPrefix() throws IOException {
+    Path file = appendEvents(directory.resolve("1.json"), 500);
+    startReaders(1);
+    Path copy = Files.copy(file, directory.resolve("backup-1.json"));
+    waitForScans();
+    Files.delete(copy);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void continuesShortFileThatIsRecreatedWithMoreLines() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 5);
+    startReaders(1);
+    Path hiddenFile = appendEvents(Files.move(file, outsideDirectory.resolve("hidden")), 1);
+    advanceClock();
+    writeAtomically("a.json", Files.readString(hiddenFile));
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void continuesMovedFilesWithOneLengthAndLongHeader() throws IOException {
+    startReaders(1);
+    for (String prefix : List.of("", "done-")) {
+      for (int id = 1; id <= 3; id++) {
+        writeAtomically(
+            prefix + id + ".json", "{\"id\":0%s}\n{\"id\":%d}\n".formatted(" ".repeat(1100), id));
+      }
+      waitForScans();
+    }
+    for (int id = 1; id <= 3; id++) {
+      Files.delete(directory.resolve(id + ".json"));
+    }
+    advanceClock();
+
+    assertThat(ids).hasSize(6);
+  }
+
+  @Test
   void continuesFileThatItsWaitingCopyReplaces() throws IOException {
     Path file = appendEvents(directory.resolve("a.json"), 3);
     startReaders(1);
@@ -1009,8 +1105,12 @@ final class DirectoryReaderTest {
 
   /** Lets the timeouts of the current files expire. */
   private void advanceClock() {
+    advanceClock(61_000);
+  }
+
+  private void advanceClock(long delayMillis) {
     waitForScans();
-    nowMillis.addAndGet(61_000);
+    nowMillis.addAndGet(delayMillis);
     waitForScans();
   }
 

@@ -1,0 +1,13 @@
+# The deletion of a header-only or equal file failed a stream job
+
+**Found by** an independent model tester of file formats and sources.
+
+**Symptom.** Retention, or the removal of a temporary copy, ended the job with `INPUT_CHANGED`.
+
+**Cause.** The fix of K5 ignored that a file had grown beside its original, let a numbered header record wait for 60 s, and took `backup-1.json` for possible input.
+
+**Fix.** Such growth confirms a file, the header record waits for 2 s, and a copy whose name adds a prefix may disappear. The deletion of one of two equal
+files still stops the job, because a slow move makes the same operations and would count twice silently.
+
+**Test.** `DirectoryReaderTest.confirmsFileThatGrowsBesideItsOriginal`, `readsNumberedHeaderRecordOfLongFileSoon` and `ignoresTemporaryCopyWithPrefix`.
+`deleted_equal_file_stops_job.py` shows the remainder.
