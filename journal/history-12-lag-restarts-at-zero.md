@@ -10,3 +10,5 @@
 lower the lag, because the snapshots may be those of an earlier leader's barrier.
 
 **Test.** `ProgressTrackerTest`.
+
+A later tester saw a lag of 0 in the moment before a resumed job had figures. That status now counts from the submission of the first job of its chain (`JobSummaryTest`).

@@ -14,5 +14,8 @@ A comparison of both releases' kernels found further changes for unusual argumen
 `POWER` of special values, `LOCATE` from position 0, long shifts, and classes in `SIMILAR TO`. `FirstReleaseKernels` restores all but the last, which
 is a plan rewrite. The kernels are selected at each deployment of the job or a successor. In the stored plan they would have prevented every edit of a script that groups by `YEAR`.
 
+The tester's 81 upgraded queries therefore differ from this version's batch results in four, which use `TO_CHAR`, `DAYNAME` and `ROUND`. No upgrade can avoid that: a sum of rounded values
+does not determine the values, and the sink already has the old keys. The resume warns of it.
+
 **Test.** `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease`, `firstReleaseKernelsAcceptArgumentsThatNowFail` and
 `ResumedStreamTest.firstReleasePlanKeepsTheFunctionsOfItsLastCheckpoint`.

@@ -76,8 +76,12 @@ public record JobSummary(
         stage.isPartial());
   }
 
-  /** Returns {@code stream}, or else the little that the record of the {@code job} shows. */
-  StreamStatus getStreamStatus(JobRecord job) {
+  /**
+   * Returns {@code stream}, or else the little that the record of the {@code job} shows.
+   *
+   * @param predecessors the jobs that it has resumed, whose lag it continues
+   */
+  StreamStatus getStreamStatus(JobRecord job, Stream<JobRecord> predecessors) {
     if (stream != null) {
       return stream;
     }
@@ -90,7 +94,9 @@ public record JobSummary(
         Math.max(
             0,
             (JobRecords.isFinished(job) ? job.getEndTimeMillis() : System.currentTimeMillis())
-                - job.getSubmitTimeMillis());
+                - predecessors
+                    .mapToLong(JobRecord::getSubmitTimeMillis)
+                    .reduce(job.getSubmitTimeMillis(), Math::min));
     return new StreamStatus(
         checkpointId,
         0,

@@ -134,7 +134,12 @@ public final class StatusReporter {
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),
         isStream
-            ? summary.getStreamStatus(job).withAddedDeadLetters(job.getRejectedRowCount())
+            ? summary
+                .getStreamStatus(
+                    job,
+                    job.getPredecessorJobIdsList().stream()
+                        .flatMap(id -> context.state().findJob(id).stream()))
+                .withAddedDeadLetters(job.getRejectedRowCount())
             : null);
   }
 

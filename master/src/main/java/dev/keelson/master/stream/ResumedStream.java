@@ -14,6 +14,7 @@ import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +71,14 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     }
     StreamPlan retained =
         RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job), checkpoint);
-    return new ResumedStream(
-        retained,
-        checkpoint.build(),
-        RetainedTables.listWarnings(plan, tableOwner, getReloadMode(job)));
+    List<String> warnings =
+        new ArrayList<>(RetainedTables.listWarnings(plan, tableOwner, getReloadMode(job)));
+    if (!plan.equals(job.getStream())) {
+      warnings.add(
+          "The job keeps the expressions and column types of job %s, from which its state was computed. A new job or a batch query with this script can give other results"
+              .formatted(predecessor.job().getJobId()));
+    }
+    return new ResumedStream(retained, checkpoint.build(), warnings);
   }
 
   /** Earlier releases stored the watermark of a DATE without a delay as a day number. */

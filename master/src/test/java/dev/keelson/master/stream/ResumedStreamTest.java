@@ -734,6 +734,7 @@ final class ResumedStreamTest {
     assertThat(StatefulOperator.listIds(resumed.checkpoint()))
         .isEqualTo(StatefulOperator.listIds(resumed.plan()));
     assertThat(resumed.plan().toString()).contains("\"dayname\"");
+    assertThat(resumed.warnings()).singleElement().asString().contains("can give other results");
     assertRefusal(
         TABLES
             + "SELECT k, v FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1",

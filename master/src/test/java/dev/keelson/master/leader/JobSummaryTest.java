@@ -1,0 +1,20 @@
+package dev.keelson.master.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.log.JobRecord;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class JobSummaryTest {
+  @Test
+  void resumedJobWithoutFiguresContinuesLagOfItsPredecessor() {
+    long nowMillis = System.currentTimeMillis();
+    JobRecord job = JobRecord.newBuilder().setSubmitTimeMillis(nowMillis).build();
+    JobRecord predecessor =
+        JobRecord.newBuilder().setSubmitTimeMillis(nowMillis - 7_200_000).build();
+
+    assertThat(JobSummary.UNKNOWN.getStreamStatus(job, Stream.of(predecessor)).lagMillis())
+        .isGreaterThan(3_600_000);
+  }
+}
