@@ -83,7 +83,7 @@ record EmptiedPartitionCheck(
   private List<LogicalNode> addScanChecks(
       PartitionedScan scan, ReadSet.Scan version, LogicalNode root, TableLineage lineage) {
     SinkNode sink = root.getOperator().getSink();
-    TableSource source = Objects.requireNonNull(scanSources.get(scan.node()));
+
     List<LogicalNode> branches = new ArrayList<>();
     LogicalNode rows = root.getInput(0);
     TableDefinition table = sink.getSink().getTable();
@@ -110,13 +110,18 @@ record EmptiedPartitionCheck(
         LogicalNode emptiedPartitions =
             Joins.filterByRows(
                 JoinNode.Type.ANTI,
-                rewrite.createPartitionNode(
-                    writtenPartitions, copy -> scanSources.put(copy, source)),
+                rewrite.createPartitionNode(writtenPartitions, this::copyScan),
                 writtenPartitions);
         branches.add(createFailure(emptiedPartitions, table, rows));
       }
     }
     return branches;
+  }
+
+  private LogicalNode copyScan(LogicalNode scan) {
+    LogicalNode copy = scan.copyNode();
+    scanSources.put(copy, Objects.requireNonNull(scanSources.get(scan)));
+    return copy;
   }
 
   /**

@@ -14,7 +14,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** Continues the path of a {@link PartitionSelection} through one join. */
 final class JoinSelection {
@@ -125,19 +127,51 @@ final class JoinSelection {
   }
 
   /**
-   * Returns the path of the preserved input's rows, whose partitions only a later filter can empty.
+   * Returns the path of the preserved input's rows, whose partitions only their own filters can
+   * empty.
    */
   private PartitionSelection selectPartitionsOfOtherRows() {
+    // A condition on a column that equals a value of the table's rows filters those rows.
+    BitSet rowKeys =
+        Expressions.findColumns(
+                Expressions.splitConjuncts(condition).stream()
+                    .filter(
+                        conjunct ->
+                            dropsRows() && scan.readsDataColumn(listEqualOperands(conjunct)))
+                    .toList())
+            .get(path.getColumnCount(), path.getColumnCount() + other.getColumnCount());
+    List<Expression> otherValues = new ArrayList<>(joinedColumns);
+    rowKeys.stream()
+        .forEach(key -> otherValues.set(key, scan.createChoice(List.of(joinedColumns.get(key)))));
     List<Expression> values = new ArrayList<>();
     for (int column : getOutputColumns()) {
       values.add(
           ColumnSource.getInputIndex(node, column) == inputIndex
               ? scan.createForeignValue(node.getTypes().get(values.size()))
-              : joinedColumns.get(ColumnSource.findInput(node, column).column()));
+              : otherValues.get(ColumnSource.findInput(node, column).column()));
     }
-    return path.removeFilters()
-        .addJoin(new PartitionJoin(JoinNode.Type.INNER, other, Expressions.TRUE))
-        .replaceValues(values);
+    PartitionSelection rows =
+        path.removeFilters()
+            .addJoin(
+                new PartitionJoin(
+                    JoinNode.Type.INNER, other, findKeyCondition(path), true, rowKeys))
+            .replaceValues(values);
+    return new RowFilterRemoval(UnaryOperator.identity())
+            .removeFilters(other, rowKeys)
+            .equals(other)
+        ? rows
+        : rows.addUnknownFilter();
+  }
+
+  /**
+   * Returns what the join's condition implies for the partition, as the next join of {@code
+   * selection}.
+   */
+  private Expression findKeyCondition(PartitionSelection selection) {
+    int offset = selection.getColumnCount() - path.getColumnCount();
+    return Expressions.remapColumns(
+        PartitionSelection.weakenCondition(condition, scan::isPartitionLevel),
+        column -> column < path.getColumnCount() ? column : column + offset);
   }
 
   /**
@@ -164,8 +198,7 @@ final class JoinSelection {
         && (writesTableRows(1 - inputIndex)
             || !writesTableRows(inputIndex)
             || !Collections.disjoint(
-                lineage.getFilterOrigins(other),
-                lineage.getFilterOrigins(node.getInput(inputIndex))));
+                lineage.getRowFilters(other), lineage.getRowFilters(node.getInput(inputIndex))));
   }
 
   /** Returns the path's partitions of which no row reaches the join. */
@@ -195,7 +228,7 @@ final class JoinSelection {
 
   /** A join whose keys are all partition values selects partitions, whatever else it compares. */
   private PartitionSelection selectByPartitionKeys() {
-    Expression keyCondition = PartitionSelection.weakenCondition(condition, scan::isPartitionLevel);
+    Expression keyCondition = findKeyCondition(path);
     return !Joins.emitsUnmatchedRows(type, inputIndex)
             && readsPartition(keyCondition)
             && hasOnlyPartitionKeys()
@@ -220,19 +253,34 @@ final class JoinSelection {
             || listWrittenColumns(inputIndex).isEmpty()
             || path.grain() == Grain.TABLE;
     boolean hasOtherPath = writesTableRows(1 - inputIndex);
+    boolean pairsRows =
+        !writesOtherRows
+            && readsPartition(findKeyCondition(path))
+            && !scan.isPartitionLevel(List.of(condition));
+    List<Expression> pairedColumns = selection.listJoinedColumns(other);
     List<Expression> otherValues = new ArrayList<>();
     for (ColumnSource source : ColumnSource.listOutputs(other)) {
       Expression column = joinedColumns.get(source.column());
+      Expression value =
+          pairsRows
+              ? scan.createPairedValue(pairedColumns.get(source.column()))
+              : scan.createUnknownValue(column.getType());
       otherValues.add(
           writesOtherRows || (hasOtherPath && lineage.hasOrigin(source))
               ? scan.createForeignValue(column.getType())
-              : createUnknownValue(column));
+              : findComparedValue(column).orElse(value));
     }
-    return selectOutputs(dropsRows() ? selection.addUnknownFilter() : selection, otherValues);
+    PartitionSelection joined =
+        pairsRows
+            ? selection.addJoin(
+                new PartitionJoin(
+                    JoinNode.Type.INNER, other, findKeyCondition(selection), true, new BitSet()))
+            : selection;
+    return selectOutputs(dropsRows() ? joined.addUnknownFilter() : joined, otherValues);
   }
 
   /** A conjunct such as {@code day < d} shows that the joined column d is not the row's day. */
-  private Expression createUnknownValue(Expression joinedColumn) {
+  private Optional<Expression> findComparedValue(Expression joinedColumn) {
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       BitSet columns = Expressions.findColumns(conjunct);
       int firstColumn = columns.nextSetBit(0);
@@ -241,17 +289,18 @@ final class JoinSelection {
           && scan.isPartitionColumn(firstColumn)
           && scan.getTableColumn(firstColumn).getType().equals(joinedColumn.getType())
           && Expressions.isDeterministic(conjunct)) {
-        return scan.createUnknownValue(
-            joinedColumn.getType(),
-            Expressions.combineConjuncts(
-                Expressions.splitConjuncts(condition).stream()
-                    .filter(Expressions::isDeterministic)
-                    .filter(term -> Expressions.findColumns(term).equals(columns))
-                    .map(term -> Expressions.remapColumns(term, _ -> firstColumn))
-                    .toList()));
+        return Optional.of(
+            scan.createUnknownValue(
+                joinedColumn.getType(),
+                Expressions.combineConjuncts(
+                    Expressions.splitConjuncts(condition).stream()
+                        .filter(Expressions::isDeterministic)
+                        .filter(term -> Expressions.findColumns(term).equals(columns))
+                        .map(term -> Expressions.remapColumns(term, _ -> firstColumn))
+                        .toList())));
       }
     }
-    return scan.createUnknownValue(joinedColumn.getType());
+    return Optional.empty();
   }
 
   private PartitionSelection selectOutputs(
@@ -296,7 +345,7 @@ final class JoinSelection {
   }
 
   private boolean isOtherFiltered() {
-    return !lineage.getFilterOrigins(other).isEmpty();
+    return !lineage.getRowFilters(other).isEmpty();
   }
 
   private boolean emitsOnlyMatches() {

@@ -17,7 +17,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -61,9 +61,11 @@ record PartitionRewrite(
       BitSet operands = Expressions.findColumns(value).get(0, scan.getTable().getColumnsCount());
       // A computed value can move all rows out of a partition.
       removesRows |= !value.equals(column) && (!operands.isEmpty() || isUnknown(value, scan));
+      boolean readsPairedRow = scan.hasUnknownValue(value) && scan.readsJoinedColumn(alternatives);
       isUncertain |=
           !alternatives.contains(column)
-              && alternatives.stream().anyMatch(alternative -> isUnknown(alternative, scan));
+              && (readsPairedRow
+                  || alternatives.stream().anyMatch(alternative -> isUnknown(alternative, scan)));
       conditions.addAll(listValueConditions(selection, value, column));
       List<Expression> terms =
           alternatives.stream()
@@ -77,16 +79,16 @@ record PartitionRewrite(
       if (!terms.contains(Expressions.TRUE)) {
         // A literal or a parameter rewrites only the partition that it names.
         boolean readsRow =
-            Expressions.findColumns(alternatives).stream().anyMatch(scan::isTableColumn)
-                || !operands.stream().allMatch(scan::isPartitionColumn);
+            readsPairedRow
+                || Expressions.findColumns(alternatives).stream().anyMatch(scan::isTableColumn)
+                || scan.readsDataColumn(List.of(value));
         (readsRow ? identityConditions : conditions).add(Expressions.combineDisjuncts(terms));
       }
     }
     conditions.removeIf(Expressions.TRUE::equals);
     boolean needsJoins =
-        selection.joins().stream().anyMatch(join -> join.type() != JoinNode.Type.LEFT)
-            || Expressions.findColumns(Nodes.concatenate(conditions, identityConditions)).length()
-                > scan.getColumnCount();
+        selection.joins().stream().anyMatch(PartitionSelection.PartitionJoin::selectsPartitions)
+            || scan.readsJoinedColumn(Nodes.concatenate(conditions, identityConditions));
     return removesRows
         ? Optional.of(
             new PartitionRewrite(
@@ -198,17 +200,9 @@ record PartitionRewrite(
     if (Expressions.isNull(value)) {
       return Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, column);
     }
-    if (!Predicates.isInfallible(value)) {
-      // A row for which the value fails cannot be written to any partition.
-      Expression isDistinct =
-          Expressions.createCall(
-              BuiltInScalar.IS_DISTINCT_FROM, Expressions.BOOLEAN, column, value);
-      return Expressions.createCall(
-          BuiltInScalar.NOT, Expressions.BOOLEAN, Predicates.tolerateFailure(isDistinct));
-    }
     return value.hasLiteral()
         ? Expressions.createCall(BuiltInScalar.EQUAL, Expressions.BOOLEAN, column, value)
-        : Joins.createNullSafeEquality(column, value);
+        : Joins.createNullSafeEquality(column, Predicates.replaceFailureByNull(value));
   }
 
   /**
@@ -254,14 +248,13 @@ record PartitionRewrite(
    * Returns a node that emits the values of the partitions that the job must write.
    *
    * @param writtenPartitions emits the values of the partitions that the job writes
-   * @param registerScan receives each new scan node
+   * @param copyScan returns a new scan of the same table version
    */
   LogicalNode createPartitionNode(
-      LogicalNode writtenPartitions, Consumer<LogicalNode> registerScan) {
-    LogicalNode partitions =
-        selectRows(List.of(), registerScan).selectColumns(scan.partitionColumns());
+      LogicalNode writtenPartitions, UnaryOperator<LogicalNode> copyScan) {
+    LogicalNode partitions = selectRows(List.of(), copyScan).selectColumns(scan.partitionColumns());
     LogicalNode required =
-        identityConditions.isEmpty() ? partitions : selectIfAnyRowStays(partitions, registerScan);
+        identityConditions.isEmpty() ? partitions : selectIfAnyRowStays(partitions, copyScan);
     if (uncertainRows.isEmpty()) {
       return required;
     }
@@ -270,9 +263,14 @@ record PartitionRewrite(
         Joins.createJoin(
             JoinNode.Type.ANTI,
             createMarker(uncertainRows.get()),
-            createMarker(Joins.filterByRows(JoinNode.Type.SEMI, partitions, writtenPartitions)),
+            createMarker(Joins.filterByRows(JoinNode.Type.SEMI, required, writtenPartitions)),
             List.of());
-    return Joins.createJoin(JoinNode.Type.ANTI, required, copyMarker, List.of());
+    // Without a joined row, the absence of a row that keeps its partition proves nothing.
+    return Joins.createJoin(
+        JoinNode.Type.ANTI,
+        scan.readsJoinedColumn(identityConditions) ? partitions : required,
+        copyMarker,
+        List.of());
   }
 
   /** Returns a node that has one row if {@code rows} has any. */
@@ -282,10 +280,10 @@ record PartitionRewrite(
 
   /** Returns {@code partitions} if a selected row keeps its partition values. */
   private LogicalNode selectIfAnyRowStays(
-      LogicalNode partitions, Consumer<LogicalNode> registerScan) {
+      LogicalNode partitions, UnaryOperator<LogicalNode> copyScan) {
     LogicalNode keptPartitions =
         Nodes.createDistinct(
-            selectRows(identityConditions, registerScan).selectColumns(scan.partitionColumns()));
+            selectRows(identityConditions, copyScan).selectColumns(scan.partitionColumns()));
     // Even a shift maps NULL to NULL, so such a partition implies nothing for the others.
     List<Expression> nullTests =
         keptPartitions.getColumns().stream()
@@ -302,7 +300,7 @@ record PartitionRewrite(
 
   /** Returns the selected rows that satisfy {@code rowConditions}, with the selection's columns. */
   private LogicalNode selectRows(
-      List<Expression> rowConditions, Consumer<LogicalNode> registerScan) {
+      List<Expression> rowConditions, UnaryOperator<LogicalNode> copyScan) {
     List<Expression> pending = Nodes.concatenate(conditions, rowConditions);
     // The query's filters on rows may have removed the values for which a condition fails.
     pending.replaceAll(
@@ -310,16 +308,13 @@ record PartitionRewrite(
             Predicates.isInfallible(condition) ? condition : Predicates.tolerateFailure(condition));
     List<Integer> tableColumns = Nodes.listRange(0, scan.getTable().getColumnsCount());
     // A separate scan lets the query's own scan keep its pushed filters.
-    LogicalNode rows =
+    LogicalNode rows = copyScan.apply(scan.node());
+    rows.replaceWith(
         LogicalNode.create(
-                PlanNode.newBuilder()
-                    .setScan(
-                        ScanNode.newBuilder()
-                            .setTable(scan.getTable())
-                            .addAllColumns(tableColumns)),
-                Lists.transform(scan.getTable().getColumnsList(), FieldDescriptor::getType))
-            .setName(scan.node().getName());
-    registerScan.accept(rows);
+            PlanNode.newBuilder()
+                .setScan(
+                    ScanNode.newBuilder().setTable(scan.getTable()).addAllColumns(tableColumns)),
+            Lists.transform(scan.getTable().getColumnsList(), FieldDescriptor::getType)));
     rows = applyConditions(rows, pending);
 
     BitSet usedColumns = findUsedColumns(pending, 0);
@@ -329,15 +324,19 @@ record PartitionRewrite(
       PartitionSelection.PartitionJoin join = joins.get(index);
       int start = rows.getColumnCount();
       int end = start + join.other().getColumnCount();
-      if (join.type() != JoinNode.Type.LEFT
+      if (join.selectsPartitions()
           || !findUsedColumns(pending, index + 1).get(start, end).isEmpty()) {
+        BitSet joinedColumns = findUsedColumns(pending, index).get(start, end);
+        LogicalNode other =
+            new RowFilterRemoval(copyScan).removeFilters(join.other(), join.rowKeys());
         rows =
             Joins.createJoin(
                 join.type(),
                 rows,
-                selectDistinctValues(
-                    join.other(), findUsedColumns(pending, index).get(start, end), end - start),
-                Expressions.splitConjuncts(join.condition()));
+                selectDistinctValues(other, joinedColumns, end - start),
+                Expressions.splitConjuncts(join.condition()).stream()
+                    .map(PartitionRewrite::guardOperands)
+                    .toList());
       }
       List<Expression> padding = Collections.nCopies(end - rows.getColumnCount(), Expressions.TRUE);
       rows =
@@ -358,6 +357,15 @@ record PartitionRewrite(
             IntStream.range(0, columnCount)
                 .mapToObj(column -> Math.max(0, keys.indexOf(column)))
                 .toList());
+  }
+
+  /** The check joins values that the query has filtered out. An equality stays a hash key. */
+  private static Expression guardOperands(Expression conjunct) {
+    return Expressions.isCall(conjunct, BuiltInScalar.EQUAL)
+            || Expressions.isCall(conjunct, BuiltInScalar.NOT)
+            || Expressions.isCall(conjunct, BuiltInScalar.IS_DISTINCT_FROM)
+        ? Expressions.mapArguments(conjunct, PartitionRewrite::guardOperands)
+        : Predicates.replaceFailureByNull(conjunct);
   }
 
   /** Returns the columns that {@code pending} and the joins from {@code joinIndex} on read. */

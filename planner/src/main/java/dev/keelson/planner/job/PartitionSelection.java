@@ -47,8 +47,27 @@ record PartitionSelection(
   /** The size of a substituted expression can be exponential in the length of the path. */
   private static final int MAX_VALUE_BYTE_COUNT = 16_384;
 
-  /** A join of the partitions with the rows of {@code other}. */
-  record PartitionJoin(JoinNode.Type type, LogicalNode other, Expression condition) {}
+  /**
+   * A join of the partitions with the rows of {@code other}.
+   *
+   * @param pairsRows whether the query joins on further columns. Such a join selects no partition,
+   *     and only gives the values that the rows of a partition can be paired with.
+   * @param rowKeys the columns of {@code other} whose filters the check ignores
+   */
+  record PartitionJoin(
+      JoinNode.Type type,
+      LogicalNode other,
+      Expression condition,
+      boolean pairsRows,
+      BitSet rowKeys) {
+    PartitionJoin(JoinNode.Type type, LogicalNode other, Expression condition) {
+      this(type, other, condition, false, new BitSet());
+    }
+
+    boolean selectsPartitions() {
+      return type != JoinNode.Type.LEFT && !pairsRows;
+    }
+  }
 
   /** What one row of a path aggregates. */
   enum Grain {

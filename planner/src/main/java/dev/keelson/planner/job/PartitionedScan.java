@@ -120,6 +120,17 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns, Logical
         BuiltInScalar.CASE, type, condition, createUnknownValue(type), createForeignValue(type));
   }
 
+  /** Returns a value that is {@code joinedColumn} in unknown rows, and foreign in the others. */
+  Expression createPairedValue(Expression joinedColumn) {
+    TypeDescriptor type = joinedColumn.getType();
+    return Expressions.createCall(
+        BuiltInScalar.CASE,
+        type,
+        createUnknownValue(Expressions.BOOLEAN),
+        joinedColumn,
+        createForeignValue(type));
+  }
+
   /** Returns a value that is foreign or one of {@code alternatives}. */
   Expression createChoice(List<Expression> alternatives) {
     TypeDescriptor type = alternatives.getFirst().getType();
@@ -133,6 +144,19 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns, Logical
   boolean isForeign(Expression value) {
     return Expressions.findColumns(value).stream()
         .allMatch(column -> column == getTable().getColumnsCount());
+  }
+
+  boolean hasUnknownValue(Expression value) {
+    return Expressions.findColumns(value).get(getTable().getColumnsCount() + 1);
+  }
+
+  boolean readsDataColumn(List<Expression> expressions) {
+    return Expressions.findColumns(expressions).stream()
+        .anyMatch(column -> isTableColumn(column) && !isPartitionColumn(column));
+  }
+
+  boolean readsJoinedColumn(List<Expression> expressions) {
+    return Expressions.findColumns(expressions).length() > getColumnCount();
   }
 
   boolean hasPlaceholder(Expression value) {

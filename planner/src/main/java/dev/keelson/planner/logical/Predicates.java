@@ -126,6 +126,17 @@ public final class Predicates {
     return Expressions.createCall(BuiltInScalar.TRUE_OR_FAILING, Expressions.BOOLEAN, condition);
   }
 
+  /** Returns an expression that is NULL wherever {@code value} fails, and equals it elsewhere. */
+  public static Expression replaceFailureByNull(Expression value) {
+    Expression isNull = Expressions.createCall(BuiltInScalar.IS_NULL, Expressions.BOOLEAN, value);
+    return isInfallible(value)
+        ? value
+        : Expressions.maskValue(
+            value,
+            Expressions.createCall(
+                BuiltInScalar.NOT, Expressions.BOOLEAN, tolerateFailure(isNull)));
+  }
+
   static boolean isTolerant(Expression condition) {
     return Expressions.isCall(condition, BuiltInScalar.TRUE_OR_FAILING);
   }
