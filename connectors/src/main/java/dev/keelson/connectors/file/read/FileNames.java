@@ -57,8 +57,18 @@ final class FileNames {
     String originalText = comparesPaths ? originalName : ObjectUris.getFileName(originalName);
     List<String> numbers = listNumbers(text);
     return Collections.indexOfSubList(numbers, listNumbers(originalText)) < 0
-        && (!numbers.isEmpty()
-            || originalText.startsWith(EXTENSIONS.matcher(text).replaceFirst("")));
+        && (!numbers.isEmpty() || isRotatedFrom(originalName, name));
+  }
+
+  /**
+   * Returns whether {@code name} adds a number, as {@code scans-3.json} does to {@code scans.json}.
+   */
+  static boolean isRotatedFrom(String name, String originalName) {
+    String fileName = ObjectUris.getFileName(name);
+    String stem = EXTENSIONS.matcher(ObjectUris.getFileName(originalName)).replaceFirst("");
+    return fileName.startsWith(stem)
+        && listNumbers(stem).isEmpty()
+        && !listNumbers(fileName).isEmpty();
   }
 
   /** Returns whether a file name has the original's numbers, as {@code done-2.json} does. */

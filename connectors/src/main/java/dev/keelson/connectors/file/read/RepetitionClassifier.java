@@ -15,7 +15,6 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,6 +35,9 @@ final class RepetitionClassifier {
     JUST_DELETED,
     DELETED
   }
+
+  private static final String CREATION_TIME = "creationTime";
+  private static final String MODIFICATION_TIME = "lastModifiedTime";
 
   private final MonitoredPath directory;
   private final Function<FilePosition, Stream<Occurrence>> thirdFiles;
@@ -90,7 +92,10 @@ final class RepetitionClassifier {
               || (FileNames.isRenumbered(name, original.getName())
                   && (original.getMoveHistory() == FilePosition.MoveHistory.RENUMBERED
                       || policy == RepeatedTextPolicy.READ));
-      Outcome outcome = isPaired || !mayBeNextFile ? Outcome.MOVED : Outcome.UNDECIDED;
+      Outcome outcome =
+          isPaired || !mayBeNextFile || FileNames.isRotatedFrom(name, original.getName())
+              ? Outcome.MOVED
+              : Outcome.UNDECIDED;
       return new Repetition(key, original, comparison, outcome, Duration.ZERO);
     }
 
@@ -124,14 +129,17 @@ final class RepetitionClassifier {
             || (policy == RepeatedTextPolicy.FAIL && !mayShareName))) {
       // A partial copy is unlikely to pause exactly after a header record.
       boolean isNextHeader =
-          isSameSeries
+          (isSameSeries || FileNames.isSuccessor(name, original.getName()))
               && comparison == Comparison.SHORTER
               && head.hasSingleLineBefore(repeatedLength);
       if ((isShort || policy == RepeatedTextPolicy.READ) && hasOwnLines.get()) {
         timeout = isRecurring || policy == RepeatedTextPolicy.READ ? Duration.ZERO : RENAME_TIMEOUT;
       } else if (isNextHeader
           || (isShort && (isRecurring || isSameSeries || policy == RepeatedTextPolicy.READ))) {
-        boolean mayBeRenamed = !isRecurring || FileNames.keepsNumbers(name, original.getName());
+        boolean mayBeRenamed =
+            !isRecurring
+                || FileNames.isRotatedFrom(name, original.getName())
+                || FileNames.keepsNumbers(name, original.getName());
         timeout = mayBeRenamed ? RENAME_TIMEOUT : Duration.ZERO;
         outcome = Outcome.UNCONFIRMED_INPUT;
       }
@@ -144,7 +152,33 @@ final class RepetitionClassifier {
     if (hasSameIdentity(original)) {
       return 2;
     }
-    return FileNames.isDerivedFrom(name, original.getName()) ? 1 : 0;
+    return FileNames.isDerivedFrom(name, original.getName()) && !isEarlierLog(original) ? 1 : 0;
+  }
+
+  /** Returns whether the file was written and rotated before the original took its name. */
+  private boolean isEarlierLog(FilePosition original) {
+    if (!FileNames.hasRotationCounter(name) || original.hasMissingSinceMillis()) {
+      return false;
+    }
+    ObjectMetadata originalFile =
+        directory.store().getMetadata(directory.uri() + "/" + original.getName()).orElse(null);
+    if (originalFile == null
+        || !original.getIdentity().equals(FilePositions.readIdentity(originalFile))) {
+      return false;
+    }
+    // A file system without creation times reports modification times instead.
+    return precedesTime(directory.uri(), CREATION_TIME, directory.uri(), MODIFICATION_TIME)
+        && precedesTime(file.uri(), CREATION_TIME, originalFile.uri(), CREATION_TIME)
+        && precedesTime(file.uri(), MODIFICATION_TIME, originalFile.uri(), CREATION_TIME);
+  }
+
+  /** Compares time attributes of local files. It returns false for a missing file or on S3. */
+  private static boolean precedesTime(
+      String uri, String attribute, String laterUri, String laterAttribute) {
+    return LocalFiles.readUnixAttributes(laterUri, laterAttribute).get(laterAttribute)
+            instanceof FileTime laterTime
+        && LocalFiles.readUnixAttributes(uri, attribute).get(attribute) instanceof FileTime time
+        && time.compareTo(laterTime) < 0;
   }
 
   private boolean hasSameIdentity(FilePosition original) {
@@ -183,15 +217,9 @@ final class RepetitionClassifier {
    * clock tick share that time too, but it does not precede their creation.
    */
   private boolean hasUniqueCopiedTime(FilePosition original) {
-    if (!hasSameTime(original)
-        || listThirdFiles(original).anyMatch(other -> hasSameTime(other.version()))) {
-      return false;
-    }
-    Map<String, Object> times =
-        LocalFiles.readUnixAttributes(file.uri(), "creationTime,lastModifiedTime");
-    return times.get("creationTime") instanceof FileTime creationTime
-        && times.get("lastModifiedTime") instanceof FileTime modificationTime
-        && modificationTime.compareTo(creationTime) < 0;
+    return hasSameTime(original)
+        && listThirdFiles(original).noneMatch(other -> hasSameTime(other.version()))
+        && precedesTime(file.uri(), MODIFICATION_TIME, file.uri(), CREATION_TIME);
   }
 
   private boolean hasSameTime(FilePosition original) {

@@ -666,6 +666,37 @@ final class DirectoryReaderTest {
   }
 
   @Test
+  void readsHeaderRecordOfNewLogBeforeNextRotation() throws IOException {
+    writeAtomically("a.json.1", "{\"id\":1}\n{\"id\":2}\n");
+    startReaders(1);
+    writeAtomically("a.json", "{\"id\":1}\n");
+    advanceClock(5000);
+
+    assertThat(ids).containsExactly(1L, 2L, 1L);
+
+    Files.write(directory.resolve("a-2.json.gz"), compressFile(directory.resolve("a.json")));
+    waitForScans();
+    Files.delete(directory.resolve("a.json"));
+    advanceClock();
+    assertThat(ids).hasSize(3);
+  }
+
+  @Test
+  void readsEqualRotatedLogThatIsOlderThanCurrentOne() throws IOException {
+    writeAtomically("a.json.1", "{\"id\":1}\n");
+    FileTime rotationTime = Files.getLastModifiedTime(directory.resolve("a.json.1"));
+    do {
+      writeAtomically("a.json", "{\"id\":1}\n");
+    } while (rotationTime.compareTo(
+            (FileTime) Files.getAttribute(directory.resolve("a.json"), "creationTime"))
+        >= 0);
+    startReaders(1);
+    advanceClock();
+
+    assertThat(ids).containsExactly(1L, 1L);
+  }
+
+  @Test
   void ignoresTemporaryCopyWithPrefix() throws IOException {
     Path file = appendEvents(directory.resolve("1.json"), 500);
     startReaders(1);
