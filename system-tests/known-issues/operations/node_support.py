@@ -1,1 +1,1 @@
-../delivery/node_support.py
+../procedures/node_support.py
