@@ -10,6 +10,7 @@ import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlIntervalQualifier;
@@ -41,6 +42,24 @@ public final class SyntaxNodes {
   private static final Pattern LONG_UNICODE_ESCAPE = Pattern.compile("(?is)U&'.*\\\\[+-]");
 
   private SyntaxNodes() {}
+
+  /**
+   * Calcite gives an escape string another character set, and refuses to combine it with other
+   * text.
+   */
+  public static SqlNode removeCharset(SqlNode literal) {
+    return switch (literal) {
+      case SqlCharStringLiteral text ->
+          SqlLiteral.createCharString(text.getValueAs(String.class), text.getParserPosition());
+      case SqlCall chain ->
+          chain
+              .getOperator()
+              .createCall(
+                  chain.getParserPosition(),
+                  chain.getOperandList().stream().map(SyntaxNodes::removeCharset).toList());
+      default -> literal;
+    };
+  }
 
   public static boolean isStar(SqlNode node) {
     return node instanceof SqlIdentifier identifier && identifier.isStar();
