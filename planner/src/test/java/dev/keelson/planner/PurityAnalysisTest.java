@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -31,6 +32,22 @@ class PurityAnalysisTest {
 
     public String evaluate(String text) {
       return DIGITS.matcher(text.toLowerCase(Locale.ROOT)).replaceAll("#") + text.length();
+    }
+  }
+
+  static final class ReadsConstantMap implements ScalarFunction {
+    private static final Map<String, Long> RATES = Map.of("a", 1L);
+
+    public long evaluate(String key) {
+      return RATES.getOrDefault(key, 0L);
+    }
+  }
+
+  static final class CountsInConstantList implements ScalarFunction {
+    private static final List<long[]> COUNTS = List.of(new long[1], new long[1]);
+
+    public long evaluate(int index) {
+      return COUNTS.get(index)[0]++;
     }
   }
 
@@ -93,6 +110,7 @@ class PurityAnalysisTest {
       classes = {
         RoundsDecimal.class,
         MatchesPattern.class,
+        ReadsConstantMap.class,
         UserFunctionTest.Describe.class,
         UserFunctionTest.SplitWords.class,
         UserFunctionTest.Product.class
@@ -105,6 +123,7 @@ class PurityAnalysisTest {
   @ValueSource(
       classes = {
         CountsInField.class,
+        CountsInConstantList.class,
         CountsInArray.class,
         CountsInStaticList.class,
         ReferencesRandomMethod.class,

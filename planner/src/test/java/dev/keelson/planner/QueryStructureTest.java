@@ -190,6 +190,21 @@ class QueryStructureTest {
     assertThat(planScript(script.replace("$", "UUID() AS id")).hasStream()).isTrue();
   }
 
+  @Test
+  void plansJavaFunctionAsDefaultOfLagInStream() throws IOException {
+    Files.createDirectories(directory.resolve("e"));
+    String script =
+        """
+        CREATE FUNCTION f AS '%s';
+        CREATE TABLE e (x BIGINT, s VARCHAR)
+        WITH ('connector' = 'filesystem', 'path' = 'e', 'format' = 'json', 'source.monitor-interval' = '1 s');
+        CREATE TABLE o (s VARCHAR PRIMARY KEY NOT ENFORCED, n BIGINT) WITH ('connector' = 'delta', 'path' = 'o');
+        INSERT INTO o SELECT p, COUNT(*) FROM (SELECT LAG(s, 1, f(x, 'a')) OVER (PARTITION BY x ORDER BY s) p FROM e) GROUP BY p"""
+            .formatted(UserFunctionTest.Describe.class.getName());
+
+    assertThat(planScript(script).hasStream()).isTrue();
+  }
+
   private JobPlan planScript(String script) {
     return LocalJobRunner.planScript(script, Map.of(), directory);
   }

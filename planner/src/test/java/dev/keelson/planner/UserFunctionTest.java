@@ -378,6 +378,7 @@ public class UserFunctionTest {
         "TRUE IN (SELECT f(y) < 1.5 FROM b WHERE y >= x)",
         "EXISTS (SELECT 1 FROM b JOIN b c ON b.y = c.y AND RAND() < 0.5 WHERE b.y = x)",
         "(SELECT x + COUNT(*) FROM b WHERE f(y) < 1.5) = 1",
+        "1.5 > ANY (SELECT x + 1 UNION ALL SELECT f(1))",
         "EXISTS (SELECT 1 FROM b WHERE y = x AND (SELECT f(y)) < 1.5)",
         "EXISTS (SELECT 1 FROM b, LATERAL (SELECT f(y) AS v) WHERE y = x AND v < 1.5)",
         "CASE WHEN f(x) < 1.5 THEN (SELECT MAX(y / x) FROM b) END = 1"

@@ -4,9 +4,12 @@ import dev.keelson.api.function.AggregateFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
@@ -18,15 +21,18 @@ import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Shows from the bytecode of a Java function, without running it, that its result depends only on
@@ -45,6 +51,11 @@ public final class PurityAnalysis {
                | time/(Local\\w+|Offset\\w+|Zone\\w+|Instant|Duration|Period|Year\\w*|Month|DayOfWeek
                       |format/DateTimeFormatter|temporal/Chrono\\w+))""",
           Pattern.COMMENTS);
+
+  private static final Pattern IMMUTABLE_ELEMENTS =
+      Pattern.compile("Ljava/util/(List|Set|Map)<(L" + IMMUTABLE_CLASS + ";)+>;", Pattern.COMMENTS);
+  private static final Pattern COLLECTION_FACTORY =
+      Pattern.compile("java/util/(List|Set|Map)\\.(of|ofEntries|copyOf)");
 
   /** The other JDK classes whose methods read only their receiver and their arguments. */
   private static final Pattern SELF_CONTAINED_CLASS =
@@ -155,20 +166,56 @@ public final class PurityAnalysis {
             || IMMUTABLE_CLASS.matcher(descriptor.substring(1, descriptor.length() - 1)).matches();
     return switch (access.opcode()) {
       case PUTSTATIC -> false;
-      case GETSTATIC -> isImmutable && (isJdkClass(owner) || isFinalField(access));
+      case GETSTATIC ->
+          (isImmutable || isConstantCollection(access))
+              && (isJdkClass(owner) || isFinalField(access));
       default ->
           !instanceClassNames.contains(owner)
               || (isImmutable && access.opcode() == Opcode.GETFIELD);
     };
   }
 
+  /** Returns whether the field only ever holds an unmodifiable collection of immutable elements. */
+  private boolean isConstantCollection(FieldInstruction access) {
+    Optional<String> signature =
+        findField(access)
+            .flatMap(field -> field.findAttribute(Attributes.signature()))
+            .map(attribute -> attribute.signature().stringValue());
+    if (signature.filter(IMMUTABLE_ELEMENTS.asMatchPredicate()).isEmpty()) {
+      return false;
+    }
+    // A label between two instructions is a jump target, and separates them in this list.
+    List<CodeElement> elements =
+        findModel(access.owner().asInternalName()).stream()
+            .flatMap(model -> model.methods().stream())
+            .filter(method -> method.methodName().equalsString("<clinit>"))
+            .flatMap(method -> method.code().stream())
+            .flatMap(CodeModel::elementStream)
+            .filter(element -> !(element instanceof LineNumber))
+            .toList();
+    return IntStream.range(1, elements.size())
+        .filter(
+            index ->
+                elements.get(index) instanceof FieldInstruction store
+                    && store.opcode() == Opcode.PUTSTATIC
+                    && store.name().equalsString(access.name().stringValue()))
+        .allMatch(
+            index ->
+                elements.get(index - 1) instanceof InvokeInstruction call
+                    && COLLECTION_FACTORY
+                        .matcher(call.owner().asInternalName() + "." + call.name().stringValue())
+                        .matches());
+  }
+
   private boolean isFinalField(FieldInstruction access) {
+    return findField(access).filter(field -> field.flags().has(AccessFlag.FINAL)).isPresent();
+  }
+
+  private Optional<FieldModel> findField(FieldInstruction access) {
     return findModel(access.owner().asInternalName()).stream()
         .flatMap(model -> model.fields().stream())
-        .anyMatch(
-            field ->
-                field.fieldName().equalsString(access.name().stringValue())
-                    && field.flags().has(AccessFlag.FINAL));
+        .filter(field -> field.fieldName().equalsString(access.name().stringValue()))
+        .findFirst();
   }
 
   /** Returns whether the class {@code name} is a listed JDK class, or is queued for its check. */

@@ -70,7 +70,8 @@ public final class Catalog implements Environment {
           functions.keySet().stream()
               .filter(
                   function ->
-                      Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(function) + "(?!\\w)")
+                      Pattern.compile(
+                              "(?iu)(?<!\\w)" + Pattern.quote(function) + "[\"`]?\\s*(\\(|/\\*|--)")
                           .matcher(sql)
                           .find())
               .forEach(function -> viewDependencies.recordRead(function + CALL_SUFFIX));

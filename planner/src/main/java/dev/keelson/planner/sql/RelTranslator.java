@@ -58,6 +58,7 @@ final class RelTranslator {
   private final Catalog catalog;
   private final RexTranslator expressions;
   private final Set<LogicalNode> namedNodes = new HashSet<>();
+  private final Set<BoundRelation> randomOperands = Sets.newIdentityHashSet();
   private final Set<LateralJoin> lateralJoins = Sets.newIdentityHashSet();
 
   /** Only the references to a correlated item of WITH share their right input. */
@@ -174,6 +175,7 @@ final class RelTranslator {
    */
   boolean readsDomain(BoundRelation relation) {
     return relation.isCorrelated()
+        || randomOperands.contains(relation)
         || (getSqlVersion() > SqlVersions.INITIAL && hasRandomClause(relation));
   }
 
@@ -335,6 +337,9 @@ final class RelTranslator {
   }
 
   private LogicalNode translateSetOperation(SetOperation operation, Domain domain) {
+    if (!domain.isEmpty() && getSqlVersion() > SqlVersions.INITIAL) {
+      addRandomOperands(operation);
+    }
     LogicalNode left = translateRelation(operation.left(), domain);
     LogicalNode right = translateRelation(operation.right(), domain);
     if (operation.kind() == SqlKind.UNION) {
@@ -347,6 +352,19 @@ final class RelTranslator {
             numberDuplicates(left, operation.keepsDuplicates()),
             numberDuplicates(right, operation.keepsDuplicates()))
         .selectColumns(Nodes.listRange(0, left.getColumnCount()));
+  }
+
+  /**
+   * The select lists of a correlated set operation belong to it, although they read no outer row.
+   */
+  private void addRandomOperands(BoundRelation relation) {
+    if ((relation instanceof SetOperation
+            || relation instanceof Sort
+            || relation instanceof Project)
+        && hasRandomOperator(relation)
+        && randomOperands.add(relation)) {
+      relation.listInputs().forEach(this::addRandomOperands);
+    }
   }
 
   /** Makes the rows of {@code input} distinct, by numbering its duplicates or by dropping them. */

@@ -81,6 +81,10 @@ final class RowScope implements RexTranslator.Scope {
     isCondition = true;
   }
 
+  boolean isStream() {
+    return translator.isStream();
+  }
+
   int getSqlVersion() {
     return translator.getSqlVersion();
   }

@@ -168,7 +168,7 @@ final class WindowTranslator {
         (kind == SqlKind.LAG || kind == SqlKind.LEAD)
             && eagerOperands.size() == window.partitionKeyCount() + window.orders().size() + 3;
     Optional<RexNode> partialDefault =
-        hasDefault && canDefaultFail(eagerOperands.getLast())
+        hasDefault && shouldDeferDefault(eagerOperands.getLast())
             ? Optional.of(eagerOperands.removeLast())
             : Optional.empty();
     Iterator<Expression> operands = scope.translateExpressions(eagerOperands).iterator();
@@ -223,10 +223,15 @@ final class WindowTranslator {
         partialDefault.map(value -> new LazyDefault(value, createMissingRowTest(call))));
   }
 
-  private boolean canDefaultFail(RexNode value) {
-    return scope.getSqlVersion() > SqlVersions.INITIAL
-        && (RelTranslator.hasSubquery(value)
-            || Predicates.needsGuard(scope.translateExpression(value)));
+  private boolean shouldDeferDefault(RexNode value) {
+    if (scope.getSqlVersion() == SqlVersions.INITIAL) {
+      return false;
+    }
+    // A stream updates the rows of a window, and cannot repeat a nondeterministic call for them.
+    return scope.isStream()
+        ? RexNodes.isDeterministic(value) && Predicates.needsGuard(scope.translateExpression(value))
+        : RelTranslator.hasSubquery(value)
+            || Predicates.needsGuard(scope.translateExpression(value));
   }
 
   /**
