@@ -15,6 +15,7 @@ import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,16 +38,27 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
         : Optional.empty();
   }
 
-  public static FileAction ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
-    if (!file.getUri().startsWith(tableUri + "/")) {
+  /** A variable in the table's path may have had another spelling when the file was staged. */
+  private static String relativizeStagedUri(String tableUri, String uri) {
+    if (uri.startsWith(tableUri + "/")) {
+      return uri.substring(tableUri.length() + 1);
+    }
+    String prefix = ObjectUris.resolveCanonicalUri(tableUri) + "/";
+    String canonicalUri = ObjectUris.resolveCanonicalUri(uri);
+    if (!canonicalUri.startsWith(prefix)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "The staged file %s is not below the table's path %s; restore the 'path' that the job has written to"
-              .formatted(file.getUri(), tableUri));
+              .formatted(uri, tableUri));
     }
+    return canonicalUri.substring(prefix.length());
+  }
+
+  public static FileAction ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
+    String relativePath = relativizeStagedUri(tableUri, file.getUri());
     String path =
         Splitter.on('/')
-            .splitToStream(file.getUri().substring(tableUri.length() + 1))
+            .splitToStream(relativePath)
             .map(segment -> PartitionPaths.encodeSegment(segment).replace("%3D", "="))
             .collect(Collectors.joining("/"));
     ObjectNode action = DeltaJson.createObject().put("path", path);
@@ -60,7 +72,7 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
         .put("modificationTime", System.currentTimeMillis())
         .put("dataChange", isDataChange)
         .put("stats", DeltaJson.createObject().put("numRecords", file.getRowCount()).toString());
-    return new FileAction(file.getUri(), action, true);
+    return new FileAction(tableUri + "/" + relativePath, action, true);
   }
 
   /**

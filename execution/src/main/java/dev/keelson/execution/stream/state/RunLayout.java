@@ -45,6 +45,12 @@ record RunLayout(
   private static final int MIN_READABLE_VERSION = 2;
 
   private static final int TARGET_BUCKET_BYTES = 2048;
+  private static final int MAX_SMALL_ENTRY_BYTES = 256;
+
+  /** The directory then takes at most 3% of a file. */
+  private static final int MAX_CHUNK_BUCKET_BYTES = 256 << 10;
+
+  private static final int MAX_CHUNK_BUCKET_COUNT = 1 << 24;
   private static final int PREFIX_BITS_PER_GROUP = Integer.SIZE - KeyGroupRange.KEY_GROUP_BITS;
 
   /** Sizes the sections for at most {@code entryCount} entries of {@code byteCount} bytes. */
@@ -52,7 +58,15 @@ record RunLayout(
       KeyGroupRange keyGroups, KeyRanges keyRanges, long entryCount, long byteCount) {
     long filterBlockCount =
         entryCount * getFilterBitsPerKey(entryCount) / (FILTER_BLOCK_BYTES * Byte.SIZE) + 1;
-    long bucketCount = Math.min(entryCount, byteCount / TARGET_BUCKET_BYTES) + 1;
+    // The chunks of one list are all in one key group, which has only its share of the buckets.
+    long chunkBytes = Math.max(0, byteCount - entryCount * MAX_SMALL_ENTRY_BYTES);
+    long bucketCount =
+        Math.max(
+                Math.min(entryCount, byteCount / TARGET_BUCKET_BYTES),
+                Math.min(
+                    MAX_CHUNK_BUCKET_COUNT,
+                    chunkBytes / MAX_CHUNK_BUCKET_BYTES * (keyGroups.end() - keyGroups.start())))
+            + 1;
     return new RunLayout(
         keyGroups,
         keyRanges,
