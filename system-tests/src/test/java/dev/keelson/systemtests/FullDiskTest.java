@@ -66,7 +66,7 @@ class FullDiskTest extends ServiceClusterFixture {
   void batchJobAvoidsAFullWorker() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "storage");
 
-    fillDiskAfterCheckpoint("worker-1");
+    fillDiskAfterCheckpoint("worker-1", 0);
     job.unblockLastStageOn("worker-1");
     waitUntil("a task has failed", () -> job.getStatus().tasks().failedAttemptCount() > 0);
 
@@ -106,8 +106,11 @@ CREATE TABLE delta WITH ('connector' = 'delta', 'path' = '%s') AS SELECT 1 AS a;
 """
             .formatted(outputDirectory, deltaTable);
     BlockedJob job = new BlockedJob(cluster, declarations + sinks, directory, "storage");
+    assertThat(job.getStatus().stages().get(1).name()).contains("numbers");
+
     for (String workerId : NODE_IDS.subList(3, 6)) {
-      fillDiskAfterCheckpoint(workerId);
+      // Stage 0 writes the two sinks.
+      fillDiskAfterCheckpoint(workerId, 1);
     }
 
     job.unblockLastStage();
@@ -236,17 +239,16 @@ CREATE TABLE delta WITH ('connector' = 'delta', 'path' = '%s') AS SELECT 1 AS a;
     }
   }
 
-  /**
-   * Waits until a checkpoint has deleted the first stage's outputs, so that the disk stays full.
-   */
-  private void fillDiskAfterCheckpoint(String workerId) throws IOException, InterruptedException {
+  /** Waits until a checkpoint has deleted the scan's outputs, so that the disk stays full. */
+  private void fillDiskAfterCheckpoint(String workerId, int scanStageId)
+      throws IOException, InterruptedException {
     Path shuffleDirectory =
         cluster.getLocalCluster().getProcess(workerId).getDataDirectory().resolve("shuffle");
     waitUntil(
-        workerId + " has deleted the outputs of stage 0",
+        workerId + " has deleted the outputs of stage " + scanStageId,
         () ->
             Stream.of(shuffleDirectory.toFile().list())
-                .noneMatch(name -> name.startsWith("stage0-")));
+                .noneMatch(name -> name.startsWith("stage" + scanStageId + "-")));
     fillDisk(workerId);
   }
 
