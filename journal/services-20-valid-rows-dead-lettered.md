@@ -13,5 +13,6 @@ The error of a trigger or an expression names no key. PostgreSQL runs deferred c
 temporary table, after the first *k* rows, shows whether those pass. A binary search over *k* finds the first violator.
 
 **Still open.** The limit of 1,024 rows bounds the search, which applies them once or more per violation. A larger group is split, and its parts are rejected.
+The binary search runs for 16 violations per commit; without that bound, a model tester's 1,000 violations stalled the job.
 
 **Test.** `PostgresCommitTest.rejectsNoRowThatReliesOnADeferredConstraint` and `rejectsNoRowOfARotationBesideSeveralDeferredViolations`.

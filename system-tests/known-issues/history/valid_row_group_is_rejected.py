@@ -16,7 +16,7 @@ def check_behavior(environment, is_control):
     cluster.submit_job(f"""SET 'stream.rejected-rows' = 'skip'; SET 'parallelism.default' = '1';
         CREATE TABLE events (id BIGINT, next_id BIGINT) {events.options};
         CREATE TABLE stops (id BIGINT, next_id BIGINT, notes VARCHAR) {postgres.format_options('stops')};
-        INSERT INTO stops SELECT id, next_id, REPEAT('x', 500000) FROM events""")
+        INSERT INTO stops SELECT id, next_id, REPEAT(CAST(id AS VARCHAR), 350000) FROM events""")
     wait_until(lambda: postgres.run_sql("SELECT 1 FROM stops WHERE id = -1"), "the commit")
     stored_count = postgres.run_sql("SELECT count(*) FROM stops WHERE id >= 0")[0][0]
     return stored_count == row_count, f"{row_count} rows", stored_count

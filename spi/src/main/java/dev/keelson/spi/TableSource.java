@@ -83,6 +83,9 @@ public sealed interface TableSource {
       return true;
     }
 
+    /** Announces, before any split is listed, that several scans must see the same rows. */
+    default void requireRepeatableScans() {}
+
     /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
     default SplitReader openSplits(
         List<ByteString> splits, int[] columns, MemoryReservation memory) {

@@ -32,6 +32,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   private final boolean endsAtLatestOffset;
   private final Supplier<Boolean> isCompacted;
   private final Supplier<List<KafkaRange>> ranges;
+  private boolean hasSeveralScans;
 
   KafkaBoundedSource(
       KafkaTable table,
@@ -62,7 +63,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
               if (!isCompacted.get() || !boundary.hasCommits()) {
                 return partitionRanges;
               }
-              return context.pins().sharesWriterWithOtherInput(identity)
+              return hasSeveralScans || context.pins().sharesWriterWithOtherInput(identity)
                   ? partitionRanges.stream()
                       .map(range -> range.toBuilder().setHasFixedEnd(true).build())
                       .toList()
@@ -87,6 +88,11 @@ final class KafkaBoundedSource implements TableSource.Bounded {
               rowCount * Long.BYTES * Math.max(1, columnIndexes.length)));
     }
     return splits;
+  }
+
+  @Override
+  public void requireRepeatableScans() {
+    hasSeveralScans = true;
   }
 
   @Override

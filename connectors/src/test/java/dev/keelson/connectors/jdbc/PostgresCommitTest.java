@@ -538,6 +538,36 @@ class PostgresCommitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id <= 60", "id = 5"})
+  void detectsAReloadAfterADeletionThatFollowsTheDump(String condition) throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint, name text); INSERT INTO target SELECT generate_series(4, 99)");
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 100));
+    execute("CREATE TABLE old_rows AS TABLE target; DELETE FROM target WHERE " + condition);
+    if (condition.equals("id = 5")) {
+      execute("VACUUM target");
+    }
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 2, 101));
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 3, 102));
+
+    execute("TRUNCATE target; INSERT INTO target TABLE old_rows");
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 4, false);
+  }
+
+  @Test
+  void appendsBesideAForeignPartition() throws SQLException {
+    execute(
+        """
+      CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+      CREATE TABLE target (id bigint, name text) PARTITION BY RANGE (id); CREATE TABLE recent PARTITION OF target DEFAULT;
+      CREATE FOREIGN TABLE archive PARTITION OF target FOR VALUES FROM (0) TO (1) SERVER files OPTIONS (program 'echo 0,old', format 'csv')
+      """);
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 1, true);
+  }
+
   @Test
   void detectsAReloadThatLacksARepetitionOfTheFirstRow() throws SQLException {
     GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1);

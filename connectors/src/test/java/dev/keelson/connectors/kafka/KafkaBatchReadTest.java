@@ -24,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -169,6 +170,17 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
   }
 
   @Test
+  void repeatedScanOfACompactedTopicDoesNotMoveItsEnd() throws Exception {
+    publishAfterCompaction();
+    IntSupplier read = planBatchRead(TableSource.Bounded::requireRepeatableScans);
+
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+
+    assertFailure(
+        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
+  }
+
+  @Test
   void compactedReadContinuesToTheSameCommitInAllPartitions() throws Exception {
     publishAfterCompaction();
     IntSupplier read = planBatchRead();
@@ -235,10 +247,15 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
 
   /** Pins the end offsets, and returns a function that counts the rows before them. */
   private IntSupplier planBatchRead() {
+    return planBatchRead(_ -> {});
+  }
+
+  private IntSupplier planBatchRead(Consumer<TableSource.Bounded> preparation) {
     TableSource.Bounded source =
         (TableSource.Bounded)
             tables.createSource(
                 table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
+    preparation.accept(source);
     List<Split> splits = source.listSplits(new int[] {0}, List.of());
     return () -> {
       AtomicInteger rowCount = new AtomicInteger();

@@ -68,9 +68,11 @@ final class AppendHistory {
     }
     long currentCount = countRows("ALL");
     exactRowCount = OptionalLong.of(currentCount);
-    // An advanced count lacks the rows of other writers.
+    boolean hasSameFile = hasFile(state.fileId);
+    // An advanced count lacks the rows of other writers, and a dump can have rows that were deleted
+    // since.
     boolean hasAllRows =
-        state.rowCount < MAX_COUNTED_ROW_COUNT
+        hasSameFile && state.rowCount < MAX_COUNTED_ROW_COUNT
             ? currentCount >= state.rowCount
             : currentCount == state.rowCount;
     if (hasAllRows || currentCount == 0 || state.rowHashes.isEmpty()) {
@@ -81,17 +83,21 @@ final class AppendHistory {
       return false;
     }
     // Within the same file, a consumer's UPDATE of another column explains a changed row.
-    boolean hasSameFile = hasFile(state.fileId);
+
     List<Long> hashes = hasSameFile ? state.rowHashes : state.valueHashes;
     Multiset<Long> firstRows =
         countHashes(
             hasSameFile ? RowSampler.createWholeRowHash() : sampler.createIdentityHash(), hashes);
-    return Multisets.intersection(firstRows, HashMultiset.create(hashes)).size()
-        == Math.min(hashes.size(), currentCount);
+    // Later rows can precede earlier ones, in reused space or in another partition.
+    return (!hasSameFile && firstRows.contains(hashes.getFirst()))
+        || Multisets.intersection(firstRows, HashMultiset.create(hashes)).size()
+            == Math.min(hashes.size(), currentCount);
   }
 
   /** Precedes the commit's rows. */
   void beginCommit() throws SQLException {
+    // A scan of a large table would otherwise start where the previous one has ended.
+    session.execute("SET LOCAL synchronize_seqscans = off");
     long count = countRows(Integer.toString(MAX_COUNTED_ROW_COUNT));
     if (count == MAX_COUNTED_ROW_COUNT) {
       long knownCount = exactRowCount.orElse(readState().map(TableState::rowCount).orElse(0L));
@@ -99,7 +105,7 @@ final class AppendHistory {
     }
     List<List<String>> rows =
         session.executeUnbounded(
-            "SELECT pg_relation_filenode(tableoid), %s, %s FROM %s t LIMIT %d"
+            "SELECT coalesce(pg_relation_filenode(tableoid), 0), %s, %s FROM %s t LIMIT %d"
                 .formatted(
                     RowSampler.createWholeRowHash(),
                     sampler.createIdentityHash(),

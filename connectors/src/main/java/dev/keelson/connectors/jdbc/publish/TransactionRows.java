@@ -38,6 +38,9 @@ final class TransactionRows {
 
   private static final long MAX_DEFERRED_BYTES = 4 << 20;
 
+  /** Bounds the calls of {@link #findFirstViolator}, each of which applies its rows repeatedly. */
+  private static final int MAX_SEARCH_COUNT = 16;
+
   private static final String SENTINEL_TABLE = "keelson_sentinel";
 
   private final SqlSession session;
@@ -50,6 +53,7 @@ final class TransactionRows {
   private final List<Rejection> candidates = new ArrayList<>();
   private final List<Rejection> deferredRows = new ArrayList<>();
   private long deferredBytes;
+  private int searchCount;
 
   /** {@code index} increases in the order of the commit's rows. */
   private record Rejection(long index, CommitRows table, RowBatch row, KeelsonException error) {}
@@ -190,7 +194,9 @@ final class TransactionRows {
         error.isPresent() && !group.isEmpty();
         error = tryApplyRows(group)) {
       Optional<Rejection> violator = findViolator(group, error.get());
-      (violator.isPresent() ? violator : findFirstViolator(group))
+      (violator.isPresent() || ++searchCount > MAX_SEARCH_COUNT
+              ? violator
+              : findFirstViolator(group))
           .ifPresentOrElse(group::remove, group::clear);
     }
     deferredRows.removeAll(group);

@@ -47,7 +47,7 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
                     range.getPartition(),
                     endOffset,
                     canExtend
-                        ? "their later records belong to commits that the job's other tables lack. Run the job again, or raise the topic's segment.ms and segment.bytes"
+                        ? "their later records belong to commits that the job's other tables or scans lack. Run the job again, or raise the topic's segment.ms and segment.bytes"
                         : "use 'scan.bounded.mode' = 'latest-offset'"));
       }
       remaining =
@@ -74,16 +74,19 @@ public record RangeReader(KafkaTable table, List<Field> columns) {
       for (Map.Entry<Integer, Long> end : endOffsets.entrySet()) {
         long startOffset = startOffsets.getOrDefault(end.getKey(), 0L);
         if (startOffset < end.getValue()) {
-          PartitionCursor cursor =
-              readOffsets(
-                  KafkaRange.newBuilder()
-                      .setTopicId(topic.getTopicId())
-                      .setPartition(end.getKey())
-                      .setStartOffset(startOffset)
-                      .setEndOffset(end.getValue())
-                      .build(),
-                  output);
-          mayLackKeys |= mayLackKeys(cursor, end.getValue());
+          KafkaRange range =
+              KafkaRange.newBuilder()
+                  .setTopicId(topic.getTopicId())
+                  .setPartition(end.getKey())
+                  .setStartOffset(startOffset)
+                  .setEndOffset(end.getValue())
+                  .build();
+          PartitionCursor cursor = readOffsets(range, output);
+          mayLackKeys =
+              mayLackKeys
+                  || (mayLackKeys(cursor, end.getValue())
+                      && !new CompactionProbe(table, range)
+                          .isRangeIntact(cursor.getStableOffset()));
           startOffsets.put(end.getKey(), end.getValue());
         }
       }
