@@ -13,8 +13,7 @@ Consumers may delete and update appended rows, so their absence proves nothing. 
 tests for that once all rows are rewritten: fewer rows, the same first rows, and none of the last commit's sample. Without a deletion the count is
 unchanged, so no maintenance or update stops the job. Each commit counts up to 10,000 rows, and the first one counts all.
 
-An independent model tester showed that this missed a dump with since deleted rows, and first rows that were newer than the dump, through reused space, hash partitions
-or a synchronized scan. If the file has changed, any other count and the very first row now suffice. A foreign partition, which has no file, also failed each commit.
+brokers-1 loosens the test for a table whose file has changed.
 
 **What no check can decide.** Let a table hold the rows A and B, of two commits. `DELETE FROM t; INSERT INTO t VALUES (A)` is a restore, and
 `DELETE FROM t WHERE B; UPDATE t SET c = c` is a consumer. Both leave the row A with a new `xmin`, in the same file and with the same catalog. The same holds

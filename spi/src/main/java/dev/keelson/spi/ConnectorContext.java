@@ -58,6 +58,11 @@ public record ConnectorContext(
     return storageUri + "/jobs/" + jobId;
   }
 
+  /** Returns the object that exists once an operator has resolved a commit of the owner. */
+  public String getResolutionUri(String ownerId) {
+    return storageUri + "/resolved-jobs-v1/" + ownerId;
+  }
+
   @Override
   public String toString() {
     return "ConnectorContext[storageUri=" + storageUri + "]";

@@ -557,6 +557,25 @@ class PostgresCommitTest {
   }
 
   @Test
+  void appliesRowsThatADeferredTriggerRejectsABoundedNumberOfTimes() throws SQLException {
+    execute(
+        """
+      CREATE TABLE target (id bigint PRIMARY KEY, name text, attempt serial);
+      CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'refused'; END$$;
+      CREATE CONSTRAINT TRIGGER refuse AFTER INSERT ON target DEFERRABLE FOR EACH ROW EXECUTE FUNCTION refuse()
+      """);
+
+    assertThat(
+            publishAcceptedRows(
+                "id",
+                LongStream.range(0, 200).mapToObj(id -> createRow(id, "row", false)).toList()))
+        .hasSize(200);
+
+    assertThat(Long.valueOf(execute("SELECT nextval('target_attempt_seq')").getFirst()))
+        .isLessThan(30_000);
+  }
+
+  @Test
   void appendsBesideAForeignPartition() throws SQLException {
     execute(
         """

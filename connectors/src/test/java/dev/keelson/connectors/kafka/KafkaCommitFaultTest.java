@@ -167,13 +167,20 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
     assertThat(readRecords().stream().map(ConsumerRecord::partition).distinct()).containsExactly(0);
   }
 
-  @Test
-  void resolutionCommitsThePartitionThatGotNoCommitMarker() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionCommitsThePartitionThatGotNoCommitMarker(boolean isSweepFirst) throws Exception {
     SinkCommit commit = stageCommit(1, true, 0);
     leaveHangingCommit(commit);
 
     try (SinkCommitter committer = createCommitter()) {
-      committer.abortPendingWrites(true);
+      if (isSweepFirst) {
+        committer.abortPendingWrites(true);
+      } else {
+        Files.createFile(
+            Files.createDirectory(directory.resolve("resolved-jobs-v1")).resolve("job"));
+        committer.fenceTable();
+      }
     }
 
     assertThat(readIds().size()).isEqualTo(ROW_COUNT);

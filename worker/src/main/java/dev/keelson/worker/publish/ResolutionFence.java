@@ -18,8 +18,7 @@ record ResolutionFence(ObjectStore store, String uri, FencingToken token) {
   static ResolutionFence locateFence(
       ConnectorContext context, PublishRequest request, FencingToken token) {
     String ownerId = request.getOwnerId().isEmpty() ? request.getJobId() : request.getOwnerId();
-    return new ResolutionFence(
-        context.objectStore(), context.storageUri() + "/resolved-jobs-v1/" + ownerId, token);
+    return new ResolutionFence(context.objectStore(), context.getResolutionUri(ownerId), token);
   }
 
   void writeToken() {

@@ -105,7 +105,7 @@ final class AppendHistory {
     }
     List<List<String>> rows =
         session.executeUnbounded(
-            "SELECT coalesce(pg_relation_filenode(tableoid), 0), %s, %s FROM %s t LIMIT %d"
+            "SELECT pg_relation_filenode(tableoid), %s, %s FROM %s t LIMIT %d"
                 .formatted(
                     RowSampler.createWholeRowHash(),
                     sampler.createIdentityHash(),

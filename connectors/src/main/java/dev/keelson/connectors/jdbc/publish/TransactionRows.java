@@ -33,6 +33,9 @@ final class TransactionRows {
   /** Bounds the search for rows that satisfy a deferred constraint only together. */
   private static final int MAX_CANDIDATE_COUNT = 64;
 
+  /** After this many invalid pairs, a candidate is paired only with its predecessor. */
+  private static final int MAX_FAILED_PAIR_COUNT = MAX_CANDIDATE_COUNT * MAX_CANDIDATE_COUNT;
+
   /** Bound the rows that {@link #applyDeferredRows} applies once per violation. */
   private static final int MAX_DEFERRED_ROW_COUNT = 1024;
 
@@ -54,6 +57,7 @@ final class TransactionRows {
   private final List<Rejection> deferredRows = new ArrayList<>();
   private long deferredBytes;
   private int searchCount;
+  private long failedPairCount;
 
   /** {@code index} increases in the order of the commit's rows. */
   private record Rejection(long index, CommitRows table, RowBatch row, KeelsonException error) {}
@@ -296,6 +300,9 @@ final class TransactionRows {
       if (tryApplyTogether(List.of(candidates.get(index), rejection))) {
         candidates.remove(index);
         return;
+      }
+      if (++failedPairCount > MAX_FAILED_PAIR_COUNT) {
+        break;
       }
     }
     candidates.add(rejection);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * One session's copy of the {@link KafkaCommitOffsets} of its cluster, which {@link CommitBoundary}
@@ -92,8 +93,9 @@ final class CommitOffsets {
     writeOffsets(next.addUnconfirmedOwnerIds(ownerId).addPendingAttempts(attempt).build());
   }
 
-  Optional<KafkaIntent> findLastAttempt() {
-    return Streams.findLast(offsets.getPendingAttemptsList().stream());
+  Optional<KafkaIntent> findLastAttempt(Predicate<String> matchesOwnerId) {
+    return Streams.findLast(offsets.getPendingAttemptsList().stream())
+        .filter(_ -> matchesOwnerId.test(offsets.getUnconfirmedOwnerIdsList().getLast()));
   }
 
   boolean isUnconfirmed(String ownerId) {

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -330,12 +331,16 @@ public final class KafkaCommitter implements SinkCommitter {
   @Override
   public void abortPendingWrites(boolean isCommitInDoubt) {
     if (isCommitInDoubt) {
-      HangingTransactions transactions = locateTransactions();
-      new CommitOffsets(transactions.files(), token)
-          .findLastAttempt()
-          .ifPresent(intent -> transactions.completeCommit(intent, List.of(streamGroup)));
+      completePendingCommit(locateTransactions(), _ -> true);
     }
     fenceTable();
+  }
+
+  private void completePendingCommit(
+      HangingTransactions transactions, Predicate<String> matchesOwnerId) {
+    new CommitOffsets(transactions.files(), token)
+        .findLastAttempt(matchesOwnerId)
+        .ifPresent(intent -> transactions.completeCommit(intent, List.of(streamGroup)));
   }
 
   @Override
@@ -447,6 +452,11 @@ public final class KafkaCommitter implements SinkCommitter {
 
   private TopicSession openSession(String markerGroup) {
     HangingTransactions transactions = locateTransactions();
+    // The session would abort hanging records, which a resolved job does not send again.
+    completePendingCommit(
+        transactions,
+        ownerId ->
+            context.objectStore().getMetadata(context.getResolutionUri(ownerId)).isPresent());
     Set<String> groups =
         new HashSet<>(List.of(epochGroup, streamGroup, verificationGroup, markerGroup));
     transactions.files().listUnconfirmedBatchOwners().forEach(id -> groups.add(getBatchGroup(id)));
