@@ -15,8 +15,8 @@ def check_worker_registers(environment, is_control):
     cluster.kill_node("m0")
     cluster.start_node("m0")
     cluster.get_nodes()
-    is_registered = poll_until(lambda: "w0" in cluster.get_nodes(), 8)
-    return bool(is_registered), ["m0", "w0"], sorted(cluster.get_nodes())
+    is_registered = poll_until(lambda: cluster.get_nodes().get("w0", {}).get("state") == "ALIVE", 8)
+    return bool(is_registered), "ALIVE", cluster.get_nodes().get("w0", {}).get("state")
 
 
 run_scenario(check_worker_registers)
