@@ -289,6 +289,8 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t WHERE region NOT IN ('b', 'c') AND id > 0",
         "SELECT * FROM t WHERE (region = 'a' AND id > 0) OR (region = 'c' AND id > 5)",
         "SELECT k - 1, email, 'c' FROM u JOIN t ON k = id",
+        "SELECT id - 1, email, LOWER(r) FROM u JOIN t ON id = k - 6 AND region > LOWER(r)",
+        "SELECT id - 1, email, LOWER(r) FROM (SELECT k, UPPER(r) r FROM u) JOIN t ON id = k - 6 AND region > LOWER(r)",
         "SELECT k, email, r FROM (VALUES (1, 'a', 7), (2, 'b', 6)) m (k, r, batch) LEFT JOIN t ON id = k WHERE batch = 7 AND k > 0",
         "SELECT id - 1, email, CHR(k + 89) FROM u JOIN t ON id = k - 6 AND region = CHR(k + 90)",
         "SELECT id - 1, email, r FROM (SELECT *, CHR(ASCII(r) + 1) n FROM u) JOIN t ON id = k - 6 AND region = n",

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -268,7 +267,7 @@ final class JoinSelection {
       otherValues.add(
           writesOtherRows || (hasOtherPath && lineage.hasOrigin(source))
               ? scan.createForeignValue(column.getType())
-              : findComparedValue(column).orElse(value));
+              : applyComparisons(value, column));
     }
     PartitionSelection joined =
         pairsRows
@@ -280,7 +279,7 @@ final class JoinSelection {
   }
 
   /** A conjunct such as {@code day < d} shows that the joined column d is not the row's day. */
-  private Optional<Expression> findComparedValue(Expression joinedColumn) {
+  private Expression applyComparisons(Expression value, Expression joinedColumn) {
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       BitSet columns = Expressions.findColumns(conjunct);
       int firstColumn = columns.nextSetBit(0);
@@ -289,18 +288,17 @@ final class JoinSelection {
           && scan.isPartitionColumn(firstColumn)
           && scan.getTableColumn(firstColumn).getType().equals(joinedColumn.getType())
           && Expressions.isDeterministic(conjunct)) {
-        return Optional.of(
-            scan.createUnknownValue(
-                joinedColumn.getType(),
-                Expressions.combineConjuncts(
-                    Expressions.splitConjuncts(condition).stream()
-                        .filter(Expressions::isDeterministic)
-                        .filter(term -> Expressions.findColumns(term).equals(columns))
-                        .map(term -> Expressions.remapColumns(term, _ -> firstColumn))
-                        .toList())));
+        return scan.restrictValue(
+            value,
+            Expressions.combineConjuncts(
+                Expressions.splitConjuncts(condition).stream()
+                    .filter(Expressions::isDeterministic)
+                    .filter(term -> Expressions.findColumns(term).equals(columns))
+                    .map(term -> Expressions.remapColumns(term, _ -> firstColumn))
+                    .toList()));
       }
     }
-    return Optional.empty();
+    return value;
   }
 
   private PartitionSelection selectOutputs(

@@ -113,8 +113,9 @@ record PartitionRewrite(
       PartitionSelection selection, Expression value, Expression column) {
     PartitionedScan scan = selection.scan();
     List<Expression> arguments = Expressions.getArguments(value);
-    if (!arguments.isEmpty()
-        && value.equals(scan.createUnknownValue(column.getType(), arguments.getFirst()))) {
+    if (arguments.size() == 3
+        && scan.hasUnknownValue(arguments.get(1))
+        && value.equals(scan.restrictValue(arguments.get(1), arguments.getFirst()))) {
       return List.of(
           PartitionSelection.weakenCondition(
               arguments.getFirst(),

@@ -114,21 +114,18 @@ record PartitionedScan(LogicalNode node, List<Integer> partitionColumns, Logical
     return Expressions.createColumn(getTable().getColumnsCount() + 1, type);
   }
 
-  /** Returns a value that is unknown where {@code condition} holds, and foreign elsewhere. */
-  Expression createUnknownValue(TypeDescriptor type, Expression condition) {
+  /**
+   * Returns an expression that is {@code value} where {@code condition} holds, and foreign
+   * elsewhere.
+   */
+  Expression restrictValue(Expression value, Expression condition) {
     return Expressions.createCall(
-        BuiltInScalar.CASE, type, condition, createUnknownValue(type), createForeignValue(type));
+        BuiltInScalar.CASE, value.getType(), condition, value, createForeignValue(value.getType()));
   }
 
   /** Returns a value that is {@code joinedColumn} in unknown rows, and foreign in the others. */
   Expression createPairedValue(Expression joinedColumn) {
-    TypeDescriptor type = joinedColumn.getType();
-    return Expressions.createCall(
-        BuiltInScalar.CASE,
-        type,
-        createUnknownValue(Expressions.BOOLEAN),
-        joinedColumn,
-        createForeignValue(type));
+    return restrictValue(joinedColumn, createUnknownValue(Expressions.BOOLEAN));
   }
 
   /** Returns a value that is foreign or one of {@code alternatives}. */
