@@ -6,7 +6,7 @@
 
 **Cause.** The fixes of formats-3, formats-6 and readers-9 ask wherever two readings are possible. readers-4 had been removed from the known issues although it still showed.
 
-**Fix.** A word with several numbers is no name. The other refusals stay, and are known issues again: each file has the form of one that was silently misread before,
+**Fix.** An exception for words with several numbers misread titles, and was removed (retest-2). The refusals stay, and are known issues again: each file has the form of one that was silently misread before,
 so accepting it would bring that wrong answer back.
 
-**Test.** `TextVariantsTest.infersHeaderAboveRecordThatResemblesRows`. `ordinary_text_file_is_refused.py` shows the remainder.
+**Test.** `ordinary_text_file_is_refused.py` shows such refusals.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of K5 ignored that a file had grown beside its original, let a numbered header record wait for 60 s, and took `backup-1.json` for possible input.
 
-**Fix.** Such growth confirms a file, the header record waits for 2 s, and a copy whose name adds a prefix may disappear. The deletion of one of two equal
+**Fix.** Such growth confirms a file. Exceptions for the other two cases gave silent wrong answers, and were removed (retest-1, retest-3). The deletion of one of two equal
 files still stops the job, because a slow move makes the same operations and would count twice silently.
 
-**Test.** `DirectoryReaderTest.confirmsFileThatGrowsBesideItsOriginal`, `readsNumberedHeaderRecordOfLongFileSoon` and `ignoresTemporaryCopyWithPrefix`.
+**Test.** `DirectoryReaderTest.confirmsFileThatGrowsBesideItsOriginal`.
 `deleted_equal_file_stops_job.py` shows the remainder.

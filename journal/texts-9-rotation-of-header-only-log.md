@@ -6,7 +6,7 @@
 
 **Cause.** A log with only its header record waited for 60 s as a partial copy of its predecessor, and was rotated meanwhile.
 
-**Fix.** It waits for 2 s, like a numbered file, so it has a position that follows the rotation. A name that adds a number to that of a disappearing file
+**Fix.** It waits for 2 s, so it has a position that follows the rotation. A name that adds a number to that of a disappearing file
 shows a move even for a recurring text.
 
 **Test.** `DirectoryReaderTest.readsHeaderRecordOfNewLogBeforeNextRotation`.

@@ -11,6 +11,7 @@ def check_behavior(environment, is_control):
     value = "" if is_control else "depot"
     tables = [
         ("readers-4", "csv", "(depot VARCHAR)", [f"depot,location\nHH,{value}\n"]),
+        ("retest-7", "csv", "", [f"depot,{'count' if is_control else ''},cents\nHH,1,5\nB,2,6\n"]),
     ]
     refused_ids = []
     for issue_id, file_format, columns, texts in tables:

@@ -432,6 +432,7 @@ class TextVariantsTest {
         ",Sales,,Cost\ndepot,1,2,3\nHH,500,600,700\n",
         "Report,January\nid,depot\n1,HH\n2,B\n3,M\nTotal,\n",
         "Report,Sales,EUR\ndepot,2026,2027\nHH,10,5\nB,11,6\n",
+        "Report,January\ncity,PM2.5\nRome,5\nOslo,6\n",
         "Details,,Week,\nid,depot,1,2\n7,HH,5,6\n",
         ",Sales,Cost\ndepot,net,gross\nHH,1,2\n"
       })
@@ -467,7 +468,6 @@ class TextVariantsTest {
         "depot,score\nHH,1\nB,absent\nM,2\nK,3\nF,4\n",
         "depot,amount,\nHH,5,\nB,6,late\nM,7,checked\n",
         "depot,city,\nHH,Hamburg,\nB,Berlin,late\nM,Munich,\n",
-        "depot,phone\nHH,(040) 123\nB,030 456\nM,089 789\n",
         "depot,amount,\nHH,5,checked\nB,6,\n"
       })
   void infersHeaderAboveRecordThatResemblesRows(String text) {

@@ -48,9 +48,6 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
   /** The only number that is common as a name. */
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
-  /** A name has at most one number besides a year, unlike a postcode or a telephone number. */
-  private static final Pattern CODE = Pattern.compile("\\d\\D+\\d");
-
   /** Examines the one of the {@code records} after {@code names} that has {@code recordIndex}. */
   static HeaderEvidence examineRecord(
       List<String> names, List<List<String>> records, int recordIndex) {
@@ -188,7 +185,6 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
     int minValueCount = names.contains("") && text.chars().noneMatch(Character::isDigit) ? 1 : 2;
     long valueCount = kinds.stream().filter(other -> other.isValue() && other != kind).count();
     return kind != TextKind.MISSING
-        && !(kind == TextKind.WORD && CODE.matcher(YEAR.matcher(text).replaceAll("")).find())
         && valueCount >= minValueCount
         && 4 * valueCount >= 3L * kinds.size();
   }

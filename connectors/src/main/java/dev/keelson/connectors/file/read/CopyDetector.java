@@ -94,7 +94,6 @@ final class CopyDetector {
             .isPresent();
     return directory.repeatedTextPolicy() != RepeatedTextPolicy.SKIP
         && !hasReplacedOriginal
-        && !FileNames.addsPrefix(copy.file.name(), original.getName())
         && !FileNames.isDerivedFrom(copy.file.name(), original.getName());
   }
 
@@ -295,7 +294,7 @@ final class CopyDetector {
               () ->
                   comparison == Comparison.EXTENDED
                       && !wasContained(previous, key)
-                      && isUnchanged(original));
+                      && FilePositions.isUnchanged(directory, original));
       if (repetition.outcome() != Outcome.NEW_INPUT || repetition.timeout().isPositive()) {
         candidates.add(new Candidate(repetition, classifier.getEvidenceRank(original), state));
       }
@@ -342,13 +341,6 @@ final class CopyDetector {
     // The original may have been truncated or replaced since the listing.
     return originalText.checksum() == text.checksum()
         || !FileHead.readHead(directory, originalFile.get()).matchesPosition(original);
-  }
-
-  /** Returns whether the file of {@code position} still exists and ends at that position. */
-  private boolean isUnchanged(FilePosition position) {
-    return findFile(position)
-        .map(FilePositions::getVersion)
-        .equals(Optional.of(position.getCompletedVersion()));
   }
 
   private Optional<ObjectMetadata> findFile(FilePosition position) {

@@ -86,12 +86,6 @@ final class FileNames {
         && !hasRotationCounter(name);
   }
 
-  /** Returns whether a file name is the original's with a prefix, such as {@code backup-}. */
-  static boolean addsPrefix(String name, String originalName) {
-    return ObjectUris.getFileName(name)
-        .matches(".*[-_. ]" + Pattern.quote(ObjectUris.getFileName(originalName)));
-  }
-
   static boolean hasRotationCounter(String name) {
     return ROTATION_COUNTER.matcher(EXTENSIONS.matcher(name).replaceFirst("")).find();
   }

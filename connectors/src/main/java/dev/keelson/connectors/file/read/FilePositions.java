@@ -6,6 +6,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.file.metadata.MonitoredPath;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectMetadata;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -111,6 +113,15 @@ final class FilePositions {
   /** Returns whether {@code position} stands for a file that disappeared while it waited. */
   static boolean isUnread(FilePosition position) {
     return position.getOffset() == 0 && position.hasFirstLineChecksum();
+  }
+
+  /** Returns whether the file of {@code position} still exists and ends at that position. */
+  static boolean isUnchanged(MonitoredPath directory, FilePosition position) {
+    return directory
+        .store()
+        .getMetadata(directory.uri() + "/" + position.getName())
+        .map(FilePositions::getVersion)
+        .equals(Optional.of(position.getCompletedVersion()));
   }
 
   /** Returns a key that no other file has, also in another reader. */

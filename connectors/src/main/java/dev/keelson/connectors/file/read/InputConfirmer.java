@@ -30,7 +30,9 @@ record InputConfirmer(MonitoredPath directory, FilePositions positions) {
             .allMatch(
                 original ->
                     original.getMissingSinceMillis() < startMillis
-                        && original.getOffset() < head.getLength());
+                        && original.getOffset() < head.getLength()
+                        && (original.hasMissingSinceMillis()
+                            || FilePositions.isUnchanged(directory, original)));
   }
 
   private List<FilePosition> listOriginals(String key, FileHead head) {

@@ -127,9 +127,9 @@ final class RepetitionClassifier {
     if (!isPaired
         && (policy == RepeatedTextPolicy.READ
             || (policy == RepeatedTextPolicy.FAIL && !mayShareName))) {
-      // A partial copy is unlikely to pause exactly after a header record.
+      // A rotation copies from the name of the current log, never to it.
       boolean isNextHeader =
-          (isSameSeries || FileNames.isSuccessor(name, original.getName()))
+          FileNames.isRotatedFrom(original.getName(), name)
               && comparison == Comparison.SHORTER
               && head.hasSingleLineBefore(repeatedLength);
       if ((isShort || policy == RepeatedTextPolicy.READ) && hasOwnLines.get()) {

@@ -656,13 +656,30 @@ final class DirectoryReaderTest {
   }
 
   @Test
-  void readsNumberedHeaderRecordOfLongFileSoon() throws IOException {
-    appendEvents(directory.resolve("1.json"), 500);
+  void waitsForLongCopyThatPausesAfterItsFirstLine() throws IOException {
+    Path file = appendEvents(directory.resolve("1.json"), 500);
     startReaders(1);
     writeAtomically("2.json", "{\"id\":0}\n");
     advanceClock(5000);
+    writeAtomically("2.json", Files.readString(file));
+    Files.delete(file);
+    advanceClock();
 
-    assertThat(ids).hasSize(501);
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void stopsIfCopyGrowsTogetherWithItsOriginal() throws IOException {
+    List<String> names = List.of("1.json", "2.json");
+    names.forEach(name -> writeAtomically(name, "{\"id\":1}\n"));
+    startReaders(1);
+    advanceClock(5000);
+    stopReaders();
+    names.forEach(name -> writeAtomically(name, "{\"id\":1}\n{\"id\":2}\n"));
+    startReaders(1);
+    Files.delete(directory.resolve("1.json"));
+
+    assertEveryRestartFails("2.json was read as new input");
   }
 
   @Test
@@ -697,15 +714,14 @@ final class DirectoryReaderTest {
   }
 
   @Test
-  void ignoresTemporaryCopyWithPrefix() throws IOException {
-    Path file = appendEvents(directory.resolve("1.json"), 500);
+  void reportsDeletedWaitingFileWhoseNameAddsPrefix() throws IOException {
+    writeAtomically("east.json", "{\"id\":1}\n");
     startReaders(1);
-    Path copy = Files.copy(file, directory.resolve("backup-1.json"));
+    writeAtomically("north-east.json", "{\"id\":1}\n{\"id\":2}\n");
     waitForScans();
-    Files.delete(copy);
-    advanceClock();
+    Files.delete(directory.resolve("north-east.json"));
 
-    assertEachEventReadOnce();
+    assertEveryRestartFails("north-east.json was deleted");
   }
 
   @Test
