@@ -66,7 +66,9 @@ final class FileNames {
   static boolean isRotatedFrom(String name, String originalName) {
     String fileName = ObjectUris.getFileName(name);
     String stem = EXTENSIONS.matcher(ObjectUris.getFileName(originalName)).replaceFirst("");
-    return fileName.startsWith(stem)
+    return name.startsWith(originalName.substring(0, originalName.lastIndexOf('/') + 1) + stem)
+        && name.lastIndexOf('/') == originalName.lastIndexOf('/')
+        && fileName.substring(stem.length()).matches("(\\.[a-zA-Z]+)?[-_.]?\\d.*")
         && listNumbers(stem).isEmpty()
         && !listNumbers(fileName).isEmpty();
   }

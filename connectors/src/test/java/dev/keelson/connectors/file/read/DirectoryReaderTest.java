@@ -668,6 +668,21 @@ final class DirectoryReaderTest {
     assertEachEventReadOnce();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"depot=B/scans-3.json", "depot=A/scans-north-3.json"})
+  void neverTakesFileOfOtherProducerForRotation(String name) throws IOException {
+    repeatedTextPolicy = RepeatedTextPolicy.READ;
+    writeAtomically("depot=A/scans.json", "{\"id\":1}\n");
+    writeAtomically("depot=B/scans-1.json", "{\"id\":1}\n");
+    startReaders(1);
+    advanceClock();
+    writeAtomically(name, "{\"id\":1}\n");
+    Files.delete(directory.resolve("depot=A/scans.json"));
+    advanceClock();
+
+    assertThat(ids).hasSize(3);
+  }
+
   @Test
   void stopsIfCopyGrowsTogetherWithItsOriginal() throws IOException {
     List<String> names = List.of("1.json", "2.json");
