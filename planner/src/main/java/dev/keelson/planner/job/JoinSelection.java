@@ -197,7 +197,8 @@ final class JoinSelection {
         && (writesTableRows(1 - inputIndex)
             || !writesTableRows(inputIndex)
             || !Collections.disjoint(
-                lineage.getRowFilters(other), lineage.getRowFilters(node.getInput(inputIndex))));
+                lineage.getFilterOrigins(other),
+                lineage.getFilterOrigins(node.getInput(inputIndex))));
   }
 
   /** Returns the path's partitions of which no row reaches the join. */
@@ -343,7 +344,7 @@ final class JoinSelection {
   }
 
   private boolean isOtherFiltered() {
-    return !lineage.getRowFilters(other).isEmpty();
+    return !lineage.getFilterOrigins(other).isEmpty();
   }
 
   private boolean emitsOnlyMatches() {

@@ -69,8 +69,13 @@ final class RowFilterRemoval {
     ProjectNode project = node.getOperator().getProject();
     LogicalNode input = removeFilters(node.getInput(0), operands);
     List<Expression> conjuncts = new ArrayList<>(Nodes.listConjuncts(project));
-    if (!conjuncts.removeIf(conjunct -> Expressions.findColumns(conjunct).intersects(operands))
-        && input.equals(node.getInput(0))) {
+    conjuncts.replaceAll(
+        conjunct ->
+            Expressions.findColumns(conjunct).intersects(operands)
+                ? PartitionSelection.weakenCondition(conjunct, column -> !operands.get(column))
+                : conjunct);
+    conjuncts.removeIf(Expressions.TRUE::equals);
+    if (conjuncts.equals(Nodes.listConjuncts(project)) && input.equals(node.getInput(0))) {
       return node;
     }
     // A removed conjunct may have guarded the other expressions.

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The column lineage of a query that overwrites a table that it reads. An origin is the name of a
@@ -31,7 +30,7 @@ final class TableLineage {
 
   private final Set<ColumnSource> writtenColumns;
   private final Map<ColumnSource, Set<String>> columnOrigins = new HashMap<>();
-  private final Map<LogicalNode, Set<Expression>> rowFilters = new HashMap<>();
+  private final Map<LogicalNode, Set<String>> filterOrigins = new HashMap<>();
 
   /** {@code rows} emits the written rows, and {@code scans} are its scans of the table. */
   TableLineage(LogicalNode rows, List<PartitionedScan> scans) {
@@ -75,31 +74,25 @@ final class TableLineage {
     }
     List<Expression> conjuncts =
         operator.hasJoin() ? Joins.listConjuncts(node) : Nodes.listConjuncts(operator.getProject());
-    Set<Expression> filters = new HashSet<>();
-    for (Expression conjunct : conjuncts) {
-      if (Expressions.findColumns(conjunct).stream()
-          .anyMatch(column -> hasRowOrigin(ColumnSource.findInput(node, column)))) {
-        filters.add(
-            Expressions.substituteColumns(
-                conjunct,
-                column ->
-                    Expressions.createString(
-                        findOrigins(List.of(ColumnSource.findInput(node, column))).toString())));
-      }
-    }
+    Set<String> origins =
+        findOrigins(
+            Expressions.findColumns(conjuncts).stream()
+                .mapToObj(column -> ColumnSource.findInput(node, column))
+                .toList());
+    origins.remove(PARTITION);
     if (readsTable
         && (operator.hasSort()
             || operator.hasTopRank()
             || operator.hasUnnest()
             || !conjuncts.stream().allMatch(Expressions::isDeterministic))) {
-      filters.add(Expressions.createString(ROWS));
+      origins.add(ROWS);
     }
-    node.getInputs().forEach(input -> filters.addAll(getRowFilters(input)));
-    rowFilters.put(node, filters);
+    node.getInputs().forEach(input -> origins.addAll(getFilterOrigins(input)));
+    filterOrigins.put(node, origins);
   }
 
   private Set<String> findOrigins(List<ColumnSource> columns) {
-    Set<String> origins = new TreeSet<>();
+    Set<String> origins = new HashSet<>();
     columns.forEach(column -> origins.addAll(columnOrigins.getOrDefault(column, Set.of())));
     return origins;
   }
@@ -118,11 +111,8 @@ final class TableLineage {
     return !Set.of(PARTITION).containsAll(findOrigins(List.of(column)));
   }
 
-  /**
-   * Returns the conjuncts by which {@code node} or a node below it filters the table's rows, with
-   * each column replaced by its origins.
-   */
-  Set<Expression> getRowFilters(LogicalNode node) {
-    return rowFilters.getOrDefault(node, Set.of());
+  /** Returns the origins by which {@code node} or a node below it filters the table's rows. */
+  Set<String> getFilterOrigins(LogicalNode node) {
+    return filterOrigins.getOrDefault(node, Set.of());
   }
 }
