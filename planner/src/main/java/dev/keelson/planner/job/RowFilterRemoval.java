@@ -1,17 +1,21 @@
 package dev.keelson.planner.job;
 
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.Predicates;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Removes the filters on some columns from a plan. A filter on a join's key applies to both inputs,
@@ -52,7 +56,45 @@ final class RowFilterRemoval {
         node.getInputs().stream()
             .map(input -> removeFilters(input, findOperands(node, columns, input)))
             .toList();
+    JoinNode join = node.getOperator().getJoin();
+    OptionalInt keyInput = findKeyInput(node, columns);
+    if (keyInput.isPresent() && Joins.isFiltering(join.getType())) {
+      return inputs.getFirst().selectColumns(join.getOutputColumnsList());
+    }
+    if (keyInput.isPresent() && join.getType() == JoinNode.Type.INNER) {
+      JoinNode.Type outerType = keyInput.getAsInt() == 0 ? JoinNode.Type.LEFT : JoinNode.Type.RIGHT;
+      return Joins.createJoin(
+          join.toBuilder().setType(outerType), inputs.getFirst(), inputs.getLast());
+    }
     return inputs.equals(node.getInputs()) ? node : new LogicalNode(node.getOperator(), inputs);
+  }
+
+  /** Returns the index of the input that {@code node} joins on one of {@code columns}, if any. */
+  private static OptionalInt findKeyInput(LogicalNode node, BitSet columns) {
+    if (!node.getOperator().hasJoin()) {
+      return OptionalInt.empty();
+    }
+    return columns.stream()
+        .map(node.getOperator().getJoin()::getOutputColumns)
+        .filter(Expressions.findColumns(Joins.listConjuncts(node))::get)
+        .map(column -> ColumnSource.getInputIndex(node, column))
+        .findFirst();
+  }
+
+  /** Returns {@code keys} and the columns that {@code node} looks up by one of them. */
+  private static BitSet addLookupColumns(LogicalNode node, BitSet keys) {
+    BitSet columns = (BitSet) keys.clone();
+    findKeyInput(node, keys)
+        .ifPresent(
+            keyInput ->
+                IntStream.range(0, node.getColumnCount())
+                    .filter(
+                        column ->
+                            ColumnSource.getInputIndex(
+                                    node, node.getOperator().getJoin().getOutputColumns(column))
+                                != keyInput)
+                    .forEach(columns::set));
+    return columns;
   }
 
   private static BitSet findOperands(LogicalNode node, BitSet columns, LogicalNode input) {
@@ -68,11 +110,12 @@ final class RowFilterRemoval {
   private LogicalNode rebuildProject(LogicalNode node, BitSet operands) {
     ProjectNode project = node.getOperator().getProject();
     LogicalNode input = removeFilters(node.getInput(0), operands);
+    BitSet keys = addLookupColumns(node.getInput(0), operands);
     List<Expression> conjuncts = new ArrayList<>(Nodes.listConjuncts(project));
     conjuncts.replaceAll(
         conjunct ->
-            Expressions.findColumns(conjunct).intersects(operands)
-                ? PartitionSelection.weakenCondition(conjunct, column -> !operands.get(column))
+            Expressions.findColumns(conjunct).intersects(keys)
+                ? PartitionSelection.weakenCondition(conjunct, column -> !keys.get(column))
                 : conjunct);
     conjuncts.removeIf(Expressions.TRUE::equals);
     if (conjuncts.equals(Nodes.listConjuncts(project)) && input.equals(node.getInput(0))) {
