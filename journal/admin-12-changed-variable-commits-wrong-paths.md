@@ -6,6 +6,6 @@
 
 **Cause.** The commit [cut the new path's length](admin-8-aliased-sink-commits-wrong-paths.md) from the staged files' names.
 
-**Fix.** Unless [both paths name one directory](gaps-2-two-path-spellings-block-resume.md), the commit fails, and the job stays resumable with the former path.
+**Fix.** Unless [both paths name one directory](gaps-3-two-path-spellings-block-resume.md), the commit fails, and the job stays resumable with the former path.
 
 **Test.** `FileActionTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** The kept plan took the new plan's splits, although the new timestamp had pruned the file with its rate.
 
-**Fix.** It takes splits only from a scan with an equal filter. Otherwise the leader plans the script again without pruning that table, so the job reads all its files.
+**Fix.** It takes splits only from a scan with an equal filter. Otherwise the leader plans the script again and prunes that table only by the conjuncts that both plans have.
 
 **Test.** `ResumedStreamTest.keptPlanReadsSplitsThatNewFilterWouldPrune`.

@@ -1,9 +1,11 @@
 package dev.keelson.planner;
 
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A script as a client submits it.
@@ -15,8 +17,10 @@ import java.util.Map;
  * @param resumedSourceIds the sources that have positions in that checkpoint
  * @param resumesUnchangedScript whether the job resumes one that had the same script
  * @param sqlVersion one of {@link SqlVersions}: that of the resumed job, or the current one
- * @param columnsByTable the tables whose splits another plan reads, so that no filter may prune
- *     them. A table without a column list gets these columns, unless there are none.
+ * @param columnsByTable the tables whose splits another plan reads. A table without a column list
+ *     gets these columns, unless there are none.
+ * @param conditionsByTable the only conjuncts that may prune those tables, as of {@code
+ *     StateDescriber.nameColumns}
  */
 public record ScriptRequest(
     String jobId,
@@ -28,7 +32,8 @@ public record ScriptRequest(
     List<String> resumedSourceIds,
     boolean resumesUnchangedScript,
     int sqlVersion,
-    Map<String, List<FieldDescriptor>> columnsByTable) {
+    Map<String, List<FieldDescriptor>> columnsByTable,
+    Map<String, Set<Expression>> conditionsByTable) {
   /** Creates a request whose tables have their declared or current columns. */
   public ScriptRequest(
       String jobId,
@@ -50,6 +55,7 @@ public record ScriptRequest(
         resumedSourceIds,
         resumesUnchangedScript,
         sqlVersion,
+        Map.of(),
         Map.of());
   }
 
@@ -76,7 +82,8 @@ public record ScriptRequest(
     definitions = Map.copyOf(definitions);
   }
 
-  public ScriptRequest withColumnsByTable(Map<String, List<FieldDescriptor>> columns) {
+  public ScriptRequest withKeptTables(
+      Map<String, List<FieldDescriptor>> columns, Map<String, Set<Expression>> conditions) {
     return new ScriptRequest(
         jobId,
         script,
@@ -87,7 +94,8 @@ public record ScriptRequest(
         resumedSourceIds,
         resumesUnchangedScript,
         sqlVersion,
-        columns);
+        columns,
+        conditions);
   }
 
   /** Omits the script and the definitions, which may contain secrets. */

@@ -193,10 +193,11 @@ public final class JobSubmitter {
         streamAdmission.planJob(
             request,
             checkpoint,
-            columns ->
+            (columns, conditions) ->
                 inputPinner.pinInputs(
                     session ->
-                        planJob(script.withColumnsByTable(columns), session, pins, requester),
+                        planJob(
+                            script.withKeptTables(columns, conditions), session, pins, requester),
                     requester));
     if (!plan.hasStream()) {
       plan = addRandomSeed(plan);

@@ -22,6 +22,7 @@ import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -31,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Checks a stream job against the job that it resumes and the other stream jobs. Thread-safe. */
 final class StreamAdmission {
@@ -70,7 +72,9 @@ final class StreamAdmission {
 
   /** Plans the script of a submission; see {@code ScriptRequest.columnsByTable}. */
   interface Planner {
-    JobPlan planScript(Map<String, List<FieldDescriptor>> columnsByTable)
+    JobPlan planScript(
+        Map<String, List<FieldDescriptor>> columnsByTable,
+        Map<String, Set<Expression>> conditionsByTable)
         throws InterruptedException;
   }
 
@@ -79,7 +83,7 @@ final class StreamAdmission {
    */
   JobPlan planJob(SubmitJobRequest request, StreamCheckpoint checkpoint, Planner planner)
       throws InterruptedException {
-    JobPlan plan = planner.planScript(Map.of());
+    JobPlan plan = planner.planScript(Map.of(), Map.of());
     if (!resumesUnchangedScript(request)) {
       return plan;
     }
@@ -88,7 +92,10 @@ final class StreamAdmission {
         ResumedStream.findFormerColumns(plan, predecessor);
     if (!columnsByTable.isEmpty()) {
       try {
-        plan = planner.planScript(columnsByTable);
+        plan =
+            planner.planScript(
+                columnsByTable,
+                StateDescriber.findCommonConditions(predecessor.plan().orElseThrow().getStream()));
       } catch (SqlException e) {
         throw new KeelsonException(
             e.getErrorCode(),

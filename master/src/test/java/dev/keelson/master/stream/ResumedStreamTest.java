@@ -493,7 +493,7 @@ final class ResumedStreamTest {
   /** The edited text stands for the plan that another release derives from the same script. */
   @Test
   void keptPlanReadsSplitsThatNewFilterWouldPrune() throws Exception {
-    for (String zone : List.of("a", "b")) {
+    for (String zone : List.of("a", "b", "old")) {
       Files.writeString(
           Files.createDirectories(directory.resolve("zones/zone=" + zone)).resolve("rows"),
           "{\"k\":1}");
@@ -501,14 +501,15 @@ final class ResumedStreamTest {
     String script =
         "CREATE TABLE zones (k INT, zone VARCHAR) PARTITIONED BY (zone) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'zones');"
             + TABLES.replace("tables' = 'rates'", "tables' = 'zones'")
-            + "SELECT id, %s(v) FROM events e JOIN zones y ON y.k = e.k JOIN zones z ON z.k = id WHERE y.zone = '%s' AND z.zone <= '%2$s' GROUP BY id";
+            + "SELECT id, %s(v) FROM events e JOIN zones y ON y.k = e.k JOIN zones z ON z.k = id WHERE y.zone >= '%s' AND z.zone <= '%2$s' AND y.zone <> 'old' AND z.zone <> 'old' GROUP BY id";
     Predecessor predecessor = createPredecessor(script.formatted("SUM", "a"), true);
     String replanned = script.formatted("MAX", "b");
     JobPlan plan =
         planScript(
             replanned,
             SqlVersions.INITIAL,
-            ResumedStream.findFormerColumns(planScript(replanned), predecessor));
+            ResumedStream.findFormerColumns(planScript(replanned), predecessor),
+            predecessor.plan().orElseThrow().getStream());
 
     StreamPlan resumed = resumePlan(plan, predecessor).plan();
 
@@ -518,7 +519,7 @@ final class ResumedStreamTest {
                 StateDescriber.listSplits(resumed.getStages(scan.getStageId()), scan.getNodeIndex())
                     .toString())
         .hasSize(2)
-        .allMatch(splits -> splits.contains("zone=a"));
+        .allMatch(splits -> splits.contains("zone=a") && !splits.contains("zone=old"));
   }
 
   @ParameterizedTest
@@ -970,11 +971,14 @@ final class ResumedStreamTest {
   }
 
   private JobPlan planScript(String script, int sqlVersion) {
-    return planScript(script, sqlVersion, Map.of());
+    return planScript(script, sqlVersion, Map.of(), StreamPlan.getDefaultInstance());
   }
 
   private JobPlan planScript(
-      String script, int sqlVersion, Map<String, List<FieldDescriptor>> columnsByTable) {
+      String script,
+      int sqlVersion,
+      Map<String, List<FieldDescriptor>> columnsByTable,
+      StreamPlan keptPlan) {
     return ScriptPlanner.planScript(
         new ScriptRequest(
                 "job",
@@ -986,7 +990,7 @@ final class ResumedStreamTest {
                 List.of(),
                 false,
                 sqlVersion)
-            .withColumnsByTable(columnsByTable),
+            .withKeptTables(columnsByTable, StateDescriber.findCommonConditions(keptPlan)),
         new ConnectorContext(
             objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }

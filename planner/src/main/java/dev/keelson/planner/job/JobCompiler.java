@@ -335,7 +335,7 @@ public final class JobCompiler {
       Optimizer.simplifyPlan(plan, false);
     }
     Map<LogicalNode, List<PinnedSplit>> splits =
-        SplitListing.listSplits(plan, scanSources, request.columnsByTable().keySet());
+        SplitListing.listSplits(plan, scanSources, request);
     boolean isBounded =
         plan.listNodes().stream()
             .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));

@@ -1,10 +1,12 @@
 package dev.keelson.planner.job;
 
 import com.google.common.primitives.Ints;
+import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -27,7 +29,7 @@ final class SplitListing {
 
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
   static Map<LogicalNode, List<PinnedSplit>> listSplits(
-      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, Set<String> unprunedTableNames) {
+      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, ScriptRequest request) {
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {
@@ -36,9 +38,15 @@ final class SplitListing {
       }
       ScanNode scan = node.getOperator().getScan();
       List<Expression> conditions =
-          unprunedTableNames.contains(scan.getTable().getName())
-              ? List.of()
-              : listConditions(node, consumers);
+          listConditions(node, consumers).stream()
+              .filter(
+                  conjunct ->
+                      !request.columnsByTable().containsKey(scan.getTable().getName())
+                          || request
+                              .conditionsByTable()
+                              .getOrDefault(scan.getTable().getName(), Set.of())
+                              .contains(StateDescriber.nameColumns(conjunct, scan.getTable())))
+              .toList();
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()

@@ -1,5 +1,6 @@
 package dev.keelson.planner.stream;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
@@ -8,6 +9,7 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.stream.Derivation.Term;
 import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
@@ -400,6 +402,38 @@ public final class StateDescriber {
         || plan.getSettings().getRetainedTableNamesList().contains(tableName)) {
       scan.setIsRetained(true).addAllSplits(listSplits(stage, nodeIndex));
     }
+  }
+
+  /** Returns, by table name, the conjuncts that filter every scan of that table in {@code plan}. */
+  public static Map<String, Set<Expression>> findCommonConditions(StreamPlan plan) {
+    Map<String, Set<Expression>> conditionsByTable = new HashMap<>();
+    for (Stage stage : plan.getStagesList()) {
+      for (PlanNode consumer : stage.getFragment().getNodesList()) {
+        for (int inputIndex : consumer.getInputNodesList()) {
+          PlanNode input = stage.getFragment().getNodes(inputIndex);
+          if (input.hasScan()) {
+            TableDefinition table = input.getScan().getTable();
+            Set<Expression> conjuncts =
+                Nodes.listConjuncts(consumer.getProject()).stream()
+                    .map(
+                        conjunct ->
+                            nameColumns(
+                                Expressions.remapColumns(conjunct, input.getScan()::getColumns),
+                                table))
+                    .collect(Collectors.toSet());
+            conditionsByTable.merge(table.getName(), conjuncts, Sets::intersection);
+          }
+        }
+      }
+    }
+    return conditionsByTable;
+  }
+
+  /** Makes {@code conjunct} independent of the order of the columns of {@code table}. */
+  public static Expression nameColumns(Expression conjunct, TableDefinition table) {
+    return Expressions.substituteColumns(
+        conjunct,
+        column -> Expressions.createString(OperatorIds.formatMessage(table.getColumns(column))));
   }
 
   /** Returns the splits of a scan, without their node index. */
