@@ -1,6 +1,7 @@
 package dev.keelson.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -25,8 +26,11 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
  * record. Broker 1 has taken over, and has three records.
  */
 @Timeout(60)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaFencingTest {
   private static final String TOPIC = "events";
 
@@ -113,6 +118,21 @@ class KafkaFencingTest {
                         .putOptions("scan.bounded.mode", "latest-offset")
                         .build()))
         .hasSize(3);
+  }
+
+  /** This is the expected failure of the known issue brokers-6: the only follower is silent. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void batchReadIsRefusedWhileNoFollowerConfirmsTheLeader() throws IOException {
+    first.pause();
+    TableDefinition table =
+        defineTable().toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();
+    try {
+      assertThatThrownBy(() -> new TestTables(directory).readRows(table))
+          .hasMessageContaining("in-sync replicas");
+    } finally {
+      first.resume();
+    }
   }
 
   private static TableDefinition defineTable() {
