@@ -14,6 +14,8 @@ final class FailureHistory {
   int errorCount;
   // The number of workers that ended or became LOST while the task was assigned to them.
   int crashCount;
+  // The ids of those workers, which a restart does not change.
+  final Set<String> crashedWorkerIds = new LinkedHashSet<>();
   // Whether an earlier leader ran the task alone on its worker.
   boolean requiresIsolation;
   // The disk failures since the last eviction of outputs, and the time of the first of them.

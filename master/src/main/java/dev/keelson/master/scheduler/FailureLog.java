@@ -85,6 +85,7 @@ final class FailureLog {
         entry
             .setErrorCount(task.failures.errorCount)
             .setCrashCount(task.failures.crashCount)
+            .addAllCrashedWorkerIds(task.failures.crashedWorkerIds)
             .setRequiresIsolation(task.failures.requiresIsolation);
       }
     }
@@ -106,6 +107,7 @@ final class FailureLog {
       FailureHistory history = new FailureHistory();
       history.errorCount = entry.getErrorCount();
       history.crashCount = entry.getCrashCount();
+      history.crashedWorkerIds.addAll(entry.getCrashedWorkerIdsList());
       history.requiresIsolation =
           entry.getRequiresIsolation() || !entry.getIsolatedWorkerId().isEmpty();
       task.failures =

@@ -178,6 +178,7 @@ final class FailurePolicy {
     }
     ScheduledTask task = attempt.task;
     task.stage.job.failureLog.recordCrash(task);
+    task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.member.getWorkerId());
     int crashCount = task.countCrashes();
     if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
       Member member = attempt.worker.member;

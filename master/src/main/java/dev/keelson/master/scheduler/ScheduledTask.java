@@ -94,6 +94,10 @@ final class ScheduledTask {
     return failures != null && failures.failedWorkers.contains(worker);
   }
 
+  boolean hasCrashedOn(ScheduledWorker worker) {
+    return failures != null && failures.crashedWorkerIds.contains(worker.member.getWorkerId());
+  }
+
   boolean isOutputAvailable() {
     return !stage.unavailableOutputs.get(index);
   }

@@ -26,6 +26,12 @@ final class TaskIsolator {
       this.worker = worker;
       this.startMillis = startMillis;
     }
+
+    void setWorker(ScheduledWorker target) {
+      worker.isolatedTask = null;
+      worker = target;
+      target.isolatedTask = task;
+    }
   }
 
   private final WorkerPool workers;
@@ -61,6 +67,20 @@ final class TaskIsolator {
       job.isLineageStale = true;
       return true;
     }
+    // Another crash of the same worker would not show whether the task or the worker is faulty.
+    if (task.hasCrashedOn(worker)) {
+      ScheduledWorker target =
+          workers.findNextWorker(
+              other -> !task.hasCrashedOn(other) && other.acceptsAttemptOf(task));
+      if (target != null) {
+        reservation.startMillis = nowMillis;
+        reservation.setWorker(target);
+        return tryEndReservation(reservation, nowMillis);
+      }
+      if (expectsOtherWorker(task)) {
+        return false;
+      }
+    }
     if (worker.slotAttempts.isEmpty()) {
       taskStarter.accept(task, worker);
       return true;
@@ -71,14 +91,25 @@ final class TaskIsolator {
     return false;
   }
 
+  /**
+   * Returns whether a worker that has not crashed with {@code task} is reserved for a task that
+   * waits for no other worker. Reservations therefore cannot wait for each other in a cycle.
+   */
+  private boolean expectsOtherWorker(ScheduledTask task) {
+    return workers.getUsableWorkers().stream()
+        .anyMatch(
+            other ->
+                !task.hasCrashedOn(other)
+                    && other.isolatedTask != null
+                    && !other.isolatedTask.hasCrashedOn(other));
+  }
+
   private void moveReservation(Reservation reservation, long nowMillis) {
     reservation.startMillis = nowMillis;
     ScheduledWorker target = workers.findWorkerFor(reservation.task);
     if (target != null) {
-      reservation.worker.isolatedTask = null;
-      reservation.worker = target;
+      reservation.setWorker(target);
       reservation.timeoutMillis *= 2;
-      target.isolatedTask = reservation.task;
     }
   }
 }

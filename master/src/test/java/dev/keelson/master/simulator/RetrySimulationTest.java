@@ -119,6 +119,27 @@ class RetrySimulationTest {
     return crashCount;
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "10, false", "3, true"})
+  void toleratesOneWorkerThatCrashesRepeatedly(int workerCount, boolean hasFailovers) {
+    for (int seed = 0; seed < 5; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, workerCount, 1, 2);
+      SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 200 * workerCount, 800));
+      SimulatedHost host = cluster.hosts.getFirst();
+      for (int crashCount = 0; crashCount < 20 && !job.hasEnded(); crashCount++) {
+        cluster.advanceTime(3_000);
+        cluster.crashWorker(host);
+        cluster.startWorker(host);
+        if (hasFailovers) {
+          cluster.advanceTime(500);
+          cluster.killLeader();
+        }
+      }
+
+      cluster.waitForSuccess(job);
+    }
+  }
+
   @Test
   void limitsErrorsAcrossFailovers() {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
