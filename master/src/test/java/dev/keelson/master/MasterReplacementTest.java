@@ -73,7 +73,9 @@ class MasterReplacementTest {
   @Test
   void replacesTwoOfFiveMasters() throws Exception {
     startGroup(5);
-    String firstId = stopFollower();
+    // The next leader logs its configuration at an index above 0.
+    String firstId = client.getCluster().getLeaderId();
+    nodes.remove(firstId).close();
     String secondId = stopFollower();
     ReplaceMasterRequest request = startReplacement(firstId, "new-1", Map.of());
     while (countAliveMasters() > 3) {

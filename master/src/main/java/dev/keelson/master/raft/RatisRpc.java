@@ -78,8 +78,14 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request)
       throws IOException {
-    return RequestVoteReplyProto.parseFrom(
-        call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+    // A leader tells a candidate that is not a member to shut down. A candidate with an empty log
+    // is a replacement that has yet to be added, so it keeps running.
+    return request.getCandidateLastEntry().getTerm() > 0
+        ? reply
+        : reply.toBuilder().setShouldShutdown(false).build();
   }
 
   @Override
