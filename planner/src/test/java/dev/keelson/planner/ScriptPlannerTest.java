@@ -166,10 +166,9 @@ class ScriptPlannerTest {
   @ValueSource(
       strings = {
         "'${day:-x}'",
-        "'${hivevar:day}'",
-        "'${größe}'",
-        "'${ day }'",
-        "'${day'",
+        "'${hivevar:path}'",
+        "'${ path }'",
+        "'${path'",
         "'${a:-${path}}'",
         "'${env:HOME}'",
         "E'${path}'",
@@ -184,6 +183,26 @@ class ScriptPlannerTest {
                     "SELECT '${path}${mark}', " + literal,
                     Map.of("path", "a\\0041", "mark", "!0041")))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_OPTION);
+  }
+
+  @Test
+  void refusesVariableWithNonAsciiKey() {
+    assertThatThrownBy(() -> planScript("SELECT '${größe}'", Map.of("größe", "1")))
+        .hasMessageContaining("malformed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"^\\${1,4}$", "\\${2,}", "Total ${amount, number}", "${row[0]}"})
+  void keepsTextThatNamesNoDefinedVariable(String text) {
+    var job =
+        LocalJobRunner.runScript(
+            "SELECT '${day}', '%s'".formatted(text),
+            Map.of("day", "7"),
+            directory,
+            LocalJobRunner.DEFAULT_CLUSTER,
+            0);
+
+    assertThat(job.getRows()).containsExactly(List.of("7", text));
   }
 
   @Test

@@ -16,9 +16,10 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(?!env:)([\\w.-]+)}");
 
-  /** The start of a reference in another tool's syntax, such as one with a default value. */
+  /** The start of a reference in another tool's syntax, with a namespace or a default value. */
   private static final Pattern MALFORMED_VARIABLE =
-      Pattern.compile("\\$\\{(?!env:|[\\w.-]++})\\s*+[\\p{L}\\p{N}_]");
+      Pattern.compile(
+          "\\$\\{(?!env:|[\\w.-]++})\\s*+(?:\\w++:)?(?<key>[\\p{L}_][\\p{L}\\w.-]*+)(?<default>:-)?");
 
   private static final Pattern NUMBER_PART = Pattern.compile("\\d+([eE]\\d*)?");
 
@@ -232,7 +233,7 @@ final class Lexer {
   }
 
   private String replaceVariables(String value) {
-    if (MALFORMED_VARIABLE.matcher(value).find()) {
+    if (validatesVariables && containsMalformedVariable(value)) {
       refuseVariable(
           "A variable is malformed; expected ${key}, whose key has only ASCII letters, digits, '_', '.' and '-'. If it is plain text, pass that text with -D");
     }
@@ -247,6 +248,17 @@ final class Lexer {
               }
               return Matcher.quoteReplacement(replacement);
             });
+  }
+
+  /** Without a default value or a defined key, the text is plain, as in a message template. */
+  private boolean containsMalformedVariable(String value) {
+    Matcher match = MALFORMED_VARIABLE.matcher(value);
+    while (match.find()) {
+      if (match.group("default") != null || variables.apply(match.group("key")).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void refuseVariable(String reason) {
