@@ -42,6 +42,38 @@ public record StreamStatus(
     unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
   }
 
+  /** Creates a status without unknown fields. */
+  public StreamStatus(
+      long checkpointId,
+      long checkpointTimeMillis,
+      long checkpointDurationMillis,
+      long eventCount,
+      double eventsPerSecond,
+      long lagMillis,
+      int restartCount,
+      List<String> workerIds,
+      int parallelism,
+      @Nullable Long backlogEventCount,
+      int unreachableReaderCount,
+      long deadLetterCount,
+      long stateBytes) {
+    this(
+        checkpointId,
+        checkpointTimeMillis,
+        checkpointDurationMillis,
+        eventCount,
+        eventsPerSecond,
+        lagMillis,
+        restartCount,
+        workerIds,
+        parallelism,
+        backlogEventCount,
+        unreachableReaderCount,
+        deadLetterCount,
+        stateBytes,
+        List.of());
+  }
+
   /** Returns this status with {@code count} added to {@code deadLetterCount}. */
   public StreamStatus withAddedDeadLetters(long count) {
     return new StreamStatus(
