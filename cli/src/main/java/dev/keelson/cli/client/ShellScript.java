@@ -46,6 +46,7 @@ final class ShellScript {
   /**
    * A statement that precedes later ones.
    *
+   * @param text empty for the placeholder of a table that must be declared again
    * @param relationName null unless it defines a table or a view
    * @param isReplacementPending whether the next INSERT into the table replaces the stored table
    */
@@ -143,6 +144,9 @@ final class ShellScript {
       previousCount = selected.size();
       for (int index = definitions.size() - 1; index >= 0; index--) {
         Definition definition = definitions.get(index);
+        if (definition.text().isEmpty()) {
+          continue;
+        }
         // The readers of a view see its replacement, even if they precede it.
         if (index >= staleDefinitionCount
             || selected.headMap(index).values().stream()
@@ -244,6 +248,8 @@ final class ShellScript {
         definitions.add(
             index,
             new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
+      } else if (hasLaterDefinitions) {
+        definitions.add(index, new Definition("", name, false));
       }
       if (hasLaterDefinitions) {
         staleDefinitionCount = definitions.size();
@@ -251,7 +257,16 @@ final class ShellScript {
     } else if (isDefinition(text)) {
       boolean isRelation =
           statement instanceof Statement.CreateTable || statement instanceof Statement.CreateView;
-      definitions.add(new Definition(text, isRelation ? name : null, false));
+      Definition definition = new Definition(text, isRelation ? name : null, false);
+      List<Definition> predecessors =
+          definitions.stream().filter(earlier -> earlier.hasName(name)).toList();
+      if (statement instanceof Statement.CreateTable
+          && !predecessors.isEmpty()
+          && predecessors.getLast().text().isEmpty()) {
+        definitions.set(definitions.indexOf(predecessors.getLast()), definition);
+      } else if (!isReplacingView(statement) || !tryReplaceStaleView(definition)) {
+        definitions.add(definition);
+      }
     } else {
       String target = findInsertTarget(statement);
       definitions.replaceAll(
@@ -260,6 +275,33 @@ final class ShellScript {
                   ? new Definition(definition.text(), target, false)
                   : definition);
     }
+  }
+
+  /**
+   * Overwrites a view that a replaced table may have invalidated, unless {@code replacement} may
+   * depend on that view or on a later definition.
+   */
+  private boolean tryReplaceStaleView(Definition replacement) {
+    for (int index = definitions.size() - 1; index >= 0; index--) {
+      Definition earlier = definitions.get(index);
+      String name = earlier.relationName();
+      if (name == null || containsReference(replacement.text(), name)) {
+        return false;
+      }
+      if (replacement.hasName(name)) {
+        if (index >= staleDefinitionCount) {
+          return false;
+        }
+        definitions.set(index, replacement);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isReplacingView(Statement statement) {
+    return statement instanceof Statement.CreateView view
+        && view.conflictPolicy() == Statement.ConflictPolicy.REPLACE;
   }
 
   private Statement parseStatement(String text) {

@@ -231,6 +231,35 @@ class ShellScriptTest {
   }
 
   @Test
+  void declaresUntypedTableBeforeItsViews() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");
+    script.recordStatement("CREATE VIEW v AS TABLE t;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t WITH ('path' = 'p', 'format' = 'csv') AS SELECT 10 AS cents;");
+    String declaration = "CREATE TABLE t (cents INT) WITH ('path' = 'p', 'format' = 'csv');";
+    assertThat(buildScript(script, declaration)).startsWith(declaration);
+    script.recordStatement(declaration);
+
+    assertThat(buildScript(script, "TABLE v;").lines())
+        .containsExactly(declaration, "CREATE VIEW v AS TABLE t;", "TABLE v;");
+  }
+
+  @Test
+  void omitsInvalidViewAfterItsReplacement() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
+    script.recordStatement("CREATE VIEW a AS SELECT cents, depot FROM t;");
+    script.recordStatement("CREATE VIEW b AS SELECT cents FROM a;");
+    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS cents;");
+    script.recordStatement("CREATE OR REPLACE VIEW a AS SELECT cents FROM t;");
+
+    assertThat(buildScript(script, "TABLE b;"))
+        .containsSubsequence("VIEW a", "VIEW b")
+        .doesNotContain("depot");
+  }
+
+  @Test
   void sendsReplacementOfAViewThatAnEarlierViewReads() {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
