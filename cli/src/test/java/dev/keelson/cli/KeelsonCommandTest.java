@@ -151,6 +151,12 @@ class KeelsonCommandTest {
     // Without the check, the invalid size would be the cause, so no node starts in either case.
     assertThat(execute("cluster start --cluster DIR --memory 1m")).isEqualTo(2);
     assertThat(errorOutput.toString()).contains("KEELSON_UNSET_VARIABLE");
+
+    errorOutput.getBuffer().setLength(0);
+    assertThat(
+            execute("cluster start --cluster DIR --memory 1m --allow-env KEELSON_UNSET_VARIABLE"))
+        .isEqualTo(2);
+    assertThat(errorOutput.toString()).contains("1m").doesNotContain("KEELSON_UNSET_VARIABLE");
   }
 
   private int execute(String arguments) {

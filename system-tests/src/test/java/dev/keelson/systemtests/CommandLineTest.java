@@ -115,6 +115,33 @@ class CommandLineTest {
   }
 
   @Test
+  void listsOmittedWorkerAsRemoved() throws InterruptedException {
+    try {
+      runInTemporaryCluster(
+          "cluster start --masters 1 --workers 2 --slots 1 --memory 400m -D membership.lost-timeout-millis=4000");
+      runInTemporaryCluster("cluster stop");
+      runInTemporaryCluster("cluster start --workers 1");
+      while (runInTemporaryCluster("node list").contains("UNKNOWN")) {
+        Thread.sleep(100);
+      }
+
+      assertThat(runInTemporaryCluster("node list")).containsPattern("worker-2 .*REMOVED");
+    } finally {
+      runInTemporaryCluster("cluster stop");
+    }
+  }
+
+  private String runInTemporaryCluster(String command) {
+    Result result =
+        execute(
+            Stream.concat(
+                    Stream.of(command.split(" ", -1)), Stream.of("--cluster", directory.toString()))
+                .toArray(String[]::new));
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    return result.output();
+  }
+
+  @Test
   void sqlPrintsRows() {
     assertThat(
             executeOnCluster(

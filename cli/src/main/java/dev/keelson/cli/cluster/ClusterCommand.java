@@ -152,12 +152,16 @@ public final class ClusterCommand {
             existingCluster
                 .map(cluster -> cluster.getDefinition().settings())
                 .orElseGet(() -> ClusterSettings.create(3, 4)));
-    // A new cluster has no job that could fail.
-    if (existingCluster.isPresent()) {
+    // Only the variables that an earlier command allowed can be missing unnoticed.
+    if (options.allowedVariableNames == null
+        && existingCluster.filter(LocalCluster::isAnyNodeStopped).isPresent()) {
       requireAllowedVariables(settings);
     }
     LocalCluster cluster =
         LocalCluster.start(location.directory, settings, LocalCluster.LaunchOptions.DETACHED);
+    if (existingCluster.isPresent()) {
+      cluster.drainRemovedWorkers(existingCluster.get().getDefinition());
+    }
     getOutput()
         .printf(
             "Running: masters %d, workers %d (slots %d and memory %s each).%nWeb UI and REST API: %s%nTokens: %s%n",
@@ -231,7 +235,7 @@ public final class ClusterCommand {
     for (String name : settings.allowedVariableNames()) {
       if (!name.isEmpty() && System.getenv(name) == null) {
         throw CommandException.createUsageError(
-            "A node would start without the variable %s of --allow-env, which fails the jobs that read it; export it first"
+            "A node would start without the variable %s of --allow-env, which fails the jobs that read it; export it first, or repeat --allow-env with 'keelson cluster start' to start without it"
                 .formatted(name));
       }
     }

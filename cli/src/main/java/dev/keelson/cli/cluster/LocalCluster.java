@@ -36,6 +36,7 @@ import javax.net.ssl.SSLContext;
 
 /** A cluster of separate processes on this machine, whose state is in one directory. */
 public final class LocalCluster {
+  private static final Duration DRAIN_RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -191,6 +192,34 @@ public final class LocalCluster {
             ? TlsCertificates.createClientContext(tlsFiles.get().authorityCertificateFile())
             : null;
     return new KeelsonClient(getServerUrls(), token, retryTimeout, sslContext);
+  }
+
+  /** Makes the status list the workers that only {@code previous} has as REMOVED, not LOST. */
+  void drainRemovedWorkers(ClusterDefinition previous) throws IOException {
+    List<String> currentIds = definition.nodes().stream().map(NodeDefinition::id).toList();
+    List<String> removedIds =
+        previous.nodes().stream()
+            .map(NodeDefinition::id)
+            .filter(id -> !currentIds.contains(id))
+            .toList();
+    if (removedIds.isEmpty()) {
+      return;
+    }
+    try (KeelsonClient client = createClient(credentials.readNodeToken(), DRAIN_RETRY_TIMEOUT)) {
+      for (NodeStatus node : client.getCluster().nodes()) {
+        if (removedIds.contains(node.id())) {
+          client.drainWorker(node.id());
+        }
+      }
+    }
+  }
+
+  boolean isAnyNodeStopped() {
+    long runningCount =
+        definition.nodes().stream()
+            .filter(node -> getProcess(node.id()).findProcess().isPresent())
+            .count();
+    return runningCount < definition.settings().masterCount() + definition.settings().workerCount();
   }
 
   public boolean isAnyMasterRunning() {
