@@ -216,5 +216,5 @@ def run_check(check_function):
         traceback.print_exc()
         print(f"ERROR: expected a working harness; actual {type(error).__name__}: {error}")
         sys.exit(2)
-    print(" ".join(f"{'PASS' if is_correct else 'FAIL'}: expected {expected}; actual {actual}".split()))
+    print(" ".join(f"{'PASS' if is_correct else 'FAIL'}: expected: {expected}; actual {actual}".split()))
     sys.exit(0 if is_correct else 1)
