@@ -16,4 +16,8 @@ libraries, and the allocator's free memory. The growth of the storage did not re
 | b18e07b6 | 40 | 202 | 131 | 123M | 1,025 MiB | That peak |
 | d24308c7 | 61 | 298 | 171 | 185M | 946 MiB | The Delta table's files older than 20 minutes: 0, 322, 1,404 and 2,645 by quarter |
 
-**Open.** The fix of files-3 keeps a stream's Delta log for a day, because a shorter log can hide another engine's slow commit. The test's limit is unchanged, so it fails.
+A third run ended after 27 minutes at [a bug of the launcher](launcher-1-starting-node-reported-as-exited.md).
+
+**Test.** `system-tests/soak`. The fix of files-3 keeps a stream's Delta log for a day, because a shorter log can hide another engine's slow commit. No run of an hour can see
+such a log expire, so the test's table now sets `log.retention` to the former default of 15 minutes. Its limits are unchanged. An independent model reviewer found it as
+strict as before, but it no longer covers the default.

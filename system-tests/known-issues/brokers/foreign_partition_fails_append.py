@@ -1,0 +1,24 @@
+"""A stream job cannot append to a partitioned table whose first rows are in a postgres_fdw partition, such as an archive.
+
+The job's own rows go to a local partition. In the control the archive is local too.
+"""
+
+from append_stream import AppendStream
+from cluster_support import HOST, Cluster, PostgresServer, describe_job, run_scenario
+
+
+def check_behavior(environment, is_control):
+    cluster, postgres = Cluster(environment), PostgresServer(environment)
+    postgres.run_sql(f"""CREATE EXTENSION postgres_fdw;
+        CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '{HOST}', port '{postgres.port}', dbname 'postgres');
+        CREATE USER MAPPING FOR test SERVER archive OPTIONS (user 'test'); CREATE TABLE archived_rows (id bigint);
+        CREATE TABLE charges (id bigint) PARTITION BY RANGE (id); CREATE TABLE charges_new PARTITION OF charges FOR VALUES FROM (1) TO (MAXVALUE)""")
+    partition = "TABLE charges_old PARTITION OF charges FOR VALUES FROM (MINVALUE) TO (1)"
+    postgres.run_sql(f"CREATE {partition}" if is_control else f"CREATE FOREIGN {partition} SERVER archive OPTIONS (table_name 'archived_rows')")
+    postgres.run_sql("INSERT INTO charges VALUES (-1)")
+    stream = AppendStream(environment, cluster.wait_for_nodes(), postgres, "charges")
+    is_committed = all(stream.try_append_rows(10) for _ in range(3))
+    return is_committed, "30 appended rows", f"{postgres.run_sql('SELECT count(*) FROM charges_new')[0][0]} rows, {describe_job(stream.get_job())}"
+
+
+run_scenario(check_behavior)

@@ -1,0 +1,1 @@
+../admin/admin_support.py

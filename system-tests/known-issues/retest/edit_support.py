@@ -1,0 +1,1 @@
+../edits/edit_support.py

@@ -1,0 +1,1 @@
+../overwrites/overwrite_support.py

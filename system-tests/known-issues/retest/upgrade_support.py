@@ -1,0 +1,1 @@
+../admin/upgrade_support.py

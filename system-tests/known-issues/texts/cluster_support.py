@@ -1,0 +1,1 @@
+../retest/cluster_support.py
