@@ -1,8 +1,11 @@
 """Stream and batch writers share one topic, while queries check that each commit is whole."""
-import os, random, signal, threading, time, collections
+import os
+import random
+import time
+import collections
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
-from kafka_cluster import *
+from cluster_support import Cluster, EventDirectory, HarnessError, WRITE_TXN_MARKERS, describe_job, run_scenario
+from kafka_cluster import KafkaCluster
 
 def check_behavior(environment, is_control):
     cluster, kafka = Cluster(environment, worker_count=2, slot_count=6), KafkaCluster(environment, 2, transaction_version=os.environ.get("TV"))

@@ -3,7 +3,7 @@
 The job has a copy of the retained rows, so it does not need the table. With --control, the new type is DOUBLE.
 """
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_batch, run_stream, support
 from node_support import IS_CONTROL, print_step, run_check
 
 SCRIPT = f"""{SETTINGS} {support.declare_monitored_events('parcel INT, version INT, k BIGINT, weight BIGINT')} {declare_totals()}

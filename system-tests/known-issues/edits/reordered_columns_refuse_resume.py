@@ -8,7 +8,7 @@ With --control, the rewritten file has the former order.
 import pyarrow
 import pyarrow.parquet
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_stream, support
 from node_support import IS_CONTROL, run_check
 from upgrade_support import start_release
 

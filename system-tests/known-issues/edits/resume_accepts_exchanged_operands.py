@@ -5,7 +5,7 @@
 With --control, the edit changes the comparison operator instead, which has the same meaning.
 """
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_batch, run_stream, support
 from node_support import IS_CONTROL, run_check
 
 ORIGINAL, EDITED = "a.version > b.version", "a.version < b.version" if IS_CONTROL else "b.version > a.version"

@@ -5,7 +5,7 @@ import threading
 
 import duckdb
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, get_event_count, read_rows, run_batch, stop_after_events, submit_stream, support, wait_for_job
 from node_support import print_step, run_check
 
 FILE_COUNT, EVENTS_PER_FILE = 5, 50_000

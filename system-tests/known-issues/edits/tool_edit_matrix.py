@@ -7,7 +7,7 @@ import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from edit_support import *
+from edit_support import SETTINGS, SetupError, query_rows, read_text_rows, run_batch, stop_after_events
 from node_support import run_check, support
 from upgrade_support import start_release, submit_stream
 

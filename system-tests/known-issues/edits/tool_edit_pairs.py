@@ -3,7 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from edit_support import *
+from edit_support import SETTINGS, SetupError, query_rows, read_text_rows, resume_stream, run_batch, run_stream, support
 from node_support import run_check
 from upgrade_support import start_release
 

@@ -4,7 +4,7 @@ import collections
 import datetime
 import random
 
-from edit_support import *
+from edit_support import SETTINGS, get_event_count, stop_after_events, submit_stream, support, wait_for_job
 from node_support import print_step, run_check, wait_until
 
 START_TIME, EVENTS_PER_FILE, FILE_COUNT = datetime.datetime(2024, 1, 1), 20_000, 8

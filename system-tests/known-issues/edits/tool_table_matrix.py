@@ -14,7 +14,7 @@ import deltalake
 import pyarrow
 import pyarrow.parquet
 
-from edit_support import *
+from edit_support import SETTINGS, SetupError, read_text_rows, stop_after_events
 from node_support import run_check, support
 from upgrade_support import start_release, submit_stream
 

@@ -3,7 +3,7 @@
 With --control, the filters have the literal 100.0 instead of 100., which both versions plan equally.
 """
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_batch, run_stream, support
 from node_support import IS_CONTROL, print_step, run_check
 from upgrade_support import start_release
 

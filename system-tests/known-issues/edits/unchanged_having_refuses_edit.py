@@ -5,7 +5,7 @@
 With --control, the queries have no HAVING.
 """
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_stream, support
 from node_support import IS_CONTROL, run_check
 from upgrade_support import start_release
 

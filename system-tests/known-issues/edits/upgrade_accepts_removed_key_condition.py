@@ -3,7 +3,7 @@
 With --control, the key is the joined column itself.
 """
 
-from edit_support import *
+from edit_support import SETTINGS, declare_totals, resume_stream, run_batch, run_stream, support
 from node_support import IS_CONTROL, run_check
 from upgrade_support import start_release
 

@@ -5,7 +5,8 @@ PARCEL_COUNT, DEPOT_COUNT and WORKER_MEMORY set the sizes. With --control, the s
 
 import duckdb
 
-from billing_support import *
+import os
+from billing_support import Cluster, EventDirectory, describe_job, format_delta_options, read_delta_rows, run_scenario
 
 PARCEL_COUNT = int(os.environ.get("PARCEL_COUNT", 3_000_000))
 

@@ -5,7 +5,9 @@ ROW_COUNT, ROW_BYTES and WORKER_MEMORY set the sizes. With --control, the same s
 
 import duckdb
 
-from billing_support import *
+import os
+import time
+from billing_support import Cluster, EventDirectory, Path, TERMINAL_STATES, describe_job, format_delta_options, poll_until, read_delta_rows, run_scenario
 
 ROW_COUNT, ROW_BYTES = int(os.environ.get("ROW_COUNT", 600_000)), int(os.environ.get("ROW_BYTES", 96))
 MAX_READ_FACTOR = 30

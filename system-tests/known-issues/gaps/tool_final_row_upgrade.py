@@ -4,7 +4,9 @@ RELEASE_VARIABLE names the variable with the old launcher. With HAS_OUTAGE=1 (th
 window closes until the upgraded job has failed or restored. QUERY_NAMES selects the queries. --control leaves the outage out.
 """
 
-from billing_support import *
+import os
+import time
+from billing_support import Cluster, EventDirectory, PostgresServer, describe_job, format_time, print_step, run_scenario
 
 KEY_COUNT, START_SECONDS = int(os.environ.get("KEY_COUNT", 2000)), 1704067200
 MINUTES = """SELECT k, window_end, SUM(cents) AS cents FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' MINUTE))

@@ -7,7 +7,13 @@ import collections
 import copy
 import itertools
 
-from billing_support import *
+import json
+import os
+import shutil
+import signal
+import threading
+import time
+from billing_support import Cluster, HOST, KafkaBroker, PostgresServer, TERMINAL_STATES, TcpProxy, describe_job, format_delta_options, format_options, poll_until, print_step, read_delta_rows, run_scenario, wait_until
 
 IS_SYNCHRONOUS = os.environ.get("REPLICATION", "sync") == "sync"
 FAULTS = ["unconfirmed_commit", "kill", "switchover", "restart_without_standby"] if IS_SYNCHRONOUS else ["switchover", "unconfirmed_commit"]

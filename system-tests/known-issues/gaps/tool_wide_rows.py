@@ -5,7 +5,11 @@ Usage: tool_wide_rows.py QUERY_NAME... ROW_BYTES, ROW_COUNT and WORKER_MEMORY se
 
 import duckdb
 
-from billing_support import *
+import os
+import shutil
+import sys
+import tempfile
+from billing_support import Cluster, EventDirectory, Path, RequestRefused, TERMINAL_STATES, describe_job, format_delta_options, print_step, read_delta_rows, run_scenario
 
 ROW_COUNT, FILE_COUNT = int(os.environ.get("ROW_COUNT", 12000)), 12
 KEY_COUNT = ROW_COUNT * 2 // 3

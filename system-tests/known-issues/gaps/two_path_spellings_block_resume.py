@@ -4,7 +4,8 @@ The old value is a symbolic link to the new one. The job decides a second checkp
 the script resumes it with each value. --control keeps the value of TABLE_ROOT.
 """
 
-from billing_support import *
+import os
+from billing_support import Cluster, EventDirectory, HarnessError, PostgresServer, RequestRefused, TERMINAL_STATES, describe_job, format_delta_options, poll_until, print_step, read_delta_rows, run_scenario, wait_until
 
 
 def check_behavior(environment, is_control):
