@@ -472,12 +472,20 @@ class ReplicatedLogTest {
     TestMember leader = waitForLeader();
     long term = leader.leaderLog.orElseThrow().getEpoch();
     List<RaftMember> newGroup = List.of(leader.identity, listFollowers().getFirst());
+    RaftMember omittedMember = listFollowers().getLast();
     running.values().forEach(member -> member.stalledTerm = term);
 
     assertThatThrownBy(() -> leader.log.setMembers(newGroup)).isInstanceOf(IOException.class);
 
     waitUntil(() -> leader.leaderLog.filter(log -> log.getEpoch() == term).isEmpty());
     appendRecords(1);
+    // The former leader completes the change if it is elected again, and a removed member stops.
+    TestMember omitted = running.remove(omittedMember);
+    omitted.close();
+    if (omitted.failure.isPresent()) {
+      assertThat(leader.log.getMembers()).containsExactlyInAnyOrderElementsOf(newGroup);
+    }
+    assertConverged();
   }
 
   @Test

@@ -1,0 +1,1 @@
+../brokers/append_stream.py

@@ -1,0 +1,1 @@
+../brokers/kafka_cluster.py
