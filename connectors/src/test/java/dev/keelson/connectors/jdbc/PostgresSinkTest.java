@@ -80,10 +80,12 @@ class PostgresSinkTest extends SinkContract {
   void reusesConnectionUnlessItHasEndedOrItsRoleHasChanged() throws SQLException {
     execute(
         "CREATE TABLE %s (id bigint, name text, pid int DEFAULT pg_backend_pid(), memory text DEFAULT current_setting('work_mem'))");
-    for (long id = 0; id < 10; id++) {
-      tables.writeRows(table, Mode.APPEND, List.of(createRow(id, "reused")));
+    // The connections of earlier tests can fill the pool until their idle timeout.
+    String reusedPidQuery = "SELECT pid FROM %s GROUP BY pid HAVING count(*) > 1";
+    for (int count = 0; count < 1000 && execute(reusedPidQuery).isEmpty(); count++) {
+      tables.writeRows(table, Mode.APPEND, List.of(createRow(0L, "reused")));
     }
-    assertThat(execute("SELECT DISTINCT pid FROM %s")).hasSizeLessThan(10);
+    assertThat(execute(reusedPidQuery)).isNotEmpty();
 
     execute("SELECT pg_terminate_backend(pid) FROM %s");
     tables.writeRows(table, Mode.APPEND, List.of(createRow(10L, "reconnected")));
