@@ -4,6 +4,6 @@ Found by an independent model tester of the Kafka and PostgreSQL fixes, as a reg
 
 **Cause.** Each violation applied the whole group again, and then tried 64 pairs.
 
-**Fix.** A commit searches for 16 violators. After 4,096 invalid pairs, it pairs only adjacent rows, so it can reject other rows that are valid only together.
+**Fix.** A commit searches for 16 violators. A limit on the pairs caused final-1, whose fix replaces their search.
 
 **Test.** `PostgresCommitTest.appliesRowsThatADeferredTriggerRejectsABoundedNumberOfTimes`.

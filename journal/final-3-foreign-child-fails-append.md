@@ -6,6 +6,6 @@
 
 **Cause.** `TargetTable` finds foreign tables with `pg_partition_tree`, which omits inheritance children.
 
-**Fix.** Not attempted.
+**Fix.** It follows `pg_inherits`, which has both kinds. Such a table is not checked for reloads.
 
-**Test.** The known issue `final/foreign_child_fails_append.py`.
+**Test.** `PostgresCommitTest.appendsBesideAForeignInheritanceChild`.

@@ -575,6 +575,114 @@ class PostgresCommitTest {
         .isLessThan(30_000);
   }
 
+  /** The entries of two bookings alternate, and those of each valid booking sum to 0. */
+  @ParameterizedTest
+  @CsvSource({"100, 2, false", "100, 2, true", "20, 3, false", "100, 5, false"})
+  void acceptsBalancedBookingsAfterManyTriggerViolations(
+      int violationCount, int entryCount, boolean hasUniqueConflict) throws SQLException {
+    execute(
+        """
+      CREATE TABLE target (id bigint PRIMARY KEY, name text); CREATE INDEX ON target ((id / 10)); CREATE UNIQUE INDEX ON target (name) WHERE name = '9';
+      CREATE FUNCTION check_balance() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+        IF (SELECT sum(CAST(name AS int)) FROM target WHERE id / 10 = NEW.id / 10) <> 0 THEN RAISE 'unbalanced'; END IF; RETURN NULL; END$$;
+      CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON target DEFERRABLE FOR EACH ROW EXECUTE FUNCTION check_balance()
+      """);
+    List<List<Object>> changes = new ArrayList<>();
+    for (long index = violationCount; index > 0; index--) {
+      changes.add(createRow(-10 * index, hasUniqueConflict && index <= 2 ? "9" : "5", false));
+    }
+    for (long firstId = 0; firstId < 100; firstId += 20) {
+      for (int index = 0; index < entryCount; index++) {
+        String amount = Integer.toString(index == 0 ? 1 - entryCount : 1);
+        changes.add(createRow(firstId + index, amount, false));
+        changes.add(createRow(firstId + 10 + index, amount, false));
+      }
+    }
+
+    assertThat(publishAcceptedRows("id", changes)).hasSize(violationCount);
+    assertThat(execute("SELECT id FROM target WHERE id >= 0")).hasSize(10 * entryCount);
+  }
+
+  @Test
+  void countsNoRowOfARolledBackSavepoint() throws SQLException {
+    execute(
+        "CREATE TABLE parents (id bigint PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);"
+            + "CREATE TABLE target (id bigint REFERENCES parents DEFERRABLE, name text)");
+    publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1));
+    GroupMember member =
+        stageRows(
+            defineTable("target"),
+            Mode.APPEND,
+            1,
+            List.of(createRow(9L, "row"), createRow(2L, "row")));
+    List<RejectedRow> rejectedRows = new ArrayList<>();
+
+    member
+        .committer()
+        .publishAcceptedRows(
+            new SinkCommit("job", 2, true, member.commit().pendingWrites()), rejectedRows::addAll);
+    execute("UPDATE target SET name = 'commit 1'");
+
+    assertThat(rejectedRows).hasSize(1);
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, true);
+  }
+
+  /** The rejected rows would fill the sample, and are absent from every backup. */
+  @Test
+  void samplesNoRowOfARolledBackSavepoint() throws SQLException {
+    execute(
+        "CREATE TABLE parents (id bigint PRIMARY KEY); INSERT INTO parents VALUES (0), (3);"
+            + "CREATE TABLE target (id bigint PRIMARY KEY REFERENCES parents DEFERRABLE, name text)");
+
+    assertThat(
+            publishAcceptedRows(
+                "id",
+                LongStream.rangeClosed(-32, 0)
+                    .mapToObj(id -> createRow(id, "new", false))
+                    .toList()))
+        .hasSize(32);
+    execute("TRUNCATE target; INSERT INTO target VALUES (0, 'old')");
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 2, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, ADD line_number bigserial",
+    "0, ALTER id TYPE numeric",
+    "12000, ADD line_number bigserial"
+  })
+  void appendsContinueAfterAnUpdateAnInsertionAndARewrite(int initialRowCount, String action)
+      throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint, name text); INSERT INTO target SELECT generate_series(%d, 0), 'billed'"
+            .formatted(1 - initialRowCount));
+    for (int sequenceNumber = 1; sequenceNumber <= 2; sequenceNumber++) {
+      publish(
+          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber));
+      execute("UPDATE target SET name = 'billed' WHERE name <> 'billed'");
+    }
+
+    execute("INSERT INTO target VALUES (9, 'manual')");
+    execute("ALTER TABLE target " + action);
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"target", "child"})
+  void appendsBesideAForeignInheritanceChild(String parentName) throws SQLException {
+    execute(
+        """
+      CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+      CREATE TABLE target (id bigint, name text); CREATE TABLE child () INHERITS (target);
+      CREATE FOREIGN TABLE archive () INHERITS (%s) SERVER files OPTIONS (program 'echo 0,old', format 'csv')
+      """
+            .formatted(parentName));
+
+    assertCommitOutcome(defineTable("target"), Mode.APPEND, 1, true);
+  }
+
   @Test
   void appendsBesideAForeignPartition() throws SQLException {
     execute(

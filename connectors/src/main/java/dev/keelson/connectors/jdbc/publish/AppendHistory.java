@@ -78,6 +78,9 @@ final class AppendHistory {
     if (hasAllRows || currentCount == 0 || state.rowHashes.isEmpty()) {
       return false;
     }
+    if (!hasSameFile && currentCount > state.rowCount && isRewrittenByColumnChange()) {
+      return false;
+    }
     Multiset<Long> lastRows = countHashes(sampler.createIdentityHash(), sample.rowHashes());
     if (!Multisets.difference(lastRows, HashMultiset.create(state.valueHashes)).isEmpty()) {
       return false;
@@ -154,6 +157,16 @@ final class AppendHistory {
             + "SELECT EXISTS (SELECT FROM related WHERE pg_relation_filenode(oid) = CAST(? AS oid))",
         target.getQualifiedName(),
         fileId);
+  }
+
+  /** A rewriting ALTER TABLE gives its column and all rows the same xmin. TRUNCATE does not. */
+  private boolean isRewrittenByColumnChange() throws SQLException {
+    return !session
+        .executeUnbounded(
+            "SELECT FROM %s WHERE xmin = ANY (ARRAY (SELECT xmin FROM pg_attribute WHERE attrelid = CAST(? AS regclass))) LIMIT 1"
+                .formatted(target.getQualifiedName()),
+            target.getQualifiedName())
+        .isEmpty();
   }
 
   private Multiset<Long> countHashes(String hash, List<Long> hashes) throws SQLException {

@@ -33,11 +33,13 @@ record TargetTable(SqlSession session, TableName name) {
       """
           .formatted(TableName.VIEW_TABLES);
 
-  /** A foreign partition has neither an xmin nor a file. */
+  /** A foreign partition or inheritance child has neither an xmin nor a file. */
   private static final String IS_READABLE_TABLE =
       """
  relkind IN ('r', 'p') AND has_table_privilege(oid, 'SELECT')
- AND NOT EXISTS (SELECT FROM pg_partition_tree(c.oid) JOIN pg_foreign_table ON ftrelid = relid)
+ AND NOT EXISTS (
+   WITH RECURSIVE tree (relid) AS (SELECT c.oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relid)
+   SELECT FROM tree JOIN pg_foreign_table ON ftrelid = relid)
  """;
 
   String getQualifiedName() {

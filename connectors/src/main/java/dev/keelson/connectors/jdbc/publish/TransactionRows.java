@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies the rows of all tables of one transaction, and finds those that are rejected. Only the
@@ -33,7 +34,7 @@ final class TransactionRows {
   /** Bounds the search for rows that satisfy a deferred constraint only together. */
   private static final int MAX_CANDIDATE_COUNT = 64;
 
-  /** After this many invalid pairs, a candidate is paired only with its predecessor. */
+  /** After this many invalid pairs, {@link #findPartners} replaces the search of all pairs. */
   private static final int MAX_FAILED_PAIR_COUNT = MAX_CANDIDATE_COUNT * MAX_CANDIDATE_COUNT;
 
   /** Bound the rows that {@link #applyDeferredRows} applies once per violation. */
@@ -61,6 +62,13 @@ final class TransactionRows {
 
   /** {@code index} increases in the order of the commit's rows. */
   private record Rejection(long index, CommitRows table, RowBatch row, KeelsonException error) {}
+
+  private enum CheckResult {
+    PASSED,
+    FAILED,
+    /** A constraint that is not deferrable rejected a row before any deferred check ran. */
+    NOT_RUN
+  }
 
   @FunctionalInterface
   private interface SqlAction {
@@ -236,17 +244,13 @@ final class TransactionRows {
   private Optional<Rejection> findFirstViolator(List<Rejection> rejections) throws SQLException {
     RowSavepoint savepoint = new RowSavepoint();
     Optional<Rejection> violator = Optional.empty();
-    if (session
-        .tryExecute(
-            "CREATE TEMPORARY TABLE %s (id int UNIQUE DEFERRABLE)".formatted(SENTINEL_TABLE),
-            Set.of("42501"))
-        .isPresent()) {
+    if (tryCreateSentinelTable()) {
       int minIndex = 0;
       int maxIndex = rejections.size() - 1;
       while (minIndex < maxIndex) {
         // The search is exponential, because with many violators the first is near the start.
         int index = Math.min(2 * minIndex, (minIndex + maxIndex) / 2);
-        if (hasValidPrefix(rejections, index + 1)) {
+        if (checkPrefix(rejections, index + 1) == CheckResult.PASSED) {
           minIndex = index + 1;
         } else {
           maxIndex = index;
@@ -263,17 +267,34 @@ final class TransactionRows {
    * Deferred checks run in the order of their rows, so a deliberate violation after {@code
    * rowCount} rows is reported only if those pass.
    */
-  private boolean hasValidPrefix(List<Rejection> rejections, int rowCount) throws SQLException {
-    return tryInSavepoint(
-            () -> {
-              session.execute("SET CONSTRAINTS ALL DEFERRED");
-              applyBatches(groupByTable(rejections.subList(0, rowCount)));
-              session.execute("INSERT INTO pg_temp.%s VALUES (1), (1)".formatted(SENTINEL_TABLE));
-              applyBatches(groupByTable(rejections.subList(rowCount, rejections.size())));
-              checkDeferredConstraints();
-            })
-        .filter(error -> !error.getMessage().contains(SENTINEL_TABLE))
-        .isEmpty();
+  private CheckResult checkPrefix(List<Rejection> rejections, int rowCount) throws SQLException {
+    RowSavepoint savepoint = new RowSavepoint();
+    session.execute("SET CONSTRAINTS ALL DEFERRED");
+    SqlAction application =
+        () -> {
+          applyBatches(groupByTable(rejections.subList(0, rowCount)));
+          session.execute("INSERT INTO pg_temp.%s VALUES (1), (1)".formatted(SENTINEL_TABLE));
+          applyBatches(groupByTable(rejections.subList(rowCount, rejections.size())));
+        };
+    CheckResult result =
+        tryInSavepoint(application).isPresent()
+            ? CheckResult.NOT_RUN
+            : tryInSavepoint(this::checkDeferredConstraints)
+                .filter(error -> !error.getMessage().contains(SENTINEL_TABLE))
+                .map(_ -> CheckResult.FAILED)
+                .orElse(CheckResult.PASSED);
+    savepoint.rollBackRows();
+    savepoint.releaseSavepoint();
+    return result;
+  }
+
+  /** Returns false without the TEMPORARY privilege. */
+  private boolean tryCreateSentinelTable() throws SQLException {
+    return session
+        .tryExecute(
+            "CREATE TEMPORARY TABLE %s (id int UNIQUE DEFERRABLE)".formatted(SENTINEL_TABLE),
+            Set.of("42501"))
+        .isPresent();
   }
 
   private static void applyBatches(List<List<Rejection>> batches) throws SQLException {
@@ -294,14 +315,63 @@ final class TransactionRows {
     return RowBatches.concatenate(Lists.transform(rejections, Rejection::row));
   }
 
+  /**
+   * Returns the candidates that the deferred checks of {@code rejection} need, and an empty list if
+   * those fail beside all candidates. Returns nothing if the checks cannot run beside all of them.
+   */
+  private Optional<List<Rejection>> findPartners(Rejection rejection) throws SQLException {
+    RowSavepoint savepoint = new RowSavepoint();
+    long candidateBytes =
+        candidates.stream().mapToLong(candidate -> candidate.row.getRetainedBytes()).sum();
+    CheckResult result =
+        candidateBytes <= MAX_DEFERRED_BYTES && tryCreateSentinelTable()
+            ? checkRow(rejection, candidates)
+            : CheckResult.NOT_RUN;
+    List<Rejection> partners = result == CheckResult.PASSED ? List.copyOf(candidates) : List.of();
+    for (int chunkSize = MAX_CANDIDATE_COUNT / 2; chunkSize > 0; chunkSize /= 2) {
+      for (List<Rejection> chunk : Lists.partition(partners, chunkSize)) {
+        List<Rejection> others = partners.stream().filter(row -> !chunk.contains(row)).toList();
+        if (checkRow(rejection, others) == CheckResult.PASSED) {
+          partners = others;
+        }
+      }
+    }
+    savepoint.rollBackRows();
+    savepoint.releaseSavepoint();
+    return result == CheckResult.NOT_RUN ? Optional.empty() : Optional.of(partners);
+  }
+
+  private CheckResult checkRow(Rejection rejection, List<Rejection> others) throws SQLException {
+    return checkPrefix(Stream.concat(Stream.of(rejection), others.stream()).toList(), 1);
+  }
+
+  private boolean tryApplyWithPartners(Rejection rejection, List<Rejection> partners)
+      throws SQLException {
+    boolean isApplied =
+        tryApplyTogether(Stream.concat(partners.stream(), Stream.of(rejection)).toList());
+    if (isApplied) {
+      candidates.removeAll(partners);
+    }
+    return isApplied;
+  }
+
   private void addCandidate(Rejection rejection) throws SQLException {
+    Optional<List<Rejection>> partners =
+        searchCount > MAX_SEARCH_COUNT || failedPairCount > MAX_FAILED_PAIR_COUNT
+            ? findPartners(rejection)
+            : Optional.empty();
+    if (partners.isPresent()
+        && !partners.get().isEmpty()
+        && tryApplyWithPartners(rejection, partners.get())) {
+      return;
+    }
     // Two rows that exchange a unique value, or reference each other, are valid as a pair.
     for (int index = candidates.size() - 1; index >= 0; index--) {
-      if (tryApplyTogether(List.of(candidates.get(index), rejection))) {
-        candidates.remove(index);
+      if (tryApplyWithPartners(rejection, List.of(candidates.get(index)))) {
         return;
       }
-      if (++failedPairCount > MAX_FAILED_PAIR_COUNT) {
+      failedPairCount++;
+      if (partners.isPresent()) {
         break;
       }
     }
