@@ -45,6 +45,7 @@ import java.util.stream.IntStream;
 public final class TestTables {
   public static final FencingToken TOKEN = new FencingToken("cluster", 1);
 
+  private final ConnectorContext context;
   private final ConnectorRegistry registry;
 
   public TestTables(Path storageDirectory) {
@@ -56,11 +57,19 @@ public final class TestTables {
   }
 
   public TestTables(ObjectStore store, String storageUri, TablePins pins) {
-    registry =
-        new ConnectorRegistry(
-            new ConnectorContext(
-                    store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD), pins)
-                .withPlannedJob("planned"));
+    this(
+        new ConnectorContext(store, storageUri, Map.of("PASSWORD", PostgresServer.PASSWORD), pins)
+            .withPlannedJob("planned"));
+  }
+
+  private TestTables(ConnectorContext context) {
+    this.context = context;
+    registry = new ConnectorRegistry(context);
+  }
+
+  /** Returns tables whose sources are the declarations of one job. */
+  public TestTables beginPlanning() {
+    return new TestTables(context.withSharedInputVersions());
   }
 
   /** Returns a table with {@code options}, which alternate keys and values. */

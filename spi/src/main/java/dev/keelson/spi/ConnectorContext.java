@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  * @param environment the variables that the operator allows {@code ${env:NAME}} to read
  * @param plannedJobId the job that is being planned, in whose directory a source may store data
  * @param memory creates reservations in the node's memory manager
+ * @param inputVersions the table versions that the planned job's sources have resolved
  */
 public record ConnectorContext(
     ObjectStore objectStore,
@@ -22,7 +23,8 @@ public record ConnectorContext(
     Map<String, String> environment,
     TablePins pins,
     Optional<String> plannedJobId,
-    Supplier<MemoryReservation> memory) {
+    Supplier<MemoryReservation> memory,
+    InputVersions inputVersions) {
   public ConnectorContext(
       ObjectStore objectStore, String storageUri, Map<String, String> environment) {
     this(objectStore, storageUri, environment, TablePins.NONE);
@@ -30,22 +32,41 @@ public record ConnectorContext(
 
   public ConnectorContext(
       ObjectStore objectStore, String storageUri, Map<String, String> environment, TablePins pins) {
-    this(objectStore, storageUri, environment, pins, Optional.empty(), FixedReservation::new);
+    this(
+        objectStore,
+        storageUri,
+        environment,
+        pins,
+        Optional.empty(),
+        FixedReservation::new,
+        InputVersions.UNSHARED);
   }
 
   public ConnectorContext withPlannedJob(String jobId) {
     return new ConnectorContext(
-        objectStore, storageUri, environment, pins, Optional.of(jobId), memory);
+        objectStore, storageUri, environment, pins, Optional.of(jobId), memory, inputVersions);
   }
 
   public ConnectorContext withPins(TablePins newPins) {
     return new ConnectorContext(
-        objectStore, storageUri, environment, newPins, plannedJobId, memory);
+        objectStore, storageUri, environment, newPins, plannedJobId, memory, inputVersions);
   }
 
   public ConnectorContext withMemory(Supplier<MemoryReservation> newMemory) {
     return new ConnectorContext(
-        objectStore, storageUri, environment, pins, plannedJobId, newMemory);
+        objectStore, storageUri, environment, pins, plannedJobId, newMemory, inputVersions);
+  }
+
+  /** Returns a context whose sources read one version of each stored table. */
+  public ConnectorContext withSharedInputVersions() {
+    return new ConnectorContext(
+        objectStore,
+        storageUri,
+        environment,
+        pins,
+        plannedJobId,
+        memory,
+        InputVersions.createShared());
   }
 
   /** Creates an empty reservation for one thread of a committer, which must close it. */

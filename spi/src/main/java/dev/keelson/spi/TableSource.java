@@ -83,8 +83,8 @@ public sealed interface TableSource {
       return true;
     }
 
-    /** Announces, before any split is listed, that several scans must see the same rows. */
-    default void requireRepeatableScans() {}
+    /** The planner calls this for each scan of a job, before it lists the splits of any. */
+    default void registerScan() {}
 
     /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
     default SplitReader openSplits(

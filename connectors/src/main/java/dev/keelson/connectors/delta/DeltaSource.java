@@ -37,7 +37,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Reads the version of a Delta table that is the latest at the first I/O. */
+/** Reads the version of a Delta table that is the latest when the job first reads its log. */
 final class DeltaSource implements TableSource.Bounded {
   private final ConnectorContext context;
   private final String tableUri;
@@ -56,11 +56,18 @@ final class DeltaSource implements TableSource.Bounded {
     listing =
         Suppliers.memoize(
             () ->
-                DeltaListing.readLatestVersion(
-                    context.objectStore(),
-                    new DeltaLog(context, format, tableUri),
-                    declaredColumns));
+                DeltaListing.createListing(
+                    context.objectStore(), resolveSnapshot(), declaredColumns));
     files = new FileTableSource(declaredColumns, format, listing::get);
+  }
+
+  private DeltaSnapshot resolveSnapshot() {
+    return context
+        .inputVersions()
+        .resolveOnce(
+            DeltaSnapshot.class,
+            ObjectUris.resolveCanonicalUri(tableUri),
+            () -> new DeltaLog(context, format, tableUri).refreshSnapshot());
   }
 
   String getTableUri() {

@@ -65,7 +65,7 @@ public final class FileSystemConnector implements Connector {
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),
         format,
-        () -> new DirectoryListing(store, uri, format));
+        () -> new DirectoryListing(store, context.inputVersions(), uri, format));
   }
 
   @Override

@@ -12,12 +12,14 @@ import dev.keelson.connectors.kafka.read.RangeReader;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.InputVersions;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -31,8 +33,13 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   private final List<Field> columns;
   private final boolean endsAtLatestOffset;
   private final Supplier<Boolean> isCompacted;
-  private final Supplier<List<KafkaRange>> ranges;
-  private boolean hasSeveralScans;
+  private final Supplier<String> identity;
+  // The job's scans of the topic to its latest offset, under any declaration.
+  private final Supplier<AtomicInteger> scanCount;
+  private final Supplier<Offsets> startOffsets;
+  private final Supplier<Offsets> endOffsets;
+
+  private record Offsets(Uuid topicId, Map<TopicPartition, Long> byPartition) {}
 
   KafkaBoundedSource(
       KafkaTable table,
@@ -46,29 +53,55 @@ final class KafkaBoundedSource implements TableSource.Bounded {
     this.columns = columns;
     this.endsAtLatestOffset = endsAtLatestOffset;
     this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
-    this.ranges =
+    this.identity =
         Suppliers.memoize(
             () -> {
               context.pins().beginRead(table.toString());
-              String identity = table.readCanonicalIdentity();
-              context.pins().beginRead(identity);
-              Uuid topicId = table.readLayout().topicId();
-              Map<TopicPartition, Long> startOffsets = start.resolveOffsets(table);
-              if (!endsAtLatestOffset) {
-                return divideOffsets(topicId, startOffsets, end.resolveOffsets(table));
-              }
-              CommitBoundary boundary = new CommitBoundary(context, table, topicId);
-              Map<TopicPartition, Long> endOffsets = boundary.resolveEndOffsets();
-              List<KafkaRange> partitionRanges = divideOffsets(topicId, startOffsets, endOffsets);
-              if (!isCompacted.get() || !boundary.hasCommits()) {
-                return partitionRanges;
-              }
-              return hasSeveralScans || context.pins().sharesWriterWithOtherInput(identity)
-                  ? partitionRanges.stream()
-                      .map(range -> range.toBuilder().setHasFixedEnd(true).build())
-                      .toList()
-                  : List.of(combinePartitions(topicId, startOffsets, endOffsets));
+              String canonicalIdentity = table.readCanonicalIdentity();
+              context.pins().beginRead(canonicalIdentity);
+              return canonicalIdentity;
             });
+    InputVersions versions = context.inputVersions();
+    this.scanCount =
+        Suppliers.memoize(
+            () -> versions.resolveOnce(AtomicInteger.class, identity.get(), AtomicInteger::new));
+    this.startOffsets =
+        Suppliers.memoize(
+            () -> new Offsets(table.readLayout().topicId(), start.resolveOffsets(table)));
+    this.endOffsets =
+        Suppliers.memoize(
+            () ->
+                versions.resolveOnce(
+                    Offsets.class,
+                    endsAtLatestOffset ? identity.get() : List.of(identity.get(), end),
+                    () -> resolveEndOffsets(end)));
+  }
+
+  private Offsets resolveEndOffsets(OffsetSelector end) {
+    Uuid topicId = startOffsets.get().topicId();
+    return new Offsets(
+        topicId,
+        endsAtLatestOffset
+            ? new CommitBoundary(context, table, topicId).resolveEndOffsets()
+            : end.resolveOffsets(table));
+  }
+
+  private List<KafkaRange> listRanges() {
+    Uuid topicId = endOffsets.get().topicId();
+    Map<TopicPartition, Long> starts = startOffsets.get().byPartition();
+    Map<TopicPartition, Long> ends = endOffsets.get().byPartition();
+    List<KafkaRange> partitionRanges = divideOffsets(topicId, starts, ends);
+    if (!endsAtLatestOffset || !isCompacted.get()) {
+      return partitionRanges;
+    }
+    boolean hasCommits = new CommitBoundary(context, table, topicId).hasCommits();
+    if (scanCount.get().get() > 1
+        || (hasCommits && context.pins().sharesWriterWithOtherInput(identity.get()))) {
+      return partitionRanges.stream()
+          .map(range -> range.toBuilder().setHasFixedEnd(true).build())
+          .toList();
+    }
+    return hasCommits ? List.of(combinePartitions(topicId, starts, ends)) : partitionRanges;
   }
 
   @Override
@@ -79,7 +112,7 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   @Override
   public List<Split> listSplits(int[] columnIndexes, List<Expression> conditions) {
     List<Split> splits = new ArrayList<>();
-    for (KafkaRange range : ranges.get()) {
+    for (KafkaRange range : listRanges()) {
       long rowCount = countOffsets(range);
       splits.add(
           new Split(
@@ -91,8 +124,10 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   }
 
   @Override
-  public void requireRepeatableScans() {
-    hasSeveralScans = true;
+  public void registerScan() {
+    if (endsAtLatestOffset) {
+      scanCount.get().incrementAndGet();
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
@@ -14,6 +15,7 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,6 +28,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -37,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch reads of a topic whose transactions are open, ending or hanging. */
 class KafkaBatchReadTest extends KafkaFaultFixture {
+  private Runnable batchListener = () -> {};
+
   @Test
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
     TableDefinition boundedTable =
@@ -169,10 +175,35 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     }
   }
 
-  @Test
-  void repeatedScanOfACompactedTopicDoesNotMoveItsEnd() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"latest-offset", "timestamp"})
+  void declarationsOfOneTopicEndAtTheSameCommit(String boundedMode) throws Exception {
+    publishCommit(stageCommit(1, true, 0));
+    TestTables job = tables.beginPlanning();
+    TableDefinition.Builder declaration =
+        table.toBuilder().putOptions("scan.bounded.mode", boundedMode);
+    if (boundedMode.equals("timestamp")) {
+      declaration.putOptions("scan.bounded.timestamp-millis", "9000000000000");
+    }
+    assertThat(job.readRows(declaration.build()).size()).isEqualTo(ROW_COUNT);
+
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+
+    declaration.putOptions("properties.bootstrap.servers", second.getBootstrapServers());
+    assertThat(job.readRows(declaration.build()).size()).isEqualTo(ROW_COUNT);
+    declaration
+        .putOptions("scan.bounded.mode", "timestamp")
+        .putOptions("scan.bounded.timestamp-millis", "1");
+    assertThat(job.readRows(declaration.build())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedScanOfACompactedTopicDoesNotMoveItsEnd(boolean isDeclaredTwice) throws Exception {
     publishAfterCompaction();
-    IntSupplier read = planBatchRead(TableSource.Bounded::requireRepeatableScans);
+    tables = tables.beginPlanning();
+    IntSupplier read =
+        planBatchRead(source -> (isDeclaredTwice ? createBoundedSource() : source).registerScan());
 
     publishCommit(stageCommit(2, true, ROW_COUNT));
 
@@ -188,6 +219,79 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     publishCommit(stageCommit(2, true, ROW_COUNT));
 
     assertThat(read.getAsInt()).isEqualTo(2 * ROW_COUNT);
+  }
+
+  @Test
+  void repeatedScanOfAnotherProducersCompactedTopicDoesNotMoveItsEnd() throws Exception {
+    IntSupplier read = planRepeatedScanOfKeys("a", "b");
+
+    sendRecord("c", "{}");
+
+    assertThat(read.getAsInt()).isEqualTo(2);
+  }
+
+  @Test
+  void repeatedScanFailsIfALaterTombstoneHasRemovedAKeyAndExpired() throws Exception {
+    IntSupplier read = planRepeatedScanOfKeys("a", "b");
+    configureTopic(Map.of("delete.retention.ms", "0"));
+
+    sendRecord("a", null);
+    compactUntil(keys -> !keys.contains("a"));
+
+    assertFailure(
+        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
+  }
+
+  @Test
+  void repeatedScanFailsIfASecondCompactionRemovesTheSuccessorOfAMissingKey() throws Exception {
+    IntSupplier read = planRepeatedScanOfKeys("a", "b");
+    replaceRecord("a");
+    CountDownLatch compactionLatch = new CountDownLatch(1);
+    batchListener =
+        () -> {
+          assertThatCode(() -> replaceRecord("a")).doesNotThrowAnyException();
+          compactionLatch.countDown();
+        };
+
+    assertFailure(
+        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
+    assertThat(compactionLatch.getCount()).isZero();
+  }
+
+  /** Leaves an offset gap and one record of each key in partition 0. */
+  private IntSupplier planRepeatedScanOfKeys(String firstKey, String secondKey) throws Exception {
+    configureTopic(
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    sendRecord(firstKey, "{}");
+    sendRecord(secondKey, "{}");
+    replaceRecord(firstKey);
+    return planBatchRead(TableSource.Bounded::registerScan);
+  }
+
+  private void replaceRecord(String key) throws Exception {
+    sendRecord(key, "{}");
+    compactUntil(keys -> Collections.frequency(keys, key) == 1);
+  }
+
+  private void sendRecord(String key, String value) throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 0, key, value)).get();
+    }
+  }
+
+  /** Rolls the segment of partition 0 with aborted records, which add no key. */
+  private void compactUntil(Predicate<List<String>> keyCondition) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        createProducer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      while (!keyCondition.test(readRecords().stream().map(ConsumerRecord::key).toList())) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, 0, "aborted", "{}")).get();
+        producer.abortTransaction();
+        waitForTransactionMarker(0);
+        Thread.sleep(100);
+      }
+    }
   }
 
   /** Delays the markers of broker 1, so that the read starts when only broker 2 has its markers. */
@@ -250,18 +354,27 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     return planBatchRead(_ -> {});
   }
 
+  private TableSource.Bounded createBoundedSource() {
+    return (TableSource.Bounded)
+        tables.createSource(
+            table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
+  }
+
   private IntSupplier planBatchRead(Consumer<TableSource.Bounded> preparation) {
-    TableSource.Bounded source =
-        (TableSource.Bounded)
-            tables.createSource(
-                table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
+    TableSource.Bounded source = createBoundedSource();
+    source.registerScan();
     preparation.accept(source);
     List<Split> splits = source.listSplits(new int[] {0}, List.of());
     return () -> {
       AtomicInteger rowCount = new AtomicInteger();
       for (Split split : splits) {
         source.readSplit(
-            split.descriptor(), new int[] {0}, batch -> rowCount.addAndGet(batch.getRowCount()));
+            split.descriptor(),
+            new int[] {0},
+            batch -> {
+              rowCount.addAndGet(batch.getRowCount());
+              batchListener.run();
+            });
       }
       return rowCount.get();
     };

@@ -17,6 +17,6 @@ public final class ScriptPlanner {
    * @throws KeelsonException if a definition is invalid or an input is unreadable
    */
   public static JobPlan planScript(ScriptRequest request, ConnectorContext context) {
-    return new JobCompiler(request, context).compileJob();
+    return new JobCompiler(request, context.withSharedInputVersions()).compileJob();
   }
 }

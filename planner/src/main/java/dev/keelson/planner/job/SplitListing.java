@@ -30,6 +30,11 @@ final class SplitListing {
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
   static Map<LogicalNode, List<PinnedSplit>> listSplits(
       LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, ScriptRequest request) {
+    for (LogicalNode node : plan.listNodes()) {
+      if (scanSources.get(node) instanceof TableSource.Bounded source) {
+        source.registerScan();
+      }
+    }
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {

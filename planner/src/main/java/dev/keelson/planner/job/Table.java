@@ -72,9 +72,6 @@ final class Table implements Relation {
           "The script both replaces and reads table %s; use CREATE OR REPLACE TABLE ... AS"
               .formatted(name.value()));
     }
-    if (isRead && getSource() instanceof TableSource.Bounded bounded) {
-      bounded.requireRepeatableScans();
-    }
     isRead = true;
     ScanNode.Builder scan =
         ScanNode.newBuilder()

@@ -24,10 +24,9 @@ import java.util.function.Predicate;
 public record DeltaListing(
     ObjectStore store, DeltaSnapshot snapshot, List<Field> columns, List<Field> storedColumns)
     implements FileListing {
-  /** Returns the latest version, after checking that it has {@code declaredColumns}. */
-  public static DeltaListing readLatestVersion(
-      ObjectStore store, DeltaLog log, List<Field> declaredColumns) {
-    DeltaSnapshot snapshot = log.refreshSnapshot();
+  /** Returns the files of {@code snapshot}, which must have {@code declaredColumns}. */
+  public static DeltaListing createListing(
+      ObjectStore store, DeltaSnapshot snapshot, List<Field> declaredColumns) {
     if (!snapshot.exists()) {
       throw new KeelsonException(
           ErrorCode.PATH_NOT_FOUND,

@@ -8,6 +8,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.InputVersions;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
@@ -29,10 +30,33 @@ public final class DirectoryListing implements FileListing {
   private final FileFormat format;
   private final List<DataFile> files;
 
-  public DirectoryListing(ObjectStore store, String uri, FileFormat format) {
+  private record ListedObjects(String directoryUri, List<ObjectMetadata> objects) {
+    /** Returns the objects under {@code uri}, which is any path of the same directory. */
+    List<ObjectMetadata> resolveObjects(String uri) {
+      return uri.equals(directoryUri)
+          ? objects
+          : objects.stream()
+              .map(
+                  object ->
+                      new ObjectMetadata(
+                          uri + "/" + getRelativePath(directoryUri, object),
+                          object.length(),
+                          object.version()))
+              .toList();
+    }
+  }
+
+  public DirectoryListing(
+      ObjectStore store, InputVersions versions, String uri, FileFormat format) {
     this.uri = uri;
     this.format = format;
-    List<ObjectMetadata> objects = store.listObjects(uri);
+    List<ObjectMetadata> objects =
+        versions
+            .resolveOnce(
+                ListedObjects.class,
+                ObjectUris.resolveCanonicalUri(uri),
+                () -> new ListedObjects(uri, store.listObjects(uri)))
+            .resolveObjects(uri);
     if (objects.stream().anyMatch(object -> object.uri().startsWith(uri + "/_delta_log/"))) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,

@@ -33,7 +33,7 @@ public interface OffsetSelector {
   static OffsetSelector createSelector(String mode, String prefix, TableOptions options) {
     return switch (mode) {
       case "earliest-offset" -> selectEarliest();
-      case "timestamp" -> createTimestampSelector(options.getLong(prefix + "timestamp-millis"));
+      case "timestamp" -> new TimestampSelector(options.getLong(prefix + "timestamp-millis"));
       case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
       default -> selectTransactionBoundary();
     };
@@ -116,8 +116,10 @@ public interface OffsetSelector {
    * With {@code READ_COMMITTED}, a broker would deny the existence of a matching record that
    * follows the start of any open transaction.
    */
-  private static OffsetSelector createTimestampSelector(long timestampMillis) {
-    return (admin, partitions) -> {
+  record TimestampSelector(long timestampMillis) implements OffsetSelector {
+    @Override
+    public Map<TopicPartition, Long> selectOffsets(Admin admin, List<TopicPartition> partitions)
+        throws ExecutionException, InterruptedException {
       // The end is read first, so a record that arrives between the requests is not skipped.
       Map<TopicPartition, Long> offsets = selectHighWatermark().selectOffsets(admin, partitions);
       listOffsets(
@@ -129,7 +131,7 @@ public interface OffsetSelector {
               (partition, offset) ->
                   offsets.merge(partition, offset, (end, found) -> found < 0 ? end : found));
       return offsets;
-    };
+    }
   }
 
   private static OffsetSelector createFixedSelector(String key, TableOptions options) {

@@ -40,42 +40,70 @@ record CompactionProbe(KafkaTable table, KafkaRange range) {
   private static final long RETRY_DELAY_MILLIS = 20;
 
   boolean isRangeIntact(long stableOffset) {
-    return table.runRequest(() -> endsInActiveSegment() || hasAllLaterKeys(stableOffset));
+    return table.runRequest(
+        () -> {
+          try (BrokerClient client =
+              new BrokerClient(
+                  table.getTopic(), table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT))) {
+            var _ = new LeaderMonitor(table.getTopic(), client).awaitLeaders();
+            Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(getPartition());
+            Node leader = current.leader.orElseThrow(this::createOutageError);
+            return (endsInActiveSegment(client, leader, current.epoch.orElse(-1))
+                    || hasAllLaterKeys(stableOffset))
+                && hasAllLaterOffsets(client, leader, stableOffset);
+          }
+        });
+  }
+
+  /**
+   * The other proofs need the later records, so this check follows them. A record that has replaced
+   * one in the range can itself be removed, by another compaction or as an expired tombstone.
+   */
+  private boolean hasAllLaterOffsets(BrokerClient client, Node leader, long stableOffset) {
+    for (long offset = range.getEndOffset(); offset < stableOffset; ) {
+      MemoryRecords records =
+          (MemoryRecords)
+              FetchResponse.recordsOrFail(fetchRecords(client, leader, offset, createDeadline()));
+      if (records.validBytes() == 0) {
+        throw createOutageError();
+      }
+      for (RecordBatch batch : records.batches()) {
+        if (FetchedBatches.lacksOffsets(batch, offset)) {
+          return false;
+        }
+        offset = batch.nextOffset();
+      }
+    }
+    return true;
   }
 
   /**
    * Compaction ignores the segment that has the log's last record. A fetch response has the records
    * of only one segment, and ends inside a batch if its size limit ends it earlier.
    */
-  private boolean endsInActiveSegment() throws InterruptedException {
-    try (BrokerClient client =
-        new BrokerClient(
-            table.getTopic(), table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT))) {
-      var _ = new LeaderMonitor(table.getTopic(), client).awaitLeaders();
-      Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(getPartition());
-      Node leader = current.leader.orElseThrow(this::createOutageError);
-      long logEndOffset =
-          EpochQuery.awaitEndOffset(client, leader, getPartition(), current.epoch.orElse(-1))
-              .orElseThrow(this::createOutageError);
-      long offset = range.getEndOffset();
-      for (long deadlineNanos = createDeadline(); ; ) {
-        FetchResponseData.PartitionData data = fetchRecords(client, leader, offset, deadlineNanos);
-        MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
-        RecordBatch last = Iterables.getLast(records.batches(), null);
-        if (last == null || logEndOffset < 0) {
-          return false;
-        } else if (last.nextOffset() >= logEndOffset) {
-          return true;
-        } else if (records.validBytes() < records.sizeInBytes()) {
-          offset = last.nextOffset();
-          deadlineNanos = createDeadline();
-        } else if (last.nextOffset() < data.highWatermark()) {
-          return false;
-        } else {
-          // The following records are not replicated yet.
-          offset = last.lastOffset();
-          Thread.sleep(RETRY_DELAY_MILLIS);
-        }
+  private boolean endsInActiveSegment(BrokerClient client, Node leader, int leaderEpoch)
+      throws InterruptedException {
+    long logEndOffset =
+        EpochQuery.awaitEndOffset(client, leader, getPartition(), leaderEpoch)
+            .orElseThrow(this::createOutageError);
+    long offset = range.getEndOffset();
+    for (long deadlineNanos = createDeadline(); ; ) {
+      FetchResponseData.PartitionData data = fetchRecords(client, leader, offset, deadlineNanos);
+      MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+      RecordBatch last = Iterables.getLast(records.batches(), null);
+      if (last == null || logEndOffset < 0) {
+        return false;
+      } else if (last.nextOffset() >= logEndOffset) {
+        return true;
+      } else if (records.validBytes() < records.sizeInBytes()) {
+        offset = last.nextOffset();
+        deadlineNanos = createDeadline();
+      } else if (last.nextOffset() < data.highWatermark()) {
+        return false;
+      } else {
+        // The following records are not replicated yet.
+        offset = last.lastOffset();
+        Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
   }

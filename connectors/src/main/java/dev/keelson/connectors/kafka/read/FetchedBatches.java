@@ -117,6 +117,16 @@ final class FetchedBatches {
             : batch.nextOffset() - batch.baseOffset() - recordCount);
   }
 
+  /**
+   * Returns whether an offset in {@code batch}, or from {@code startOffset} to it, has no record.
+   */
+  static boolean lacksOffsets(RecordBatch batch, long startOffset) {
+    Integer recordCount = batch.countOrNull();
+    return batch.baseOffset() > startOffset
+        || recordCount == null
+        || recordCount < batch.nextOffset() - batch.baseOffset();
+  }
+
   int getByteCount() {
     return buffer.remaining();
   }
@@ -131,11 +141,7 @@ final class FetchedBatches {
     MutableRecordBatch batch = batches.remove();
     batch.ensureValid();
     lastReadBatch = batch;
-    Integer recordCount = batch.countOrNull();
-    hasOffsetGap |=
-        batch.baseOffset() > nextOffset
-            || recordCount == null
-            || recordCount < batch.nextOffset() - batch.baseOffset();
+    hasOffsetGap |= lacksOffsets(batch, nextOffset);
     if (isCommittedData(batch)) {
       if (!(batch instanceof DefaultRecordBatch current)) {
         readLegacyRecords(batch, output);
