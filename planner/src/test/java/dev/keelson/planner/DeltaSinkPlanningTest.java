@@ -44,6 +44,8 @@ class DeltaSinkPlanningTest {
       TABLE
           + "CREATE VIEW u(k, r) AS VALUES (2, 'b'), (8, 'a'), (9, 'absent'); INSERT OVERWRITE t ";
 
+  private static final String KEEP_OPTION = "SET 'batch.overwrite.unwritten-partitions' = 'keep'";
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -148,11 +150,10 @@ class DeltaSinkPlanningTest {
   @ParameterizedTest
   @ValueSource(strings = {"id = 1", "id = 1 AND region IN (SELECT r FROM u)"})
   void keepsUnwrittenPartitionIfScriptSaysSo(String condition) {
-    String option = "SET 'batch.overwrite.unwritten-partitions' = 'keep'";
     String script = OVERWRITE_WITH_VIEW + "SELECT id, 'new', region FROM t WHERE " + condition;
-    assertThatThrownBy(() -> runAndCommit(script)).hasMessageContaining(option);
+    assertThatThrownBy(() -> runAndCommit(script)).hasMessageContaining(KEEP_OPTION);
 
-    runAndCommit(option + ";" + script);
+    runAndCommit(KEEP_OPTION + ";" + script);
 
     assertThat(
             LocalJobRunner.runScript(TABLE + "SELECT email FROM t ORDER BY id", directory)
@@ -340,11 +341,32 @@ class DeltaSinkPlanningTest {
         "SELECT * FROM t WHERE region IN (SELECT r FROM u WHERE k = 2) AND id <> 2 UNION ALL VALUES (1, 'new', 'b')"
       })
   void runsOverwriteThatWritesAllSelectedPartitions(String query) {
-    LocalJobRunner.JobResult job = LocalJobRunner.runScript(OVERWRITE_WITH_VIEW + query, directory);
+    assertCommitsFirstRow(OVERWRITE_WITH_VIEW + query);
+  }
+
+  private void assertCommitsFirstRow(String script) {
+    LocalJobRunner.JobResult job = LocalJobRunner.runScript(script, directory);
     List<List<Object>> rows = job.sinks().getOrDefault(0, List.of());
 
     assertThat(rows).extracting(List::getFirst).containsExactly(1L);
     assertThatCode(() -> commitRows(job.plan().getSinks(0), rows)).doesNotThrowAnyException();
+  }
+
+  /** Each query can be meant as a filter of the table, or as a load of some of its partitions. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, email, COALESCE(r, region || '-copy') FROM t FULL JOIN u ON id = k WHERE COALESCE(id, k) = 1",
+        "SELECT id, e, region FROM t JOIN (SELECT region, MAX(email) e FROM t WHERE id = 1 GROUP BY region) USING (region)",
+        "WITH v AS (SELECT * FROM t WHERE id > 0) SELECT id, e, region FROM v JOIN (SELECT region, MAX(email) e FROM v GROUP BY region HAVING MAX(id) = 1) USING (region)",
+        "SELECT i, 'x', r FROM u LEFT JOIN (SELECT MAX(id) i, region FROM t GROUP BY region) ON r = region WHERE k > COALESCE(i, 9)",
+        "SELECT MIN(id), MIN(email), MIN(region) FROM t WHERE id > 0"
+      })
+  void runsAmbiguousOverwriteOnlyWithOption(String query) {
+    assertThatThrownBy(() -> runAndCommit(OVERWRITE_WITH_VIEW + query))
+        .hasMessageContaining(KEEP_OPTION);
+
+    assertCommitsFirstRow(KEEP_OPTION + ";" + OVERWRITE_WITH_VIEW + query);
   }
 
   @Test

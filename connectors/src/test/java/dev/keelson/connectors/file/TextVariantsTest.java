@@ -353,6 +353,16 @@ class TextVariantsTest {
     assertThat(readText("1.csv", text, List.of(DEPOT), HEADER)).isEqualTo("[[HH], [depot], [B]]");
   }
 
+  /** The known issue readers-4: the first two records could be a title. */
+  @Test
+  void readsColumnNameInEarlyRowOfWordsOnlyWithSkipLines() {
+    String text = "depot,note\nHH,a\ndepot,b\nB,c\n";
+
+    assertRefusal("csv.skip-lines", "1.csv", text, List.of(DEPOT), HEADER);
+    assertThat(readText("1.csv", text, List.of(DEPOT), "csv.header", "true", "csv.skip-lines", "0"))
+        .isEqualTo("[[HH], [depot], [B]]");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"{'page':1,'data':[{'id':1}]}\n", "{'op':'c','after':{'id':1}}\n"})
   void refusesFileThatHasColumnOnlyInNestedValues(String line) {
