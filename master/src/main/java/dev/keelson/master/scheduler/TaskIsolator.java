@@ -3,6 +3,8 @@ package dev.keelson.master.scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves a worker for each task that must run alone, and starts the task once that worker has
@@ -14,10 +16,14 @@ import java.util.function.BiConsumer;
 final class TaskIsolator {
   // The timeout doubles with each move, so it eventually exceeds the run time of ordinary tasks.
   private static final long INITIAL_TIMEOUT_MILLIS = 10_000;
+  // How long a task waits for other jobs' tasks before it accepts a worker that crashed with it.
+  private static final long OTHER_JOB_TIMEOUT_MILLIS = 30_000;
 
   private static final class Reservation {
     final ScheduledTask task;
-    ScheduledWorker worker;
+    final long creationMillis;
+    // Null while the workers that the task can use are reserved for other tasks.
+    @Nullable ScheduledWorker worker;
     long startMillis;
     long timeoutMillis = INITIAL_TIMEOUT_MILLIS;
 
@@ -25,12 +31,27 @@ final class TaskIsolator {
       this.task = task;
       this.worker = worker;
       this.startMillis = startMillis;
+      creationMillis = startMillis;
     }
 
-    void setWorker(ScheduledWorker target) {
-      worker.isolatedTask = null;
+    void setWorker(@Nullable ScheduledWorker target) {
+      if (worker != null) {
+        worker.isolatedTask = null;
+      }
       worker = target;
-      target.isolatedTask = task;
+      if (target != null) {
+        target.isolatedTask = task;
+      }
+    }
+
+    /** Ignores the attempts of the task's own job, which has to wait for them in any case. */
+    boolean isBlockedByOtherJob(ScheduledWorker target, long nowMillis) {
+      return target.slotAttempts.stream()
+          .anyMatch(
+              attempt ->
+                  !attempt.task.stage.job.equals(task.stage.job)
+                      && nowMillis - Math.max(attempt.assignmentMillis, creationMillis)
+                          > OTHER_JOB_TIMEOUT_MILLIS);
     }
   }
 
@@ -58,58 +79,72 @@ final class TaskIsolator {
     ScheduledTask task = reservation.task;
     ScheduledWorker worker = reservation.worker;
     ScheduledJob job = task.stage.job;
-    if (!worker.canRunTasks()
+    if ((worker != null && !worker.canRunTasks())
         || job.isRemoved
         || job.findStage(task.stage.key) == null
         || !task.needsAttempt()
         || (!task.canDownload() && task.findUnavailableInput() != null)) {
-      worker.isolatedTask = null;
-      job.isLineageStale = true;
+      cancelReservation(reservation);
       return true;
     }
     // Another crash of the same worker would not show whether the task or the worker is faulty.
-    if (task.hasCrashedOn(worker)) {
-      ScheduledWorker target =
-          workers.findNextWorker(
-              other -> !task.hasCrashedOn(other) && other.acceptsAttemptOf(task));
-      if (target != null) {
-        reservation.startMillis = nowMillis;
-        reservation.setWorker(target);
-        return tryEndReservation(reservation, nowMillis);
-      }
-      if (expectsOtherWorker(task)) {
+    // That worker runs other tasks while this one waits.
+    boolean avoidsCrashedWorkers = expectsOtherWorker(reservation, nowMillis);
+    if (worker == null || (avoidsCrashedWorkers && task.hasCrashedOn(worker))) {
+      worker = findWorker(reservation, avoidsCrashedWorkers, nowMillis);
+      reservation.startMillis = nowMillis;
+      reservation.setWorker(worker);
+    }
+    if (worker == null) {
+      if (workers.getUsableWorkers().stream().anyMatch(other -> other.isolatedTask != null)) {
         return false;
       }
+      cancelReservation(reservation);
+      return true;
     }
     if (worker.slotAttempts.isEmpty()) {
       taskStarter.accept(task, worker);
       return true;
     }
     if (nowMillis - reservation.startMillis > reservation.timeoutMillis) {
-      moveReservation(reservation, nowMillis);
+      reservation.startMillis = nowMillis;
+      ScheduledWorker target = findWorker(reservation, avoidsCrashedWorkers, nowMillis);
+      if (target != null) {
+        reservation.setWorker(target);
+        reservation.timeoutMillis *= 2;
+      }
     }
     return false;
   }
 
-  /**
-   * Returns whether a worker that has not crashed with {@code task} is reserved for a task that
-   * waits for no other worker. Reservations therefore cannot wait for each other in a cycle.
-   */
-  private boolean expectsOtherWorker(ScheduledTask task) {
+  private static void cancelReservation(Reservation reservation) {
+    reservation.setWorker(null);
+    reservation.task.stage.job.isLineageStale = true;
+  }
+
+  /** Returns whether a worker that has not crashed with the task is expected to become idle. */
+  private boolean expectsOtherWorker(Reservation reservation, long nowMillis) {
+    ScheduledTask task = reservation.task;
     return workers.getUsableWorkers().stream()
         .anyMatch(
             other ->
                 !task.hasCrashedOn(other)
-                    && other.isolatedTask != null
-                    && !other.isolatedTask.hasCrashedOn(other));
+                    && (other.isolatedTask != null || other.acceptsAttemptOf(task))
+                    && !reservation.isBlockedByOtherJob(other, nowMillis));
   }
 
-  private void moveReservation(Reservation reservation, long nowMillis) {
-    reservation.startMillis = nowMillis;
-    ScheduledWorker target = workers.findWorkerFor(reservation.task);
-    if (target != null) {
-      reservation.setWorker(target);
-      reservation.timeoutMillis *= 2;
-    }
+  private @Nullable ScheduledWorker findWorker(
+      Reservation reservation, boolean avoidsCrashedWorkers, long nowMillis) {
+    ScheduledTask task = reservation.task;
+    Predicate<ScheduledWorker> isEligible =
+        other ->
+            other.acceptsAttemptOf(task) && !(avoidsCrashedWorkers && task.hasCrashedOn(other));
+    ScheduledWorker preferredWorker =
+        workers.findNextWorker(
+            isEligible.and(
+                other ->
+                    !task.hasFailedOn(other)
+                        && !reservation.isBlockedByOtherJob(other, nowMillis)));
+    return preferredWorker != null ? preferredWorker : workers.findNextWorker(isEligible);
   }
 }

@@ -251,6 +251,68 @@ class RetrySimulationTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "3, 2", "4, 1", "4, 3"})
+  void completesJobsBesideLongTasksAfterTwoCrashesOfOneWorker(int workerCount, int longTaskCount) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
+    SimulatedHost host = startLongTasks(cluster, longTaskCount);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 8 * workerCount, 3_000));
+    for (int crashCount = 0; crashCount < 2; crashCount++) {
+      cluster.waitUntil(() -> !host.worker.isIdle());
+      cluster.advanceTime(200);
+      cluster.crashWorker(host);
+      cluster.startWorker(host);
+    }
+    cluster.advanceTime(2_000);
+    SimulatedJob query = cluster.submitJob(JobShape.createChain(1, 1, 10));
+
+    cluster.advanceTime(120_000);
+
+    assertThat(List.of(job, query)).allMatch(SimulatedJob::hasEnded);
+    cluster.waitForSuccess(job);
+    assertThat(query.getDurationMillis()).isLessThan(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void failsAPoisonedTaskWhileAllOtherWorkersRunLongTasks(int workerCount) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
+    startLongTasks(cluster, workerCount - 1);
+    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
+
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      cluster.waitUntil(() -> countKilledWorkers(cluster) > 0);
+      cluster.hosts.stream().filter(host -> host.worker.isKilled()).forEach(cluster::startWorker);
+    }
+    cluster.waitUntil(poisoned::hasEnded);
+
+    assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
+    assertThat(poisoned.getDurationMillis()).isLessThan(180_000);
+  }
+
+  @Test
+  void avoidsACrashingWorkerWhileTheOtherRunsLongTasksOfTheSameJob() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 2);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 8, 100_000));
+    for (int crashCount = 0; crashCount < 20; crashCount++) {
+      cluster.advanceTime(45_000);
+      cluster.crashWorker(cluster.hosts.getFirst());
+      cluster.startWorker(cluster.hosts.getFirst());
+    }
+
+    cluster.waitForSuccess(job);
+  }
+
+  /** Starts a one-hour task on each of {@code taskCount} workers, and returns an idle host. */
+  private static SimulatedHost startLongTasks(SimulatedCluster cluster, int taskCount) {
+    for (int count = 0; count < taskCount; count++) {
+      cluster.submitJob(JobShape.createChain(1, 1, 3_600_000));
+    }
+    cluster.waitUntil(() -> listBusyHosts(cluster).size() == taskCount);
+    return cluster.hosts.stream().filter(host -> host.worker.isIdle()).findFirst().orElseThrow();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 20})
   void retriesAStorageErrorOnAnotherWorker(int taskCount) {
     for (int index = 0; index < 10; index++) {
