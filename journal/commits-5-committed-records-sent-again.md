@@ -26,6 +26,6 @@ A second model's review found four more paths.
 | Before transaction version 2, a producer's transactions share one epoch. An `EndTxn` that the producer had repeated on a new connection arrived late, and committed the next transaction, which had no intent yet. | A session that has lost a connection while ending a transaction sends no further records. | `delayedCommitRequestDoesNotCommitTheNextTransaction` |
 | An operator's abort in one partition was taken for the outcome of the expired records in the others. | An abort proves that only if its leader epoch is unchanged. The commit marker decides otherwise, and its outcome is stored before the marker is reset. | `KafkaExpiredRecordsTest.doesNotResendExpiredRecordsBesideThoseThatAnOperatorHasAborted` |
 | A deposed leader's false hanging report counted once the record had expired. | A report stores its leader epoch, and proves the abort of an expired record only in that epoch. | `KafkaExpiredRecordsTest.doesNotResendExpiredRecordsThatAFormerLeaderReportedAsHanging` |
-| One partition that seemed to lack a later commit let a stale marker pass, although others held that commit. | Any committed partition contradicts the marker. | None |
+| One partition that seemed to lack a later commit let a stale marker pass, although others held that commit. | Any committed partition contradicts the marker. | `doesNotResendACommitWhoseSuccessorIsAbsentFromOnlyOnePartition` |
 
 An independent model tester reproduced the first on real processes, as ledger-5. ledger-3 keeps new clients away from deposed leaders.

@@ -305,6 +305,23 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
   }
 
   @Test
+  void doesNotResendACommitWhoseSuccessorIsAbsentFromOnlyOnePartition() throws Exception {
+    SinkCommit commit = stageCommit(1, true, 0);
+    publishCommit(commit);
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+    second.kill();
+    second.truncateLog(topic, 1);
+    restartSecondBroker();
+    resetStreamMarker();
+    List<Long> expectedIds = readIds();
+
+    assertFailure(
+        ErrorCode.SERVICE_UNAVAILABLE, () -> publishCommit(commit), "has received commit 2");
+
+    assertThat(readIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
   void doesNotAbortHangingRecordsOfEarlierRelease() throws Exception {
     SinkCommit commit = stageCommit(1, false, 0);
     leaveHangingCommit(commit);
