@@ -9,6 +9,6 @@
 
 **Fix.** `CommitResolver` reads the intents' records, and they take precedence over the option. The option is still needed if the response
 to EndTxn was lost and Kafka has then deleted both the marker and every named record. A committed and an aborted transaction then leave the
-same topic, so only the consumers know.
+same topic, so only the consumers know. After a leader change, that also holds for one partition's deleted records ([commits-3](commits-3-compacted-abort-looks-committed.md)).
 
 **Test.** `KafkaTest.findsCommitInTopicAfterItsMarkerHasExpired` and `KafkaCommitFaultTest.repeatsAbortedCommitWhoseMarkerHasExpired`.

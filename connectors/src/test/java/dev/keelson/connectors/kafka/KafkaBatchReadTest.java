@@ -258,6 +258,27 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(compactionLatch.getCount()).isZero();
   }
 
+  /** This is the expected failure of the known issue kafka-3. A fix gives equal row counts. */
+  @Test
+  void laterScanLacksASupersededRecordThatAnEarlierScanHasRead() throws Exception {
+    configureTopic(Map.of("cleanup.policy", "compact"));
+    // After these old timestamps, the next record starts a new segment.
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      for (long timestampMillis = 1; timestampMillis <= 2; timestampMillis++) {
+        producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "a", "{}")).get();
+      }
+    }
+    IntSupplier read = planBatchRead(TableSource.Bounded::registerScan);
+    assertThat(read.getAsInt()).isEqualTo(2);
+
+    sendRecord("b", "{}");
+    while (readRecords().size() > 2) {
+      Thread.sleep(100);
+    }
+
+    assertThat(read.getAsInt()).isEqualTo(1);
+  }
+
   /** Leaves an offset gap and one record of each key in partition 0. */
   private IntSupplier planRepeatedScanOfKeys(String firstKey, String secondKey) throws Exception {
     configureTopic(

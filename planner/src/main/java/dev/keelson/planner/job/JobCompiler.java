@@ -328,6 +328,10 @@ public final class JobCompiler {
   private Map<LogicalNode, List<PinnedSplit>> optimizePlan(
       LogicalPlan plan, SetMultimap<Integer, ReadSet.Scan> checkedScans) {
     new CallVersions(catalog.getSqlVersion()).markPlan(plan);
+    // A stream job keeps its scans, because its checkpoints retain the rows of each.
+    if (!readsUnboundedTable()) {
+      SplitListing.mergeNondeterministicScans(plan, scanSources);
+    }
     Optimizer.simplifyPlan(plan, readsUnboundedTable());
     if (!readsUnboundedTable()
         && !"keep".equals(options.getValues().get(JobOptions.UNWRITTEN_PARTITIONS))

@@ -27,6 +27,26 @@ import java.util.stream.IntStream;
 final class SplitListing {
   private SplitListing() {}
 
+  /**
+   * Replaces the equal scans of a table whose reads may differ by one scan, as if it were a view.
+   * This must precede column pruning.
+   */
+  static void mergeNondeterministicScans(
+      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
+    LogicalPlan.Consumers consumers = plan.findConsumers();
+    Map<ScanNode, LogicalNode> firstNodesByScan = new HashMap<>();
+    for (LogicalNode node : plan.listNodes()) {
+      if (scanSources.get(node) instanceof TableSource.Bounded source) {
+        ScanNode.Builder scan = node.getOperator().getScan().toBuilder();
+        scan.getTableBuilder().clearName();
+        LogicalNode firstNode = firstNodesByScan.putIfAbsent(scan.build(), node);
+        if (firstNode != null && !source.isDeterministic()) {
+          consumers.getEdges(node).forEach(edge -> edge.setInput(firstNode));
+        }
+      }
+    }
+  }
+
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
   static Map<LogicalNode, List<PinnedSplit>> listSplits(
       LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, ScriptRequest request) {
