@@ -261,18 +261,19 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
   /** This is the expected failure of the known issue kafka-3. A fix gives equal row counts. */
   @Test
   void laterScanLacksASupersededRecordThatAnEarlierScanHasRead() throws Exception {
-    configureTopic(Map.of("cleanup.policy", "compact"));
-    // After these old timestamps, the next record starts a new segment.
+    configureTopic(Map.of("cleanup.policy", "compact", "segment.ms", "3600000"));
+    // A record with the current timestamp rolls this segment, but no later one.
+    long timestampMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(2);
     try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
-      for (long timestampMillis = 1; timestampMillis <= 2; timestampMillis++) {
+      for (int index = 0; index < 2; index++) {
         producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "a", "{}")).get();
       }
     }
     IntSupplier read = planBatchRead(TableSource.Bounded::registerScan);
     assertThat(read.getAsInt()).isEqualTo(2);
 
-    sendRecord("b", "{}");
-    while (readRecords().size() > 2) {
+    while (readRecords().getFirst().offset() == 0) {
+      sendRecord("b", "{}");
       Thread.sleep(100);
     }
 
