@@ -7,7 +7,7 @@
 **Cause.** The fix of brokers-3 pairs only adjacent rows after `MAX_FAILED_PAIR_COUNT` failures.
 
 **Fix.** Beyond that limit, or 16 searches for a violator, `findPartners` runs only the new row's deferred checks beside all 64 candidates, with the sentinel of services-20.
-A violator therefore takes one attempt instead of 64. If the checks pass, halving removes the candidates that they do not need, and the rest is applied with the row.
+An event trigger that forbids the sentinel table counts as a missing privilege. A violator takes one attempt instead of 64. If the checks pass, halving removes the candidates that they do not need, and the rest is applied with the row.
 That also accepts bookings of more than two entries. If the checks cannot run, all pairs are tried.
 
 **Cost.** A violator inserts 65 rows that are rolled back. A role without the `TEMPORARY` privilege takes 64 attempts per violator again.

@@ -604,6 +604,22 @@ class PostgresCommitTest {
   }
 
   @Test
+  void rejectsRowsIfAnEventTriggerForbidsTemporaryTables() throws SQLException {
+    execute(
+        """
+      CREATE TABLE target (id bigint PRIMARY KEY, name text, EXCLUDE (lower(name) WITH =) DEFERRABLE);
+      CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN
+        IF current_query() LIKE '%TEMPORARY%' THEN RAISE 'refused'; END IF; END$$;
+      CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()
+      """);
+
+    assertThat(
+            publishAcceptedRows(
+                "id", List.of(createRow(1L, "a", false), createRow(2L, "A", false))))
+        .hasSize(1);
+  }
+
+  @Test
   void countsNoRowOfARolledBackSavepoint() throws SQLException {
     execute(
         "CREATE TABLE parents (id bigint PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);"

@@ -288,12 +288,12 @@ final class TransactionRows {
     return result;
   }
 
-  /** Returns false without the TEMPORARY privilege. */
+  /** Returns false without the TEMPORARY privilege, or if an event trigger raises an exception. */
   private boolean tryCreateSentinelTable() throws SQLException {
     return session
         .tryExecute(
             "CREATE TEMPORARY TABLE %s (id int UNIQUE DEFERRABLE)".formatted(SENTINEL_TABLE),
-            Set.of("42501"))
+            Set.of("42501", "P0001"))
         .isPresent();
   }
 
