@@ -480,9 +480,11 @@ class ReplicatedLogTest {
     waitUntil(() -> leader.leaderLog.filter(log -> log.getEpoch() == term).isEmpty());
     appendRecords(1);
     // The former leader completes the change if it is elected again, and a removed member stops.
-    TestMember omitted = running.remove(omittedMember);
-    omitted.close();
-    if (omitted.failure.isPresent()) {
+    TestMember omitted = running.get(omittedMember);
+    BooleanSupplier isRemoved = () -> !leader.log.getMembers().contains(omittedMember);
+    waitUntil(() -> isRemoved.getAsBoolean() || omitted.records.equals(acknowledgedRecords));
+    running.remove(omittedMember).close();
+    if (omitted.failure.isPresent() || isRemoved.getAsBoolean()) {
       assertThat(leader.log.getMembers()).containsExactlyInAnyOrderElementsOf(newGroup);
     }
     assertConverged();
