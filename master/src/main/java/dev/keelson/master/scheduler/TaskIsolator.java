@@ -107,10 +107,10 @@ final class TaskIsolator {
       return true;
     }
     if (nowMillis - reservation.startMillis > reservation.timeoutMillis) {
-      reservation.startMillis = nowMillis;
       ScheduledWorker target = findWorker(reservation, avoidsCrashedWorkers, nowMillis);
       if (target != null) {
         reservation.setWorker(target);
+        reservation.startMillis = nowMillis;
         reservation.timeoutMillis *= 2;
       }
     }
