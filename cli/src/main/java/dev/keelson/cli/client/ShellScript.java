@@ -2,7 +2,9 @@ package dev.keelson.cli.client;
 
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.script.BlockComments;
+import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,6 +36,8 @@ final class ShellScript {
   /** The group is the declaration, from TABLE to the end of the options. */
   private static final Pattern TABLE_DECLARATION =
       Pattern.compile("(?is).*?\\b(TABLE.*?WITH\\s*\\([\\s_]*=[^)]*\\))");
+
+  private static final Pattern TABLE_NAME = Pattern.compile("(?i)CREATE TABLE\\s*[^\\s(]+");
 
   private static final Pattern QUOTES = Pattern.compile("[\"`]+");
 
@@ -233,8 +238,16 @@ final class ShellScript {
     return Optional.of(request.withOptions(options));
   }
 
-  /** Keeps what the successful statement {@code text} defined, in a form that writes nothing. */
   void recordStatement(String text) {
+    recordStatement(text, List.of());
+  }
+
+  /**
+   * Keeps what the successful statement {@code text} defined, in a form that writes nothing.
+   *
+   * @param logMessages the log of the statement's job, needed if {@link #createsUntypedTable} holds
+   */
+  void recordStatement(String text, List<String> logMessages) {
     Statement statement = parseStatement(text);
     String name = statement.subject().value();
     if (statement instanceof Statement.SetOption option) {
@@ -244,10 +257,13 @@ final class ShellScript {
       int index = (int) definitions.stream().takeWhile(earlier -> !earlier.hasName(name)).count();
       definitions.removeIf(earlier -> earlier.hasName(name));
       boolean hasLaterDefinitions = index < definitions.size();
-      if (!createsUntypedTable(text)) {
+      Optional<String> declaration =
+          createsUntypedTable(text)
+              ? declareColumns(text, logMessages)
+              : Optional.of(extractDeclaration(text));
+      if (declaration.isPresent()) {
         definitions.add(
-            index,
-            new Definition(extractDeclaration(text), name, isReplacingDeclaration(statement)));
+            index, new Definition(declaration.get(), name, isReplacingDeclaration(statement)));
       } else if (hasLaterDefinitions) {
         definitions.add(index, new Definition("", name, false));
       }
@@ -278,25 +294,42 @@ final class ShellScript {
   }
 
   /**
-   * Overwrites a view that a replaced table may have invalidated, unless {@code replacement} may
-   * depend on that view or on a later definition.
+   * Removes a view that a replaced table may have invalidated, and appends {@code replacement} and
+   * then the view's readers. Fails if {@code replacement} may depend on the view or on a reader.
    */
   private boolean tryReplaceStaleView(Definition replacement) {
-    for (int index = definitions.size() - 1; index >= 0; index--) {
-      Definition earlier = definitions.get(index);
-      String name = earlier.relationName();
-      if (name == null || containsReference(replacement.text(), name)) {
+    String name = replacement.relationName();
+    if (definitions.stream().limit(staleDefinitionCount).noneMatch(other -> other.hasName(name))) {
+      return false;
+    }
+    List<Definition> dependents = new ArrayList<>(List.of(replacement));
+    for (int index = 0; index < dependents.size(); index++) {
+      String viewName = Objects.requireNonNull(dependents.get(index).relationName());
+      if (containsReference(replacement.text(), viewName)) {
         return false;
       }
-      if (replacement.hasName(name)) {
-        if (index >= staleDefinitionCount) {
-          return false;
+      for (Definition other : definitions) {
+        if (!dependents.contains(other)
+            && (other.hasName(viewName) || readsView(other, viewName))) {
+          dependents.add(other);
         }
-        definitions.set(index, replacement);
-        return true;
       }
     }
-    return false;
+    List<Definition> readers =
+        definitions.stream()
+            .filter(other -> dependents.contains(other) && !other.hasName(name))
+            .toList();
+    definitions.removeAll(dependents);
+    definitions.add(replacement);
+    definitions.addAll(readers);
+    staleDefinitionCount = definitions.size();
+    return true;
+  }
+
+  private boolean readsView(Definition definition, String viewName) {
+    return !definition.text().isEmpty()
+        && parseStatement(definition.text()) instanceof Statement.CreateView
+        && containsReference(definition.text(), viewName);
   }
 
   private static boolean isReplacingView(Statement statement) {
@@ -351,14 +384,33 @@ final class ShellScript {
             });
   }
 
-  /**
-   * Returns whether {@code text} writes text files without a column list. A read would infer other
-   * types.
-   */
+  /** Returns whether {@code text} omits a column list that a read of its table needs. */
   boolean createsUntypedTable(String text) {
     return parseStatement(text) instanceof Statement.CreateTableAs creation
         && creation.declaration().table().getColumnsCount() == 0
-        && creation.declaration().table().getOptionsOrDefault("format", "").matches("csv|json");
+        && CreatedColumns.requiresColumnList(creation.declaration().table());
+  }
+
+  /**
+   * Returns the declaration in {@code text} with the column list in {@code logMessages}, if any.
+   */
+  Optional<String> declareColumns(String text, List<String> logMessages) {
+    String declaration = extractDeclaration(text);
+    Matcher name = TABLE_NAME.matcher(maskQuotedText(declaration));
+    Optional<String> columnList =
+        CreatedColumns.findColumnList(parseStatement(text).subject().value(), logMessages);
+    if (columnList.isEmpty() || !name.lookingAt()) {
+      return Optional.empty();
+    }
+    String typedDeclaration =
+        new StringBuilder(declaration).insert(name.end(), " " + columnList.get()).toString();
+    try {
+      var _ = parseStatement(typedDeclaration);
+      return Optional.of(typedDeclaration);
+    } catch (KeelsonException e) {
+      // An invalid definition would fail every later statement.
+      return Optional.empty();
+    }
   }
 
   /** Returns whether {@code text} changes neither a table nor the session. */

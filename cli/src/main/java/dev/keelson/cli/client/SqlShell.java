@@ -1,6 +1,7 @@
 package dev.keelson.cli.client;
 
 import dev.keelson.api.client.ClientException;
+import dev.keelson.api.client.JobLog;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -159,15 +161,31 @@ final class SqlShell {
       unresolvedWrite = null;
     }
     ClientSession.requireSuccess(status);
-    script.recordStatement(statement);
     if (script.createsUntypedTable(statement)) {
-      errorOutput.println(
-          "CSV and JSON files store no types. To read this table, declare it with CREATE TABLE and a column list.");
+      recordUntypedTable(statement, job.jobId());
+    } else {
+      script.recordStatement(statement);
     }
     if (!isDefinition) {
       session.printResult(job, status, format);
     }
     errorOutput.println(isDefinition ? "OK" : JobReport.formatOutcome(status));
+  }
+
+  private void recordUntypedTable(String statement, String jobId) {
+    List<String> logMessages = List.of();
+    try {
+      logMessages =
+          session.getClient().getJobLog(jobId).stream().map(JobLog.Entry::message).toList();
+    } catch (ClientException e) {
+      // The job has committed, so this must not look like a failed statement.
+      errorOutput.println("warning: " + e.getMessage());
+    }
+    script.recordStatement(statement, logMessages);
+    if (script.declareColumns(statement, logMessages).isEmpty()) {
+      errorOutput.println(
+          "The column types are unknown. To read this table, declare it with CREATE TABLE and a column list.");
+    }
   }
 
   private SubmittedJob submitJob(String statement, SubmitJobRequest request) {

@@ -8,17 +8,20 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -215,7 +218,13 @@ class ShellScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"csv, '', false", "json, '', false", "csv, (cents INT), true", "parquet, '', true"})
+  @CsvSource({
+    "csv, '', false",
+    "json, '', false",
+    "csv, (cents INT), true",
+    "parquet, '', true",
+    "parquet, PARTITIONED BY (cents), false"
+  })
   void keepsCreatedTableOnlyIfItsTypesAreKnown(String format, String columns, boolean isKept) {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");
@@ -228,6 +237,29 @@ class ShellScriptTest {
 
     assertThat(nextScript.contains("CREATE TABLE")).isEqualTo(isKept);
     assertThat(nextScript).doesNotContain("'old'", "VIEW");
+  }
+
+  @Test
+  void declaresUntypedTableWithTheColumnsOfItsSink(@TempDir Path directory) {
+    ShellScript script = new ShellScript(Map.of());
+    String statement =
+        """
+        CREATE OR REPLACE TABLE `a b` PARTITIONED BY (rate)
+        WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'parquet')
+        AS SELECT 8.0 AS rate, 1 AS `$"`, CURRENT_TIMESTAMP, TIMESTAMP '2020-01-01 00:00:00.123456',
+          TIME '01:02:03', X'00', ARRAY[ROW(1e0, 'a')], MAP['a', TRUE];"""
+            .formatted(directory.resolve("output"));
+    JobPlan plan = planRequest(script.buildRequest(statement).orElseThrow());
+
+    script.recordStatement(statement, CreatedColumns.formatMessages(plan));
+
+    assertThat(StatementParser.parseScript(buildScript(script, "SELECT 1;"), _ -> Optional.empty()))
+        .first()
+        .isInstanceOfSatisfying(
+            Statement.CreateTable.class,
+            declaration ->
+                assertThat(declaration.table().getColumnsList())
+                    .isEqualTo(plan.getSinks(0).getTable().getColumnsList()));
   }
 
   @Test
@@ -256,6 +288,24 @@ class ShellScriptTest {
 
     assertThat(buildScript(script, "TABLE b;"))
         .containsSubsequence("VIEW a", "VIEW b")
+        .doesNotContain("depot");
+  }
+
+  @Test
+  void movesReadersOfAnInvalidViewBehindItsReplacement() {
+    ShellScript script = new ShellScript(Map.of());
+    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
+    script.recordStatement("CREATE VIEW a AS SELECT cents, depot FROM t;");
+    script.recordStatement("CREATE VIEW b AS SELECT cents FROM a;");
+    script.recordStatement("CREATE VIEW c AS TABLE b;");
+    script.recordStatement("CREATE VIEW invalid AS SELECT depot FROM a;");
+    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS cents;");
+    script.recordStatement("CREATE FUNCTION f AS 'F';");
+    script.recordStatement("CREATE VIEW later AS SELECT f(cents) AS cents FROM t;");
+    script.recordStatement("CREATE OR REPLACE VIEW a AS TABLE later;");
+
+    assertThat(buildScript(script, "TABLE c;"))
+        .containsSubsequence("FUNCTION f", "VIEW later", "VIEW a", "VIEW b", "VIEW c")
         .doesNotContain("depot");
   }
 

@@ -17,6 +17,7 @@ import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobRecord;
@@ -267,16 +268,19 @@ public final class JobSubmitter {
     } else {
       context.log().appendRecord(record);
     }
-    for (String warning : plan.getWarningsList()) {
-      // Blocks, so that the client finds the warning as soon as it has the job's id.
-      context
-          .log()
-          .appendRecord(
-              LogRecord.newBuilder()
-                  .setJobId(jobId)
-                  .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(warning)));
-    }
+    plan.getWarningsList().forEach(warning -> appendEvent(jobId, "WARN", warning));
+    CreatedColumns.formatMessages(plan).forEach(message -> appendEvent(jobId, "INFO", message));
     loop.execute(() -> jobs.startJob(jobId, plan, steps, checkpoint));
+  }
+
+  /** Blocks, so that the client finds {@code message} as soon as it has the job's id. */
+  private void appendEvent(String jobId, String level, String message) {
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId(jobId)
+                .setJobEvent(JobEvent.newBuilder().setLevel(level).setMessage(message)));
   }
 
   private JobPlan planJob(

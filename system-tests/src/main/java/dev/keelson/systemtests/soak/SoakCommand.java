@@ -3,6 +3,7 @@ package dev.keelson.systemtests.soak;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.keelson.api.client.KeelsonClient;
@@ -232,7 +233,16 @@ public final class SoakCommand implements Callable<Integer> {
         Duration.ZERO,
         () -> {
           Thread.sleep(random.nextInt(MAX_FAULT_GAP_MILLIS));
-          nemesis.injectFault(random).ifPresent(fault -> faultKinds.add(fault.kind()));
+          try {
+            nemesis.injectFault(random).ifPresent(fault -> faultKinds.add(fault.kind()));
+          } catch (Exception | Error e) {
+            // An unrepaired fault blocks the load and its cleanup. Shutdown hooks stop the servers.
+            PrintWriter output = spec.commandLine().getOut();
+            output.printf(
+                "FAILED: %s threw %s%n",
+                nemesis.getClass().getSimpleName(), Throwables.getStackTraceAsString(e));
+            System.exit(1);
+          }
         });
   }
 }
