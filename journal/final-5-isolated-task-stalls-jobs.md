@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix of nodes-2, `TaskIsolator` moves a reservation back to the busy worker after its timeout, and a second task reserves the idle one without a timeout.
 
-**Fix.** A task that waits for another worker reserves none, so the crashed worker runs other tasks. After 30 s behind other jobs' tasks on all other workers, the task accepts a worker that crashed with it.
+**Fix.** A task that waits for another worker reserves none, so the crashed worker runs other tasks. After 10 s, the task accepts a worker that crashed with it if all others have had another job's task for 30 s.
 The cost: a further crash of that worker during this attempt fails the job, because it cannot be distinguished from a poisoned task.
 
 **Test.** `RetrySimulationTest.completesJobsBesideLongTasksAfterTwoCrashesOfOneWorker` and the two tests after it.

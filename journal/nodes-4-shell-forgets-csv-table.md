@@ -6,6 +6,9 @@
 
 **Cause.** The shell dropped the untyped definition, and appended the new one after the view.
 
-**Fix.** A placeholder keeps the table's index. The declaration is still required, which is a known issue: the API does not report a sink's types, and inferring them gave wrong results.
+**Fix.** A placeholder keeps the table's index. The job's log states the sink's columns, and the shell declares the table with them, so it asks for a declaration only if that fails.
+The cost is one log record per created CSV, JSON or partitioned Parquet table.
 
-**Test.** `ShellScriptTest.declaresUntypedTableBeforeItsViews`.
+**Failed attempt.** A query with `WHERE FALSE LIMIT 0` also returns the types, but it computes all aggregations of the query first.
+
+**Test.** `ShellScriptTest.declaresUntypedTableBeforeItsViews` and `declaresUntypedTableWithTheColumnsOfItsSink`.

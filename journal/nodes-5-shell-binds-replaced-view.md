@@ -6,6 +6,6 @@
 
 **Cause.** The shell still sent the invalid definition, because its reader precedes the replacement.
 
-**Fix.** The replacement overwrites it. That is impossible if the replacement names a later table or view, or follows a later function or JAR; its readers must then be replaced too.
+**Fix.** The shell removes the invalid definition, and moves its readers behind the replacement. Overwriting it did not suffice, because the replacement can name a later definition.
 
-**Test.** `ShellScriptTest.omitsInvalidViewAfterItsReplacement`.
+**Test.** `ShellScriptTest.omitsInvalidViewAfterItsReplacement` and `movesReadersOfAnInvalidViewBehindItsReplacement`.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskIsolator {
   // The timeout doubles with each move, so it eventually exceeds the run time of ordinary tasks.
   private static final long INITIAL_TIMEOUT_MILLIS = 10_000;
-  // How long a task waits for other jobs' tasks before it accepts a worker that crashed with it.
+  // Another job's attempt of this age is not expected to end soon.
   private static final long OTHER_JOB_TIMEOUT_MILLIS = 30_000;
 
   private static final class Reservation {
@@ -46,12 +46,12 @@ final class TaskIsolator {
 
     /** Ignores the attempts of the task's own job, which has to wait for them in any case. */
     boolean isBlockedByOtherJob(ScheduledWorker target, long nowMillis) {
-      return target.slotAttempts.stream()
-          .anyMatch(
-              attempt ->
-                  !attempt.task.stage.job.equals(task.stage.job)
-                      && nowMillis - Math.max(attempt.assignmentMillis, creationMillis)
-                          > OTHER_JOB_TIMEOUT_MILLIS);
+      return nowMillis - creationMillis > INITIAL_TIMEOUT_MILLIS
+          && target.slotAttempts.stream()
+              .anyMatch(
+                  attempt ->
+                      !attempt.task.stage.job.equals(task.stage.job)
+                          && nowMillis - attempt.assignmentMillis > OTHER_JOB_TIMEOUT_MILLIS);
     }
   }
 

@@ -480,6 +480,7 @@ class ReplicatedLogTest {
     waitUntil(() -> leader.leaderLog.filter(log -> log.getEpoch() == term).isEmpty());
     appendRecords(1);
     // The former leader completes the change if it is elected again, and a removed member stops.
+    waitUntil(() -> leader.records.equals(acknowledgedRecords));
     TestMember omitted = running.get(omittedMember);
     BooleanSupplier isRemoved = () -> !leader.log.getMembers().contains(omittedMember);
     waitUntil(() -> isRemoved.getAsBoolean() || omitted.records.equals(acknowledgedRecords));
