@@ -60,6 +60,7 @@ final class CopyDetector {
   private final TextOccurrences occurrences;
   private final Map<String, Copy> copiesByName = new HashMap<>();
   private @Nullable Copy undecidedCopy;
+  private @Nullable Copy concatenation;
 
   CopyDetector(MonitoredPath directory, FilePositions positions, InstantSource clock) {
     this.directory = directory;
@@ -115,9 +116,9 @@ final class CopyDetector {
   Optional<String> findMovedKey(ListedFile file, Set<String> absentKeys) {
     Optional<String> key =
         updateCopy(file, absentKeys::contains)
-            .map(Copy::repetition)
-            .filter(repetition -> repetition.outcome() == Outcome.MOVED)
-            .map(Repetition::key);
+            .filter(
+                copy -> copy.repetition.outcome() == Outcome.MOVED && !detectConcatenation(copy))
+            .map(copy -> copy.repetition.key());
     if (key.isPresent()) {
       removeCopy(file);
     }
@@ -163,6 +164,9 @@ final class CopyDetector {
         return Optional.empty();
       }
       if (policy == RepeatedTextPolicy.SKIP) {
+        if (detectConcatenation(copy)) {
+          return Optional.empty();
+        }
         Prefix text =
             ContentChecksums.readPrefix(
                 directory, file.metadata(), Prefix.EMPTY, repetition.original().getOffset());
@@ -177,6 +181,30 @@ final class CopyDetector {
     }
     removeCopy(file);
     return Optional.of(start.build());
+  }
+
+  /**
+   * Returns whether the first KiB of another file follows the original's text in {@code copy}, and
+   * then lets {@link #checkUndecidedCopies} throw.
+   */
+  private boolean detectConcatenation(Copy copy) {
+    FilePosition original = copy.repetition.original();
+    if (copy.repetition.comparison() != Comparison.EXTENDED
+        || directory.repeatedTextPolicy() == RepeatedTextPolicy.READ) {
+      return false;
+    }
+    Prefix text =
+        ContentChecksums.readPrefix(
+            directory,
+            copy.file.metadata(),
+            new Prefix(original.getOffset(), 0, true),
+            original.getOffset() + FileHead.MAX_LENGTH);
+    if (text.checksum() == copy.file.head().getChecksum()
+        || !positions.containsHead(text.checksum())) {
+      return false;
+    }
+    concatenation = copy;
+    return true;
   }
 
   /** Records in the checkpoint that an original has outlasted a rename to the name of its copy. */
@@ -201,6 +229,15 @@ final class CopyDetector {
 
   /** Throws if only the user can decide what a file is. */
   void checkUndecidedCopies() {
+    if (concatenation != null) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "%s concatenates %s and the text of another file, which would count twice. If it has no unread lines, move it out of the directory; if all of its further text is new input, set the table option '%s' to 'read'. Then resume the job"
+              .formatted(
+                  concatenation.file.metadata().uri(),
+                  concatenation.repetition.original().getName(),
+                  RepeatedTextPolicy.OPTION));
+    }
     if (undecidedCopy != null) {
       throw new KeelsonException(
           ErrorCode.INPUT_CHANGED,

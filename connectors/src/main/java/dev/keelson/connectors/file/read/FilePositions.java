@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -43,6 +45,8 @@ final class FilePositions {
    */
   private static final String MISSING_KEY_PREFIX = "/missing/";
 
+  private static final int MAX_HEAD_CHECKSUM_COUNT = 16_384;
+
   private final int readerIndex;
   private final int readerCount;
   private final Consumer<ScanEvent> events;
@@ -51,6 +55,9 @@ final class FilePositions {
 
   /** By name, the version of each file that is known to belong to another reader. */
   private final Map<String, String> foreignVersions = new HashMap<>();
+
+  /** The checksums of the latest full heads with several lines, of all readers' files. */
+  private final SequencedSet<Integer> headChecksums = new LinkedHashSet<>();
 
   FilePositions(
       int readerIndex,
@@ -69,6 +76,7 @@ final class FilePositions {
             positionsByName.put(key, position);
             return;
           }
+          recordHead(position);
           if (isAssigned(position.getFirstLineChecksum())) {
             putPosition(key, position);
           }
@@ -173,11 +181,27 @@ final class FilePositions {
 
   /** Returns whether the file belongs to this reader, and remembers it if it does not. */
   boolean claimFile(String name, ObjectMetadata file, FileHead head) {
+    recordHead(head.applyToPosition(FilePosition.getDefaultInstance()).build());
     boolean isAssigned = isAssigned(head.getFirstLineChecksum());
     if (!isAssigned) {
       ignoreFile(name, file);
     }
     return isAssigned;
+  }
+
+  /** Returns whether the first KiB of a file of any reader has {@code checksum}. */
+  boolean containsHead(int checksum) {
+    return headChecksums.contains(checksum);
+  }
+
+  private void recordHead(FilePosition position) {
+    // Producers repeat short texts, and the start of a long record.
+    if (position.getHeadLength() == FileHead.MAX_LENGTH && position.getPrefixChecksumsCount() > 0) {
+      headChecksums.addLast(position.getHeadChecksum());
+      if (headChecksums.size() > MAX_HEAD_CHECKSUM_COUNT) {
+        headChecksums.removeFirst();
+      }
+    }
   }
 
   /** Sets a position that the caller passes to the reader itself. */

@@ -456,6 +456,81 @@ final class DirectoryReaderTest {
 
   @ParameterizedTest
   @CsvSource({
+    "day.json,1,FAIL,true",
+    "day.json,3,FAIL,true",
+    "day.json.gz,4,SKIP,true",
+    "day.json,2,SKIP,false"
+  })
+  void stopsAtConcatenatedFilesUntilTheResultIsDeleted(
+      String name, int readerCount, RepeatedTextPolicy policy, boolean deletesOriginals)
+      throws IOException {
+    repeatedTextPolicy = policy;
+    concatenateReadFiles(name, readerCount, 200);
+    if (deletesOriginals) {
+      Files.delete(directory.resolve("b.json"));
+      Files.delete(directory.resolve("a.json"));
+    }
+
+    for (int runCount = 0; runCount < 2; runCount++) {
+      if (runCount > 0) {
+        openReaders(readerCount);
+      }
+      assertThatThrownBy(this::advanceClock).hasMessageContaining(name + " concatenates a.json");
+      stopReaders();
+    }
+    Files.delete(directory.resolve(name));
+    startReaders(readerCount);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  /** The second case is the known issue sources-2: a text under 1 KiB should count once. */
+  @ParameterizedTest
+  @CsvSource({"READ,200", "FAIL,20"})
+  void readsSecondPartOfConcatenationAgain(RepeatedTextPolicy policy, int lineCount)
+      throws IOException {
+    repeatedTextPolicy = policy;
+    concatenateReadFiles("day.json", 1, lineCount);
+
+    Files.delete(directory.resolve("a.json"));
+    Files.delete(directory.resolve("b.json"));
+    advanceClock();
+
+    assertThat(ids).hasSize(3 * lineCount);
+  }
+
+  @Test
+  void continuesMovedCopyThatHasNewLines() throws IOException {
+    Path file = appendEvents(directory.resolve("a.json"), 200);
+    appendEvents(directory.resolve("b.json"), 200);
+    startReaders(2);
+
+    Files.move(
+        appendEvents(Files.copy(file, outsideDirectory.resolve("copy")), 200),
+        directory.resolve("day.json"));
+    Files.delete(file);
+    advanceClock();
+
+    assertEachEventReadOnce();
+  }
+
+  private void concatenateReadFiles(String name, int readerCount, int lineCount)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            outsideDirectory.resolve(name),
+            Files.readString(appendEvents(directory.resolve("a.json"), lineCount))
+                + Files.readString(appendEvents(directory.resolve("b.json"), lineCount)));
+    if (name.endsWith(".gz")) {
+      Files.write(file, compressFile(file));
+    }
+    startReaders(readerCount);
+    Files.move(file, directory.resolve(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "00009.json,00010.json,2001",
     "day=2027-01-08/part-0.json,day=2027-01-09/part-0.json,60001",
     "day=2027-01-08/part-0.json,day=2027-01-09/part-1.json,2001",
