@@ -6,7 +6,9 @@
 
 **Cause.** Since the fix of nodes-2, `TaskIsolator` moves a reservation back to the busy worker after its timeout, and a second task reserves the idle one without a timeout.
 
-**Fix.** A task that waits for another worker reserves none, so the crashed worker runs other tasks. After 10 s, the task accepts a worker that crashed with it if all others have had another job's task for 30 s.
-The cost: a further crash of that worker during this attempt fails the job, because it cannot be distinguished from a poisoned task.
+**Fix.** A task that waits for another worker reserves none, so the crashed worker runs other tasks and jobs. A straggler's backup reserves no worker (isolation-2).
+The cost: a worker that keeps crashing takes further tasks, which then run alone, one at a time per worker.
 
-**Test.** `RetrySimulationTest.completesJobsBesideLongTasksAfterTwoCrashesOfOneWorker` and the two tests after it.
+**Failed attempt.** The affected job still waits if all other workers run long tasks. Returning to the crashed worker after a timeout failed healthy jobs (isolation-1).
+
+**Test.** `RetrySimulationTest.runsOtherJobsBesideLongTasksAfterTwoCrashesOfOneWorker`, and the known issue `final/isolated_task_waits_for_long_task.py`.

@@ -338,10 +338,17 @@ final class Dispatcher {
         worker.isSuitableFor(task)
             ? worker
             : Objects.requireNonNullElse(workers.findWorkerFor(task), worker);
+    if (task.attempts.stream()
+        .anyMatch(other -> other.isProducer() && other.worker.equals(target))) {
+      return true;
+    }
     if (task.countPossibleCrashes() >= ISOLATION_CRASH_COUNT) {
-      isolator.reserveWorker(task, target, nowMillis);
-    } else if (task.attempts.stream()
-        .noneMatch(other -> other.isProducer() && other.worker.equals(target))) {
+      // A reservation for a straggler's backup would keep a further worker from all other tasks.
+      if (task.attempts.stream()
+          .noneMatch(other -> other.isProducer() && other.worker.canRunTasks())) {
+        isolator.reserveWorker(task, target, nowMillis);
+      }
+    } else {
       startTask(task, target, queue.reason, isTiny(queue.stage) ? TINY_PRIORITY : priority);
     }
     return true;

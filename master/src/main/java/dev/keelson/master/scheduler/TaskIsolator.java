@@ -3,7 +3,6 @@ package dev.keelson.master.scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskIsolator {
   // The timeout doubles with each move, so it eventually exceeds the run time of ordinary tasks.
   private static final long INITIAL_TIMEOUT_MILLIS = 10_000;
-  // Another job's attempt of this age is not expected to end soon.
-  private static final long OTHER_JOB_TIMEOUT_MILLIS = 30_000;
 
   private static final class Reservation {
     final ScheduledTask task;
-    final long creationMillis;
     // Null while the workers that the task can use are reserved for other tasks.
     @Nullable ScheduledWorker worker;
     long startMillis;
@@ -31,7 +27,6 @@ final class TaskIsolator {
       this.task = task;
       this.worker = worker;
       this.startMillis = startMillis;
-      creationMillis = startMillis;
     }
 
     void setWorker(@Nullable ScheduledWorker target) {
@@ -42,16 +37,6 @@ final class TaskIsolator {
       if (target != null) {
         target.isolatedTask = task;
       }
-    }
-
-    /** Ignores the attempts of the task's own job, which has to wait for them in any case. */
-    boolean isBlockedByOtherJob(ScheduledWorker target, long nowMillis) {
-      return nowMillis - creationMillis > INITIAL_TIMEOUT_MILLIS
-          && target.slotAttempts.stream()
-              .anyMatch(
-                  attempt ->
-                      !attempt.task.stage.job.equals(task.stage.job)
-                          && nowMillis - attempt.assignmentMillis > OTHER_JOB_TIMEOUT_MILLIS);
     }
   }
 
@@ -89,9 +74,9 @@ final class TaskIsolator {
     }
     // Another crash of the same worker would not show whether the task or the worker is faulty.
     // That worker runs other tasks while this one waits.
-    boolean avoidsCrashedWorkers = expectsOtherWorker(reservation, nowMillis);
+    boolean avoidsCrashedWorkers = expectsOtherWorker(task);
     if (worker == null || (avoidsCrashedWorkers && task.hasCrashedOn(worker))) {
-      worker = findWorker(reservation, avoidsCrashedWorkers, nowMillis);
+      worker = findWorker(task, avoidsCrashedWorkers);
       reservation.startMillis = nowMillis;
       reservation.setWorker(worker);
     }
@@ -107,7 +92,7 @@ final class TaskIsolator {
       return true;
     }
     if (nowMillis - reservation.startMillis > reservation.timeoutMillis) {
-      ScheduledWorker target = findWorker(reservation, avoidsCrashedWorkers, nowMillis);
+      ScheduledWorker target = findWorker(task, avoidsCrashedWorkers);
       if (target != null) {
         reservation.setWorker(target);
         reservation.startMillis = nowMillis;
@@ -122,29 +107,19 @@ final class TaskIsolator {
     reservation.task.stage.job.isLineageStale = true;
   }
 
-  /** Returns whether a worker that has not crashed with the task is expected to become idle. */
-  private boolean expectsOtherWorker(Reservation reservation, long nowMillis) {
-    ScheduledTask task = reservation.task;
+  /** Returns whether a worker that has not crashed with {@code task} is available or reserved. */
+  private boolean expectsOtherWorker(ScheduledTask task) {
     return workers.getUsableWorkers().stream()
         .anyMatch(
             other ->
                 !task.hasCrashedOn(other)
-                    && (other.isolatedTask != null || other.acceptsAttemptOf(task))
-                    && !reservation.isBlockedByOtherJob(other, nowMillis));
+                    && (other.isolatedTask != null || other.acceptsAttemptOf(task)));
   }
 
-  private @Nullable ScheduledWorker findWorker(
-      Reservation reservation, boolean avoidsCrashedWorkers, long nowMillis) {
-    ScheduledTask task = reservation.task;
-    Predicate<ScheduledWorker> isEligible =
-        other ->
-            other.acceptsAttemptOf(task) && !(avoidsCrashedWorkers && task.hasCrashedOn(other));
-    ScheduledWorker preferredWorker =
-        workers.findNextWorker(
-            isEligible.and(
-                other ->
-                    !task.hasFailedOn(other)
-                        && !reservation.isBlockedByOtherJob(other, nowMillis)));
-    return preferredWorker != null ? preferredWorker : workers.findNextWorker(isEligible);
+  private @Nullable ScheduledWorker findWorker(ScheduledTask task, boolean avoidsCrashedWorkers) {
+    ScheduledWorker worker = workers.findWorkerFor(task);
+    return worker != null && avoidsCrashedWorkers && task.hasCrashedOn(worker)
+        ? workers.findNextWorker(other -> !task.hasCrashedOn(other) && other.acceptsAttemptOf(task))
+        : worker;
   }
 }

@@ -252,7 +252,7 @@ class RetrySimulationTest {
 
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1", "3, 2", "4, 1", "4, 3"})
-  void completesJobsBesideLongTasksAfterTwoCrashesOfOneWorker(int workerCount, int longTaskCount) {
+  void runsOtherJobsBesideLongTasksAfterTwoCrashesOfOneWorker(int workerCount, int longTaskCount) {
     SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
     SimulatedHost host = startLongTasks(cluster, longTaskCount);
     SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 8 * workerCount, 3_000));
@@ -267,27 +267,11 @@ class RetrySimulationTest {
 
     cluster.advanceTime(120_000);
 
-    assertThat(List.of(job, query)).allMatch(SimulatedJob::hasEnded);
-    cluster.waitForSuccess(job);
+    assertThat(query.hasEnded()).isTrue();
+    // The job needs a worker that has neither crashed nor a long task.
+    assertThat(job.hasEnded()).isEqualTo(longTaskCount < workerCount - 1);
+    assertThat(job.failure).isNull();
     assertThat(query.getDurationMillis()).isLessThan(10_000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
-  void failsAPoisonedTaskWhileAllOtherWorkersRunLongTasks(int workerCount) {
-    SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
-    startLongTasks(cluster, workerCount - 1);
-    SimulatedJob poisoned = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
-    poisoned.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
-
-    for (int crashCount = 0; crashCount < 3; crashCount++) {
-      cluster.waitUntil(() -> countKilledWorkers(cluster) > 0);
-      cluster.hosts.stream().filter(host -> host.worker.isKilled()).forEach(cluster::startWorker);
-    }
-    cluster.waitUntil(poisoned::hasEnded);
-
-    assertThat(poisoned.failure.getCode()).isEqualTo("WORKER_CRASHED");
-    assertThat(poisoned.getDurationMillis()).isLessThan(180_000);
   }
 
   @Test
@@ -301,6 +285,24 @@ class RetrySimulationTest {
     }
 
     cluster.waitForSuccess(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 300_000})
+  void toleratesACrashingWorkerWhileTheOtherRunsALongTaskOfAnotherJob(long longTaskMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 2);
+    cluster.submitJob(JobShape.createChain(1, 1, longTaskMillis));
+    SimulatedHost host = cluster.hosts.get(1 - cluster.hosts.indexOf(findBusyHost(cluster)));
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 4, 10_000));
+    for (int crashCount = 0; crashCount < 40; crashCount++) {
+      cluster.advanceTime(5_000);
+      cluster.crashWorker(host);
+      cluster.startWorker(host);
+    }
+
+    cluster.waitForSuccess(job);
+
+    assertThat(job.getDurationMillis()).isLessThan(480_000);
   }
 
   /** Starts a one-hour task on each of {@code taskCount} workers, and returns an idle host. */
