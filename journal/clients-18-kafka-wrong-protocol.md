@@ -10,4 +10,4 @@
 answered it. That costs one connection per client. The source's own client has a receive limit. Addresses that a real broker advertises are
 not probed.
 
-**Test.** `KafkaProtocolTest`.
+**Test.** `KafkaProtocolTest`. The known issue `history/advertised_address_ends_leader.py` shows that an advertised address still ends the leader.
