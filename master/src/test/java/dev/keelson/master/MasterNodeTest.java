@@ -87,6 +87,30 @@ class MasterNodeTest {
   }
 
   @Test
+  void refusesRequestIdFromAnotherDirectoryOnlyIfTablePathsDiffer(@TempDir Path baseDirectory) {
+    Path otherDirectory = baseDirectory.resolve("other");
+    String absolutePath = baseDirectory.resolve("absolute").toString();
+    assertThat(submitTableCreation(absolutePath, baseDirectory))
+        .isEqualTo(submitTableCreation(absolutePath, otherDirectory));
+
+    String jobId = submitTableCreation("relative", baseDirectory);
+
+    assertThat(submitTableCreation("relative", baseDirectory)).isEqualTo(jobId);
+    assertThatThrownBy(() -> submitTableCreation("relative", otherDirectory))
+        .hasMessageContaining("belongs to job " + jobId);
+  }
+
+  private String submitTableCreation(String path, Path baseDirectory) {
+    return client.submitJob(
+        new SubmitJobRequest(
+            Path.of(path).getFileName().toString(),
+            "CREATE TABLE t WITH ('connector' = 'delta', 'path' = '${path}') AS SELECT 1 AS id",
+            Map.of("path", path),
+            baseDirectory.toString(),
+            null));
+  }
+
+  @Test
   void queuesAndThenRefusesJobsBeyondTheLimits() {
     List<String> jobIds = Stream.generate(this::submitJob).limit(3).toList();
 

@@ -17,6 +17,7 @@ import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobEvent;
@@ -149,7 +150,26 @@ public final class JobSubmitter {
           "Request id '%s' belongs to job %s, which has another script or other options"
               .formatted(request.requestId(), job.getJobId()));
     }
+    String jobDirectory = job.getSubmission().getBaseDirectory();
+    if (!jobDirectory.isEmpty() && !hasSameTables(request, jobDirectory)) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "Request id '%s' belongs to job %s, whose relative paths are in %s instead of %s"
+              .formatted(
+                  request.requestId(), job.getJobId(), jobDirectory, getBaseDirectory(request)));
+    }
     return job.getJobId();
+  }
+
+  private static boolean hasSameTables(SubmitJobRequest request, String jobDirectory) {
+    String baseDirectory = getBaseDirectory(request);
+    return baseDirectory.equals(jobDirectory)
+        || TablePaths.resolveTables(request.script(), request.options(), baseDirectory)
+            .equals(TablePaths.resolveTables(request.script(), request.options(), jobDirectory));
+  }
+
+  private static String getBaseDirectory(SubmitJobRequest request) {
+    return Objects.requireNonNullElse(request.baseDirectory(), "/");
   }
 
   private int getSqlVersion(SubmitJobRequest request) {
@@ -184,7 +204,7 @@ public final class JobSubmitter {
             jobId,
             request.script(),
             request.options(),
-            Objects.requireNonNullElse(request.baseDirectory(), "/"),
+            getBaseDirectory(request),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             StatefulOperator.listIds(checkpoint),
             checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
@@ -218,6 +238,7 @@ public final class JobSubmitter {
         Submission.newBuilder()
             .setRequestId(request.requestId())
             .setRequestDigest(digests.computeRequestDigest(request))
+            .setBaseDirectory(getBaseDirectory(request))
             .setIsStream(plan.hasStream())
             .setSqlVersion(script.sqlVersion())
             .setPlanBytes(planBytes)

@@ -37,7 +37,7 @@ final class LocationVariableCheck {
     }
   }
 
-  private static Optional<Statement.CreateTable> findDeclaration(Statement statement) {
+  static Optional<Statement.CreateTable> findDeclaration(Statement statement) {
     return switch (statement) {
       case Statement.CreateTable declaration -> Optional.of(declaration);
       case Statement.CreateTableAs create -> Optional.of(create.declaration());

@@ -1,0 +1,26 @@
+package dev.keelson.planner.job;
+
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.planner.script.StatementParser;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Resolves the paths of a script's tables without planning it. */
+public final class TablePaths {
+  private TablePaths() {}
+
+  public static List<TableDefinition> resolveTables(
+      String script, Map<String, String> variables, String baseDirectory) {
+    return StatementParser.parseScript(
+            script, name -> Optional.ofNullable(variables.get(name)), false)
+        .stream()
+        .flatMap(statement -> LocationVariableCheck.findDeclaration(statement).stream())
+        .map(
+            declaration ->
+                ConnectorRegistry.resolvePaths(declaration.table(), Path.of(baseDirectory)))
+        .toList();
+  }
+}
