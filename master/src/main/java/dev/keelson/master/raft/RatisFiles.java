@@ -9,9 +9,14 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +73,31 @@ final class RatisFiles {
         throw new IOException(
             "the log starts at index %d, and %s has no snapshot of the earlier entries"
                 .formatted(startIndex, snapshotDirectory));
+      }
+    }
+  }
+
+  /**
+   * Deletes a log that ends before the snapshot. Ratis would keep its open segment, and then refuse
+   * every later entry.
+   */
+  static void deleteSupersededLog(RaftStorage storage, long snapshotIndex) throws IOException {
+    List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
+    if (segments.isEmpty()) {
+      return;
+    }
+    // Ratis handles an empty segment itself.
+    AtomicLong lastIndex = new AtomicLong(Long.MAX_VALUE);
+    LogSegment.readSegmentFile(
+        segments.getLast().getPath().toFile(),
+        segments.getLast().getStartEnd(),
+        RatisSettings.MAX_ENTRY_SIZE,
+        storage.getLogCorruptionPolicy(),
+        null,
+        entry -> lastIndex.set(entry.getIndex()));
+    if (lastIndex.get() < snapshotIndex) {
+      for (LogSegmentPath segment : segments) {
+        Files.delete(segment.getPath());
       }
     }
   }

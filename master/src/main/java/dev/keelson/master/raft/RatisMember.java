@@ -196,12 +196,25 @@ final class RatisMember implements AutoCloseable {
           request.getLeaderTerm() < getInfo().getCurrentTerm()
               || (request.getLastRaftConfigurationLogEntryProto().getIndex() < configurationIndex
                   && configurationIndex <= division.getRaftLog().getLastCommittedIndex());
+      if (!getInfo().isLeader()) {
+        commitSnapshotEntries(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+      }
       return server.installSnapshot(
           isStale
               ? request.toBuilder().clearLastRaftConfigurationLogEntryProto().build()
               : request);
     } finally {
       installationLock.writeLock().unlock();
+    }
+  }
+
+  /**
+   * A snapshot has only committed entries, so a log that contains {@code lastEntry} is committed up
+   * to it. Ratis then skips the installation, which would move its log writer back to that index.
+   */
+  private void commitSnapshotEntries(TermIndex lastEntry) {
+    if (division.getRaftLog().contains(lastEntry)) {
+      division.getRaftLog().updateCommitIndex(lastEntry.getIndex(), lastEntry.getTerm(), false);
     }
   }
 

@@ -16,6 +16,8 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
   static final long MIN_ELECTION_TIMEOUT_MILLIS = 900;
   static final long MAX_ELECTION_TIMEOUT_MILLIS = 1300;
+  static final SizeInBytes MAX_ENTRY_SIZE =
+      SizeInBytes.valueOf(5L * LeaderLog.MAX_RECORD_BYTES / 2);
 
   private RatisSettings() {}
 
@@ -39,8 +41,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
 
     // A batch is smaller than two records of the maximum size.
-    Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(5L * LeaderLog.MAX_RECORD_BYTES / 2));
+    Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * LeaderLog.MAX_RECORD_BYTES));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4L * LeaderLog.MAX_RECORD_BYTES));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));

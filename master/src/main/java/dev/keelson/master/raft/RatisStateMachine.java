@@ -59,6 +59,7 @@ final class RatisStateMachine extends BaseStateMachine {
     storage.init(raftStorage);
     reinitialize();
     getFiles().checkLogStart(getLastAppliedTermIndex().getIndex());
+    RatisFiles.deleteSupersededLog(raftStorage, getLastAppliedTermIndex().getIndex());
   }
 
   /**

@@ -286,6 +286,52 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void followerWhoseLogEndsBeforeItsSnapshotCatchesUp() throws Exception {
+    appendRecords(5);
+    assertConverged();
+    RaftMember follower = listFollowers().getFirst();
+    stopMember(follower);
+    appendRecords(SNAPSHOT_INTERVAL_ENTRIES + 10);
+    // The state after a crash between a snapshot's installation and the deletion of the log.
+    Path snapshotDirectory = listFiles(directories.get(follower), "sm").getFirst();
+    for (Path file : waitForSnapshotFiles(waitForLeader().identity)) {
+      Files.copy(file, snapshotDirectory.resolve(file.getFileName()));
+    }
+
+    startMember(follower);
+    appendRecords(1);
+    assertConverged();
+
+    stopMember(follower);
+    startMember(follower);
+    assertConverged();
+  }
+
+  @Test
+  void memberJoinsWithALogThatEndsAfterTheLeadersSnapshot() throws Exception {
+    appendRecords(SNAPSHOT_INTERVAL_ENTRIES + 10);
+    TestMember leader = waitForLeader();
+    var _ = waitForSnapshotFiles(leader.identity);
+    appendRecords(5);
+    assertConverged();
+    RaftMember removed = listFollowers().getFirst();
+    stopMember(removed);
+    for (Path file : listFiles(directories.get(removed), "snapshot.")) {
+      Files.delete(file);
+    }
+    List<RaftMember> newGroup = new ArrayList<>(running.keySet());
+    leader.log.setMembers(newGroup);
+    newGroup.add(createMember("d"));
+    directories.put(newGroup.getLast(), directories.get(removed));
+
+    startMember(newGroup.getLast(), newGroup, false);
+    leader.log.setMembers(newGroup);
+    appendRecords(1);
+
+    assertConverged();
+  }
+
+  @Test
   void replacedMemberJoinsAndVotes() throws Exception {
     appendRecords(5);
     TestMember leader = waitForLeader();
@@ -507,6 +553,16 @@ class ReplicatedLogTest {
 
   private static void waitUntilReady(TestMember member) throws InterruptedException {
     waitUntil(() -> member.log.findUnreadyCause().isEmpty());
+  }
+
+  /** Returns the first snapshot of {@code member} and its checksum, which is written last. */
+  private List<Path> waitForSnapshotFiles(RaftMember member) throws InterruptedException {
+    Path directory = directories.get(member);
+    waitUntil(
+        () ->
+            listFiles(directory, "snapshot.").stream()
+                .anyMatch(file -> file.toString().endsWith(".md5")));
+    return listFiles(directory, "snapshot.");
   }
 
   private void damageDisk(RaftMember member, DiskFault fault, Path backup) throws IOException {
