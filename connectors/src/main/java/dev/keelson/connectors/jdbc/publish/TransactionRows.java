@@ -37,6 +37,9 @@ final class TransactionRows {
   /** After this many invalid pairs, {@link #findPartners} replaces the search of all pairs. */
   private static final int MAX_FAILED_PAIR_COUNT = MAX_CANDIDATE_COUNT * MAX_CANDIDATE_COUNT;
 
+  /** The pairs that are tried per row beyond that limit, if {@link #findPartners} has no result. */
+  private static final int FALLBACK_CANDIDATE_COUNT = 8;
+
   /** Bound the rows that {@link #applyDeferredRows} applies once per violation. */
   private static final int MAX_DEFERRED_ROW_COUNT = 1024;
 
@@ -371,7 +374,9 @@ final class TransactionRows {
         return;
       }
       failedPairCount++;
-      if (partners.isPresent()) {
+      if (partners.isPresent()
+          || (failedPairCount > MAX_FAILED_PAIR_COUNT
+              && candidates.size() - index >= FALLBACK_CANDIDATE_COUNT)) {
         break;
       }
     }
