@@ -103,6 +103,7 @@ final class PostgresSource implements TableSource.Copied {
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     List<Field> selectedColumns = selectColumns(columns);
     identities.add(database.describeTable(tableName));
+    List<String> functionIdentities = new ArrayList<>();
     SourceTable.SizeEstimate size =
         runQuery(
             session -> {
@@ -110,11 +111,13 @@ final class PostgresSource implements TableSource.Copied {
               identities.addAll(table.name().listOverlapIdentities(session));
               if (table.name().callsFunction(session)) {
                 functionDatabase = Optional.of(TableName.readDatabaseIdentity(session));
+                functionIdentities.addAll(TableName.listAllIdentities(session));
               }
               snapshotGroup = PostgresCopier.readSnapshotGroup(session);
               return table.estimateSize(session, selectedColumns);
             });
     identities.forEach(context.pins()::beginRead);
+    functionIdentities.forEach(context.pins()::beginRead);
     int splitCount = Math.clamp(Math.ceilDiv(size.byteCount(), SPLIT_BYTES), 1, MAX_SPLIT_COUNT);
     TableCopySplit.Builder split =
         TableCopySplit.newBuilder().setDirectoryUri(getCopyUri()).setSplitCount(splitCount);

@@ -746,9 +746,16 @@ class PostgresCommitTest {
     assertSecondCommitIsRefused("moved");
   }
 
-  @Test
-  void scanBeginsAnIsolatedRead(@TempDir Path directory) throws SQLException {
-    execute(CREATE_TARGET);
+  @ParameterizedTest
+  @CsvSource({"target, true", "function_view, true", "constant_view, false"})
+  void scanBeginsAnIsolatedRead(String sourceName, boolean readsTarget, @TempDir Path directory)
+      throws SQLException {
+    execute(
+        CREATE_TARGET
+            + """
+            ; CREATE FUNCTION read_target() RETURNS TABLE (id bigint, name text) LANGUAGE sql STABLE AS 'TABLE target';
+            CREATE VIEW function_view AS SELECT * FROM read_target(); CREATE VIEW constant_view AS SELECT 1 AS id, 'a' AS name
+            """);
     List<String> readIdentities = new ArrayList<>();
     TablePins pins =
         new TablePins() {
@@ -768,11 +775,12 @@ class PostgresCommitTest {
     TableSource.Bounded source =
         (TableSource.Bounded)
             new TestTables(new ObjectStores(Map.of()), ObjectUris.toUri(directory), pins)
-                .createSource(defineTable("target"));
+                .createSource(defineTable(sourceName));
 
     source.listSplits(new int[] {0}, List.of());
 
-    assertThat(readIdentities).contains(createSink("target").resolveCanonicalIdentity());
+    assertThat(readIdentities.contains(createSink("target").resolveCanonicalIdentity()))
+        .isEqualTo(readsTarget);
   }
 
   @Test

@@ -201,6 +201,17 @@ public record TableName(String schema, String table) {
         .toList();
   }
 
+  /** Returns identities that overlap those of all of the users' tables in the database. */
+  public static List<String> listAllIdentities(SqlSession session) throws SQLException {
+    String database = readDatabaseIdentity(session);
+    return session
+        .execute(
+            "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384")
+        .stream()
+        .map(row -> new TableName(row.getFirst(), row.getLast()).formatIdentity(database))
+        .toList();
+  }
+
   public static String readDatabaseIdentity(SqlSession session) throws SQLException {
     // Where the function is revoked, equally named databases count as one, which is conservative.
     String systemIdentifier =
