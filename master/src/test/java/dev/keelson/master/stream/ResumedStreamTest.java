@@ -417,6 +417,21 @@ final class ResumedStreamTest {
         .isEqualTo(predecessor.plan().orElseThrow().getStream());
   }
 
+  /**
+   * This is the expected failure of known issue state-6. The equivalent condition stands for the
+   * plan that another release derives from the same text.
+   */
+  @Test
+  void knownIssueRefusesOutputEditIfConditionHasOtherPlan() throws Exception {
+    String script = TABLES + "SELECT k, SUM(v) + %d FROM events GROUP BY k HAVING %s";
+    Predecessor predecessor = createPredecessor(script.formatted(1, "SUM(v) > 1"), false);
+
+    assertThat(resumeJob(script.formatted(2, "SUM(v) > 1"), predecessor).checkpoint())
+        .isEqualTo(predecessor.checkpoint());
+    assertRefusal(
+        script.formatted(2, "SUM(v) - 1 > 0"), predecessor, "stream.resume.allow-stale-rows");
+  }
+
   /** The edited declaration stands for the inferred columns of a table that has been replaced. */
   @Test
   void keptPlanNeverReadsEarlierRowsOfTableThatItMustReload() throws Exception {
