@@ -16,3 +16,5 @@
   table of every `day = (SELECT MAX(CAST(...)))`, and disable its runtime filter. In a trial, a sum over 200 million rows wrote all of them to disk under that guard, so
   valid jobs would run out of disk. Stream jobs lack both batch rewrites, which would add state.
 - **Test:** `QueryStructureTest`.
+
+A generated query showed a further open form, which has no test of its own: if an outer join's only key has a subquery, a subquery behind a `CASE` in another conjunct can fail too.

@@ -37,7 +37,8 @@ final class ShellScript {
   private static final Pattern TABLE_DECLARATION =
       Pattern.compile("(?is).*?\\b(TABLE.*?WITH\\s*\\([\\s_]*=[^)]*\\))");
 
-  private static final Pattern TABLE_NAME = Pattern.compile("(?i)CREATE TABLE\\s*[^\\s(]+");
+  private static final Pattern TABLE_NAME =
+      Pattern.compile("(?i)(CREATE TABLE\\s*[^\\s(]+)(\\s*\\()?");
 
   private static final Pattern QUOTES = Pattern.compile("[\"`]+");
 
@@ -402,8 +403,11 @@ final class ShellScript {
     if (columnList.isEmpty() || !name.lookingAt()) {
       return Optional.empty();
     }
+    // A primary key's parentheses take the columns too.
+    String columns =
+        name.group(2) == null ? columnList.get() : columnList.get().replaceFirst("\\)$", ", ");
     String typedDeclaration =
-        new StringBuilder(declaration).insert(name.end(), " " + columnList.get()).toString();
+        new StringBuilder(declaration).replace(name.end(1), name.end(), " " + columns).toString();
     try {
       var _ = parseStatement(typedDeclaration);
       return Optional.of(typedDeclaration);

@@ -263,6 +263,18 @@ class ShellScriptTest {
   }
 
   @Test
+  void declaresCreatedColumnsBeforeThePrimaryKey() {
+    ShellScript script = new ShellScript(Map.of());
+
+    script.recordStatement(
+        "CREATE TABLE t (PRIMARY KEY (a) NOT ENFORCED) WITH ('format' = 'csv') AS SELECT 1 AS a;",
+        List.of("Table t has the columns (a INT)"));
+
+    assertThat(buildScript(script, "TABLE t;"))
+        .startsWith("CREATE TABLE t (a INT, PRIMARY KEY (a) NOT ENFORCED) WITH");
+  }
+
+  @Test
   void declaresUntypedTableBeforeItsViews() {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");

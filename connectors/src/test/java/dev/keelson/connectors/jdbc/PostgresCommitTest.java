@@ -577,9 +577,15 @@ class PostgresCommitTest {
 
   /** The entries of two bookings alternate, and those of each valid booking sum to 0. */
   @ParameterizedTest
-  @CsvSource({"100, 2, false", "100, 2, true", "20, 3, false", "100, 5, false"})
+  @CsvSource({
+    "100, 2, false, false",
+    "100, 2, true, false",
+    "20, 2, false, true",
+    "100, 5, false, false"
+  })
   void acceptsBalancedBookingsAfterManyTriggerViolations(
-      int violationCount, int entryCount, boolean hasUniqueConflict) throws SQLException {
+      int violationCount, int entryCount, boolean hasUniqueConflict, boolean hasInvalidEntries)
+      throws SQLException {
     execute(
         """
       CREATE TABLE target (id bigint PRIMARY KEY, name text); CREATE INDEX ON target ((id / 10)); CREATE UNIQUE INDEX ON target (name) WHERE name = '9';
@@ -592,6 +598,10 @@ class PostgresCommitTest {
       changes.add(createRow(-10 * index, hasUniqueConflict && index <= 2 ? "9" : "5", false));
     }
     for (long firstId = 0; firstId < 100; firstId += 20) {
+      if (hasInvalidEntries) {
+        changes.add(createRow(firstId + 9, "5", false));
+        changes.add(createRow(firstId + 19, "5", false));
+      }
       for (int index = 0; index < entryCount; index++) {
         String amount = Integer.toString(index == 0 ? 1 - entryCount : 1);
         changes.add(createRow(firstId + index, amount, false));
@@ -599,7 +609,8 @@ class PostgresCommitTest {
       }
     }
 
-    assertThat(publishAcceptedRows("id", changes)).hasSize(violationCount);
+    assertThat(publishAcceptedRows("id", changes))
+        .hasSize(violationCount + (hasInvalidEntries ? 10 : 0));
     assertThat(execute("SELECT id FROM target WHERE id >= 0")).hasSize(10 * entryCount);
   }
 

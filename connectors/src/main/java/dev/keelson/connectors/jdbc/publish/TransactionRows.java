@@ -360,9 +360,7 @@ final class TransactionRows {
 
   private void addCandidate(Rejection rejection) throws SQLException {
     Optional<List<Rejection>> partners =
-        searchCount > MAX_SEARCH_COUNT || failedPairCount > MAX_FAILED_PAIR_COUNT
-            ? findPartners(rejection)
-            : Optional.empty();
+        failedPairCount > MAX_FAILED_PAIR_COUNT ? findPartners(rejection) : Optional.empty();
     if (partners.isPresent()
         && !partners.get().isEmpty()
         && tryApplyWithPartners(rejection, partners.get())) {

@@ -1,0 +1,11 @@
+# A concatenation counts twice behind unread text
+
+**Found by** an independent model tester of the fixes to the shell and to monitored directories.
+
+**Symptom.** 200 repeated rows, if the first file had an unread line or the concatenation added a line break.
+
+**Cause.** The fix of sources-2 compares only the KiB at the first file's read offset.
+
+**Fix.** Not attempted. It needs a comparison at every later line start.
+
+**Test.** The known issue `columns/concatenation_is_not_detected.py`.

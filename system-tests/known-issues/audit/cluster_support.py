@@ -1,0 +1,1 @@
+../history/cluster_support.py

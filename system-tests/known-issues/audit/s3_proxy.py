@@ -1,0 +1,1 @@
+../record/s3_proxy.py

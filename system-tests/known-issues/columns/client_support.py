@@ -1,0 +1,1 @@
+../cluster/client_support.py

@@ -1,0 +1,1 @@
+../engine/batch_cluster.py
