@@ -16,6 +16,7 @@ libraries, and the allocator's free memory. The growth of the storage did not re
 | b18e07b6 | 40 | 202 | 131 | 123M | 1,025 MiB | That peak |
 | d24308c7 | 61 | 298 | 171 | 185M | 946 MiB | The Delta table's files older than 20 minutes: 0, 322, 1,404 and 2,645 by quarter |
 | 8852464a | 61 | 301 | 151 | 188M | 943 MiB | None, with the `log.retention` below |
+| eeea88c9 | 61 | 325 | 484 | 183M | 955 MiB | None |
 
 A further run ended after 27 minutes at [a bug of the launcher](launcher-1-starting-node-reported-as-exited.md).
 

@@ -1,0 +1,1 @@
+../procedures/node_support.py
