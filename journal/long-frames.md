@@ -14,7 +14,7 @@ A growing frame over 200,000 rows has 20 billion such rows.
 
 The ranks take 16 bytes per row and are accessed at random, so they do not spill. If their memory is refused, the earlier method
 runs, which spills and is quadratic. The first version of the random test showed that: with a 20 KB limit and 36,000 rows it did not
-end in 10 minutes. [K22](K22-quadratic-not-in.md) narrowed this case. `STRING_AGG` and `ARRAY_AGG` stay quadratic, as their output is.
+end in 10 minutes. [K22](bugs/sql/K22-quadratic-not-in.md) narrowed this case. `STRING_AGG` and `ARRAY_AGG` stay quadratic, as their output is.
 
 DuckDB 1.5 through JDBC returned a wrong `MIN(DISTINCT)` under `EXCLUDE CURRENT ROW` in one test query; its `MIN` agreed with Keelson.
 

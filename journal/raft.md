@@ -129,7 +129,7 @@ Ratis's source against our use of it. "Read" means that no test produces the fau
 | Starts although the log begins after the latest snapshot, also when it cannot read a checksum file | The state machine spins on the missing entry | The start is refused | Test |
 | Leaves `tmp/`, `sm.tmp*` and `*.tmp` after an interrupted snapshot | Disk leak | Deleted at the start | Test |
 | Triggers snapshots by entries only | 2,048 checkpoints of 1.5 MiB are 3 GiB of log | Also after 64 MiB | Test |
-| Never syncs a directory, or a snapshot that it received | A new segment, the term file or a snapshot can vanish in a power loss, on a file system that does not order them | `RatisFiles` syncs them. See [K12](K12-received-snapshot-synced-late.md) | Test |
+| Never syncs a directory, or a snapshot that it received | A new segment, the term file or a snapshot can vanish in a power loss, on a file system that does not order them | `RatisFiles` syncs them. See [K12](bugs/masters/K12-received-snapshot-synced-late.md) | Test |
 | `AtomicFileOutputStream.close` renames after a failed write | On a full disk, a partial first snapshot becomes the latest | Aborted | Read |
 | Ignores a later term in the replies to a restarted appender | That follower refuses entries until the next election | The leader resigns | Read |
 | Retries the same request without limit | A 5 MiB append never passes a 3 s timeout below 14 Mbit/s | The timeout grows with the size | Read |

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * <p>A time that is not far ahead of the confirmed time is confirmed at once. Any other starts a
  * sample of the following events, whose median is confirmed. The times that this leaves far ahead
  * are discarded if the partition keeps delivering events, and confirmed if its input ends.
- * journal/K7-punctual-events-become-late.md shows which inputs no rule can decide.
+ * journal/bugs/streams/K7-punctual-events-become-late.md shows which inputs no rule can decide.
  */
 final class EventTimeOutliers {
   private static final long NO_TIME = Long.MIN_VALUE;

@@ -31,7 +31,7 @@ it, and each delays the windows of every sparse input. The tester's `replay` and
 The late events are dead-lettered or fail the job, so none is lost silently. A negative `stream.watermark.max-clock-skew` gives the missing information for
 local times, and a keyed sink without a retention has no late events.
 
-Two related cases are fixed: [records that a failed follower hides](billing-1-unwritable-partition-idle.md), and a stored watermark in the
+Two related cases are fixed: [records that a failed follower hides](../kafka/billing-1-unwritable-partition-idle.md), and a stored watermark in the
 future that stopped one partition from holding the others back.
 
 **Test.** `system-tests/known-issues/run K7`, which is expected to fail; `WatermarkTrackerTest.ignoresFastClockInReplay`, `ignoresFastClockAmongLiveEventsWestOfUtc`,

@@ -18,7 +18,7 @@ libraries, and the allocator's free memory. The growth of the storage did not re
 | 8852464a | 61 | 301 | 151 | 188M | 943 MiB | None, with the `log.retention` below |
 | eeea88c9 | 61 | 325 | 484 | 183M | 955 MiB | None |
 
-A further run ended after 27 minutes at [a bug of the launcher](launcher-1-starting-node-reported-as-exited.md).
+A further run ended after 27 minutes at [a bug of the launcher](../clients/launcher-1-starting-node-reported-as-exited.md).
 
 **Test.** `system-tests/soak`. The fix of files-3 keeps a stream's Delta log for a day, because a shorter log can hide another engine's slow commit. No run of an hour can see
 such a log expire, so the test's table now sets `log.retention` to the former default of 15 minutes. Its limits are unchanged. An independent model reviewer found it as

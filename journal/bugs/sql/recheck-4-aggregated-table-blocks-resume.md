@@ -6,6 +6,6 @@
 
 **Cause.** The aggregation needs the earlier rows for its retractions, and nothing had kept them.
 
-**Fix.** Checkpoints [include a copy of the rows](resume-4-changed-file-blocks-resume.md).
+**Fix.** Checkpoints [include a copy of the rows](../streams/resume-4-changed-file-blocks-resume.md).
 
 **Test.** `StreamCorrectionTest.restoresRowsOfJoinedFileThatHasChanged`.

@@ -1,6 +1,6 @@
 # An overloaded cluster suspected its healthy workers
 
-**Found by** a model-run benchmark with 600 workers on 60 cores; see [packed-cluster.md](packed-cluster.md).
+**Found by** a model-run benchmark with 600 workers on 60 cores; see [packed-cluster.md](../../packed-cluster.md).
 
 **How it showed.** That run had 1,144 false suspicions and almost no progress. With 64 cold workers on one core, a model tester counted 153
 and 221 in one job, which finished.

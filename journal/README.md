@@ -1,0 +1,113 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code at the time
+of its decision; the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs) has a note for each bug, by area, named after its id.
+
+## Data and formats
+
+- [Three column layouts, immutable batches and slices](data-model.md)
+- [Exact conversions and the function registry](exact-conversions.md)
+- [Exact sums](exact-sums.md)
+- [Text formats: speed, and files as people save them](formats.md)
+- [Parquet: an own reader, writer and Snappy decoder](parquet.md)
+- [Filters inside the Parquet reader](scan-filters.md)
+- [Files and stores of other programs](foreign-files.md)
+
+## SQL and planning
+
+- [The SQL front end: how much of Calcite to use](sql-front-end.md)
+- [A generated grammar, and name resolution outside Calcite](grammar-and-binder.md)
+- [Inferred filters and quadratic subqueries](inferred-filters.md)
+- [Cutting stages from measured sizes](stage-planning.md)
+- [Rounds of joins in one stage](join-chains.md)
+- [A budget for planning](planning-budget.md)
+
+## Batch operators
+
+- [Expressions: precompiled kernels against generated code](expressions.md)
+- [Hash tables for aggregations and joins](hash-tables.md)
+- [Aggregations of many groups](large-aggregations.md)
+- [Large broadcast join tables](broadcast-join-tables.md)
+- [Join pages and their distribution](join-pages.md)
+- [Sorts, top ranks and windows](sorting.md)
+- [Long window frames and large values](long-frames.md)
+- [Splitting hot window partitions](split-windows.md)
+- [Hot keys after their first split](hot-keys.md)
+- [Operator memory](operator-memory.md)
+- [The nightly job in a fifth of its input's memory](low-memory.md)
+
+## Shuffle
+
+- [Pull against push shuffle](pull-against-push.md)
+- [Packed rows in exchanges, windows and deduplication](packed-rows.md)
+- [Fewer shuffle bytes: correlated columns and runs](correlated-columns.md)
+- [The cost of a shuffled row](shuffle-speed.md)
+- [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md)
+- [The cost per pair of workers: proxies against confinement](two-level-exchange.md)
+
+## Scheduling and recovery
+
+- [Batch scheduler: soft state, lineage and queues](scheduler.md)
+- [Stage latency: what a batch job waits for](stage-latency.md)
+- [Fixed costs per task](short-tasks.md)
+- [Sharing a worker's slots and memory](sharing-a-worker.md)
+- [Lineage checkpoints: what to copy, when and where](lineage-checkpoints.md)
+- [Recovery latency: what each fault of the night run costs](recovery-latency.md)
+- [Broken paths between live workers](broken-paths.md)
+- [Disk pressure](disk-pressure.md)
+- [Failures inside a worker](worker-failures.md)
+
+## Masters and nodes
+
+- [Raft: Ratis on the cluster's own transport, behind a vote gate](raft.md)
+- [The leader: what it logs, when, and how many messages it sends](leader.md)
+- [Leaving a silent worker, path or leader](failover.md)
+- [What the masters store: passwords and files without an owner](stored-secrets-and-garbage.md)
+- [JVM settings of the nodes](jvm-settings.md)
+- [The first job of a cluster](cold-start.md)
+
+## Connectors and commits
+
+- [Publication on workers](publication-on-workers.md)
+- [Connectors against the contracts of S3, Kafka, PostgreSQL and Delta](service-contracts.md)
+- [The scan, the sinks and the commit on an object store](object-store-requests.md)
+- [Delta: concurrent writers](delta-conflicts.md)
+- [Delta: deleting log files without losing the fence](delta-cleanup.md)
+- [Delta: a million files in bounded memory](delta-large-tables.md)
+- [Monitored directories: identifying files by their text](monitored-file-identity.md)
+- [Kafka source: fetching without KafkaConsumer](kafka-source.md)
+- [PostgreSQL reads on workers, and writes that change nothing else](postgresql-connector.md)
+
+## Streams
+
+- [Stream checkpoints, lag and recovery](stream-checkpoints.md)
+- [Bounding the rows of a checkpoint](checkpoint-size.md)
+- [Stream operators](stream-operators.md)
+- [Keyed state of stream operators](stream-state.md)
+- [Event time: watermarks per partition](event-time.md)
+- [Resuming a stream job across versions](resuming-streams.md)
+- [A warm standby against a restart of all tasks](stream-standby.md)
+- [CPU time and state size per event](stream-cpu.md)
+- [Three million events per second, and the Kafka sink](stream-rate.md)
+- [Output expressions after the buffer, and reads during a sink's outage](stream-dead-ends.md)
+
+## Measurements
+
+- [The baseline, the tuned engine and the peers](baseline.md)
+- [Every run of the engine comparison at 4a35be17](engine-comparison.md)
+- [TPC-H and the feature benchmark](breadth.md)
+- [TPC-H and TPC-DS against DuckDB](tpc-queries.md)
+- [Scale: the bottleneck at 20, 60, 600 and 1,000 workers](scale.md)
+- [The night run on 598 workers, beside the first release](night-run-at-scale.md)
+- [600 workers on one machine](packed-cluster.md)
+- [300 million scans per worker](real-volume.md)
+- [Earlier figures](first-release-figures.md)
+
+## Verification
+
+- [Verifying the night run](verification.md)
+- [The history check](history-check.md)
+- [Checking concurrent writers and publishers from outside](history-check-publishers.md)
+- [The soak test](soak.md)
+- [Trying the documentation as a new operator](operator-trial.md)
+- [Making the test suite quick and repeatable](test-suite.md)
