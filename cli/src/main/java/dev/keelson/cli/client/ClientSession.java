@@ -17,7 +17,7 @@ import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
 import dev.keelson.cli.output.ProgressLine;
 import dev.keelson.cli.output.ResultPrinter;
-import dev.keelson.planner.script.JobOptions;
+import dev.keelson.spi.option.CommonOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -113,7 +113,8 @@ public final class ClientSession implements AutoCloseable {
       return request;
     }
     Map<String, String> options = new HashMap<>(request.options());
-    options.putIfAbsent(JobOptions.LOCATION_VARIABLES, String.join(",", temporaryVariableNames));
+    options.putIfAbsent(
+        CommonOptions.LOCATION_VARIABLES.key(), String.join(",", temporaryVariableNames));
     return request.withOptions(options);
   }
 

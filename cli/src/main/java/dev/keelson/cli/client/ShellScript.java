@@ -5,9 +5,9 @@ import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.script.BlockComments;
 import dev.keelson.planner.script.CreatedColumns;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
+import dev.keelson.spi.option.JobOptions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -233,9 +233,7 @@ final class ShellScript {
     }
     boolean isStream = error.group(1).equals("stream");
     Map<String, String> options = new HashMap<>(request.options());
-    options
-        .keySet()
-        .removeIf(key -> JobOptions.isOption(key) && !JobOptions.appliesToJobKind(key, isStream));
+    options.keySet().removeIf(key -> JobOptions.isForOtherJobKind(key, isStream));
     return Optional.of(request.withOptions(options));
   }
 

@@ -6,29 +6,23 @@ import com.google.common.collect.Sets;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.state.EncryptionKey;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.option.JobOption;
+import dev.keelson.spi.option.JobOptions;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Keyed digests of submissions, which compare scripts without storing their secrets. */
 record RequestDigests(EncryptionKey key) {
   /** A stream plan takes these options without a change to its operators. */
   private static final Set<String> TUNING_OPTIONS =
-      Set.of(
-          JobOptions.PARALLELISM,
-          JobOptions.LOCATION_VARIABLES,
-          JobOptions.CHECKPOINT_INTERVAL,
-          JobOptions.RELOAD_TABLES,
-          JobOptions.ALLOW_STALE_ROWS,
-          JobOptions.LAST_FINAL_TIME,
-          JobOptions.REJECTED_ROWS,
-          JobOptions.SNAPSHOT_TABLES,
-          JobOptions.IDLE_TIMEOUT,
-          JobOptions.MAX_CLOCK_SKEW,
-          JobOptions.WATERMARK_RESET);
+      JobOptions.listOptions().stream()
+          .filter(JobOption::isTuning)
+          .map(JobOption::key)
+          .collect(Collectors.toUnmodifiableSet());
 
   /** The table options that an error can ask for. A kept plan takes them over. */
   private static final Set<String> RECOVERY_OPTIONS =

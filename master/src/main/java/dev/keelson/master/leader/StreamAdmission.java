@@ -15,7 +15,6 @@ import dev.keelson.master.stream.ResumeCompatibility;
 import dev.keelson.master.stream.ResumedStream;
 import dev.keelson.master.stream.StoredStreams;
 import dev.keelson.planner.SqlException;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
@@ -28,6 +27,9 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.spi.option.ResumeOptions.ReloadMode;
+import dev.keelson.spi.option.StreamOptions;
+import dev.keelson.spi.option.StreamOptions.RejectedRowPolicy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +165,7 @@ final class StreamAdmission {
     ResumedStream stream = adaptStream(plan, predecessor);
     StreamCheckpoint checkpoint = stream.checkpoint();
     addStateDescription(stream.plan(), submission);
-    if (submission.getHasRetainedTables() && !ResumedStream.getReloadMode(plan).equals("true")) {
+    if (submission.getHasRetainedTables() && ResumedStream.getReloadMode(plan) != ReloadMode.TRUE) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
@@ -223,8 +225,9 @@ final class StreamAdmission {
   static void addRejectedRowPolicy(JobPlan plan, Submission.Builder submission) {
     Map<String, String> options = plan.getSettings().getOptionsMap();
     submission
-        .setHasDeadLetterSink(options.containsKey(JobOptions.DEAD_LETTER_TABLE))
-        .setSkipsRejectedRows("skip".equals(options.get(JobOptions.REJECTED_ROWS)));
+        .setHasDeadLetterSink(StreamOptions.DEAD_LETTER_TABLE.getValue(options).isPresent())
+        .setSkipsRejectedRows(
+            StreamOptions.REJECTED_ROWS.getValue(options) == RejectedRowPolicy.SKIP);
   }
 
   /** Records what a successor needs to know about the state of {@code plan}. */

@@ -1,5 +1,8 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.spi.option.BatchOptions;
+import dev.keelson.spi.option.BatchOptions.LineageCheckpointMode;
+import dev.keelson.spi.option.CommonOptions;
 import java.util.Map;
 
 /**
@@ -11,12 +14,9 @@ import java.util.Map;
 record SchedulingOptions(int weight, boolean allowsCheckpoints, double minRecomputationSeconds) {
 
   static SchedulingOptions parseOptions(Map<String, String> options) {
-    // A plan that an earlier release logged may have the mode `replica`, which now means `storage`.
-    String mode = options.getOrDefault("batch.lineage-checkpoint.mode", "storage");
     return new SchedulingOptions(
-        Integer.parseInt(options.getOrDefault("job.weight", "1")),
-        !mode.equals("off"),
-        Double.parseDouble(
-            options.getOrDefault("batch.lineage-checkpoint.min-recomputation-seconds", "3")));
+        CommonOptions.WEIGHT.getValue(options),
+        BatchOptions.LINEAGE_CHECKPOINT_MODE.getValue(options) != LineageCheckpointMode.OFF,
+        BatchOptions.MIN_RECOMPUTATION_SECONDS.getValue(options));
   }
 }

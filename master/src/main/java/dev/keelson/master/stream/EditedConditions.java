@@ -1,11 +1,11 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StateDescription.Condition;
 import dev.keelson.protocol.plan.StateDescription.Conditions;
 import dev.keelson.protocol.plan.StateDescription.Operator;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.spi.option.ResumeOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +33,7 @@ final class EditedConditions {
             "it adds or changes a condition on the updated rows of table %s, so a row in that table that fails the condition would keep its last value. Restore the condition, or set '%s' to 'true'"
                 .formatted(
                     predecessor.job().getSubmission().getSinks(sink.getKey()).getTable().getName(),
-                    JobOptions.ALLOW_STALE_ROWS));
+                    ResumeOptions.ALLOW_STALE_ROWS));
       }
     }
     // A condition may move between WHERE and HAVING, which changes no filter of the plan.
@@ -80,13 +80,13 @@ final class EditedConditions {
     if (isEdited) {
       throw new IncompatibleResumeException(
           "it adds, changes or removes a condition on the keys of the %s, such as a HAVING. An excluded key would keep its last value, and an admitted one would lack its earlier events. Restore the condition, or set '%s' to 'true'"
-              .formatted(name, JobOptions.ALLOW_STALE_ROWS));
+              .formatted(name, ResumeOptions.ALLOW_STALE_ROWS));
     }
     if (!previous.getAreKeyConditionsKnown()
         && !current.getKeyFiltersList().containsAll(previous.getKeyFiltersList())) {
       throw new IncompatibleResumeException(
           "it changes or removes a filter on the keys of the %s, and the earlier release's plan does not show whether that was a HAVING. An admitted key would lack its earlier events. To accept that, set '%s' to 'true'"
-              .formatted(name, JobOptions.ALLOW_STALE_ROWS));
+              .formatted(name, ResumeOptions.ALLOW_STALE_ROWS));
     }
   }
 }

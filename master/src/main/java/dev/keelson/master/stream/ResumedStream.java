@@ -1,6 +1,5 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.TypeCodec;
@@ -13,6 +12,8 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.option.ResumeOptions;
+import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
           store.toBuilder().setOperatorId(newId + store.getOperatorId().substring(oldId.length())));
     }
     if (!predecessor.isScriptUnchanged()
-        && !job.getSettings().getOptionsOrDefault(JobOptions.ALLOW_STALE_ROWS, "").equals("true")) {
+        && !ResumeOptions.ALLOW_STALE_ROWS.getValue(job.getSettings())) {
       EditedConditions.checkConditions(plan, predecessor, newIdsByOldId);
     }
     StreamPlan retained =
@@ -94,8 +95,8 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     }
   }
 
-  public static String getReloadMode(JobPlan job) {
-    return job.getSettings().getOptionsOrDefault(JobOptions.RELOAD_TABLES, "false");
+  public static ReloadMode getReloadMode(JobPlan job) {
+    return ResumeOptions.RELOAD_TABLES.getValue(job.getSettings());
   }
 
   /**
@@ -200,7 +201,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
             _ ->
                 predecessor.isScriptUnchanged()
                     && (!ResumeCompatibility.isCompatible(job.getStream(), predecessor)
-                        || (getReloadMode(job).equals("false")
+                        || (getReloadMode(job) == ReloadMode.FALSE
                             && RetainedTables.hasOtherRetainedScans(
                                 job.getStream(), predecessor))));
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.BoundedScans;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.control.ScanCopy;
@@ -15,6 +14,8 @@ import dev.keelson.protocol.plan.StateDescription.Scan;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.spi.option.ResumeOptions;
+import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,13 +31,13 @@ final class RetainedTables {
   /**
    * Returns {@code plan} with the predecessor's splits of the tables that both retain.
    *
-   * @param reloadMode the value of {@link JobOptions#RELOAD_TABLES}
+   * @param reloadMode the value of {@link ResumeOptions#RELOAD_TABLES}
    * @param checkpoint loses the copies of the scans that must read their table again
    */
   static StreamPlan applyRetention(
       StreamPlan plan,
       Predecessor predecessor,
-      String reloadMode,
+      ReloadMode reloadMode,
       StreamCheckpoint.Builder checkpoint)
       throws IncompatibleResumeException {
     StateDescription current = StateDescriber.describePlan(plan);
@@ -63,7 +64,7 @@ final class RetainedTables {
               .filter(match -> match.getIsRetained() && !predecessor.hasLostCopy(name))
               .map(Scan::getSplitsList);
       boolean filtersSink = !mustKeepRows && current.getFilteringTableNamesList().contains(name);
-      if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode.equals("false")) {
+      if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode == ReloadMode.FALSE) {
         if (filtersSink
             && predecessor.plan().isPresent()
             && !oldSplits.get().equals(scan.getSplitsList())
@@ -74,7 +75,7 @@ final class RetainedTables {
                 .equals(getOption(plan, scan, "path"))) {
           throw new IncompatibleResumeException(
               "table %s has another path, but the job retains the rows that it has read. To read the new path, set '%s' to 'true'"
-                  .formatted(name, JobOptions.RELOAD_TABLES));
+                  .formatted(name, ResumeOptions.RELOAD_TABLES));
         }
         if (filtersSink
             && getOption(plan, scan, "connector").equals("filesystem")
@@ -86,20 +87,20 @@ final class RetainedTables {
                 .equals(scan.getFilterDigest())) {
           throw new IncompatibleResumeException(
               "the files of table %s have changed, and the earlier release kept no copy of their rows. A sink row that no longer matches the table would keep its last value. To accept that, set '%s' to 'true'"
-                  .formatted(name, JobOptions.RELOAD_TABLES));
+                  .formatted(name, ResumeOptions.RELOAD_TABLES));
         }
         setSplits(result, scan, oldSplits.get());
       } else if (filtersSink
-          && reloadMode.equals("false")
+          && reloadMode == ReloadMode.FALSE
           && hasChangedRows(previous, scan, getOption(plan, scan, "connector"))
           && !predecessor.hasLostCopy(name)) {
         throw new IncompatibleResumeException(
             "the script reads table %s with other columns or filters, which needs its current rows, and a sink row that no longer matches them would keep its last value. To accept that, set '%s' to 'true'"
-                .formatted(name, JobOptions.RELOAD_TABLES));
+                .formatted(name, ResumeOptions.RELOAD_TABLES));
       } else if (!mustKeepRows) {
         reloadedDigests.add(
             BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
-      } else if (reloadMode.equals("unchanged")) {
+      } else if (reloadMode == ReloadMode.UNCHANGED) {
         verifiedNames.add(name);
         reloadedDigests.add(
             BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
@@ -111,7 +112,7 @@ final class RetainedTables {
                     oldSplits.isPresent()
                         ? "the script reloads it"
                         : "the script reads it with other columns or filters, or the earlier rows were not kept",
-                    JobOptions.RELOAD_TABLES));
+                    ResumeOptions.RELOAD_TABLES));
       }
     }
     // Edited table options can give other rows from the same files. The entry stays until the next
@@ -124,8 +125,9 @@ final class RetainedTables {
   }
 
   /** Names the tables that {@code plan} reads again without any evidence of their earlier rows. */
-  static List<String> listWarnings(StreamPlan plan, Predecessor predecessor, String reloadMode) {
-    if (predecessor.checkpoint().getCheckpointId() == 0 || !reloadMode.equals("false")) {
+  static List<String> listWarnings(
+      StreamPlan plan, Predecessor predecessor, ReloadMode reloadMode) {
+    if (predecessor.checkpoint().getCheckpointId() == 0 || reloadMode != ReloadMode.FALSE) {
       return List.of();
     }
     boolean hasDescription = predecessor.findDescription().isPresent();
@@ -212,7 +214,7 @@ final class RetainedTables {
    * finds no scan with the same columns and all needed splits in {@code source}.
    */
   static List<TableDefinition> listUnmatchedTables(
-      StreamPlan source, StreamPlan target, Predecessor predecessor, String reloadMode) {
+      StreamPlan source, StreamPlan target, Predecessor predecessor, ReloadMode reloadMode) {
     StateDescription description = StateDescriber.describePlan(source);
     return StateDescriber.describePlan(target).getScansList().stream()
         .filter(scan -> findScan(description, scan).isEmpty())
@@ -220,7 +222,7 @@ final class RetainedTables {
             scan ->
                 !scan.getIsRetained()
                     || predecessor.hasLostCopy(scan.getTableName())
-                    || !reloadMode.equals("false"))
+                    || reloadMode != ReloadMode.FALSE)
         .map(scan -> getTable(target, scan))
         .distinct()
         .toList();

@@ -1,7 +1,6 @@
 package dev.keelson.master.stream;
 
 import dev.keelson.execution.stream.StateTimeTracker;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.option.StreamOptions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -62,8 +62,7 @@ public final class StoredStreams {
                 nodesByStoreId.put(operator.getId() + "/0", operator.getNode().getStream()));
     long clockMicros =
         ChronoUnit.MICROS.between(
-            Instant.EPOCH,
-            now.plus(JobOptions.getMaxClockSkew(plan.getSettings().getOptionsMap())));
+            Instant.EPOCH, now.plus(StreamOptions.MAX_CLOCK_SKEW.getValue(plan.getSettings())));
     boolean mayFollowReset =
         checkpoint.getMayFollowWatermarkReset()
             || (plan.getStream().getSettings().hasWatermarkResetMicros()

@@ -1,12 +1,12 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.PartitionWatermarks;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.StreamSettings;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +36,7 @@ final class Watermarks {
     long clockMicros =
         job.plan().getSettings().getSubmissionTimeMicros()
             + TimeUnit.MICROSECONDS.convert(
-                JobOptions.getMaxClockSkew(job.plan().getSettings().getOptionsMap()));
+                StreamOptions.MAX_CLOCK_SKEW.getValue(job.plan().getSettings()));
     if (!settings.hasWatermarkResetMicros()
         || checkpoint.getExecution().getJobId().equals(job.jobId())
         || checkpoint.getEffectiveWatermarkMicros() <= clockMicros) {

@@ -2,7 +2,6 @@ package dev.keelson.master.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.PartitionProgress;
@@ -10,6 +9,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,7 +137,7 @@ final class WatermarksTest {
     JobPlan.Builder plan = JobPlan.newBuilder();
     plan.getSettingsBuilder()
         .setSubmissionTimeMicros(CLOCK_MICROS)
-        .putOptions(JobOptions.MAX_CLOCK_SKEW, clockSkew);
+        .putOptions(StreamOptions.MAX_CLOCK_SKEW.key(), clockSkew);
     plan.getStreamBuilder().getSettingsBuilder().setWatermarkResetMicros(700);
     checkpoint =
         Watermarks.applyReset(

@@ -1,11 +1,10 @@
 package dev.keelson.planner.job;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.LocationVariables;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
+import dev.keelson.spi.option.CommonOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +25,7 @@ final class LocationVariableCheck {
         options.putIfAbsent(option.subject().value(), option.value());
       }
     }
-    List<String> listedNames =
-        Splitter.on(',')
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToList(options.getOrDefault(JobOptions.LOCATION_VARIABLES, ""));
+    List<String> listedNames = CommonOptions.LOCATION_VARIABLES.getValue(options);
     for (Statement statement : statements) {
       findDeclaration(statement)
           .ifPresent(declaration -> checkDeclaration(declaration, listedNames, environment));
@@ -61,7 +56,7 @@ final class LocationVariableCheck {
                     .formatted(
                         reference.optionKey(),
                         reference.name(),
-                        JobOptions.LOCATION_VARIABLES,
+                        CommonOptions.LOCATION_VARIABLES,
                         String.join(
                             ",", Iterables.concat(listedNames, List.of(reference.name())))));
       }

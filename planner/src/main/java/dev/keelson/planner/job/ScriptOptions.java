@@ -2,9 +2,9 @@ package dev.keelson.planner.job;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Token;
+import dev.keelson.spi.option.JobOptions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class ScriptOptions {
   /** Refuses an option that only the other kind of job reads. */
   void validateJobKind(boolean isStream) {
     for (String key : getValues().keySet()) {
-      if (!JobOptions.appliesToJobKind(key, isStream)) {
+      if (JobOptions.isForOtherJobKind(key, isStream)) {
         String reason =
             "Option '%s' has no effect on this job, which is a %s; remove it"
                 .formatted(

@@ -1,13 +1,11 @@
 package dev.keelson.planner.stream;
 
-import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.DeadLetterNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -16,6 +14,8 @@ import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.option.ResumeOptions;
+import dev.keelson.spi.option.StreamOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Plans a job that reads an unbounded table. */
 public final class StreamPlanner {
-  private static final String DEFAULT_CHECKPOINT_INTERVAL = "2 s";
 
   private final LogicalPlan plan;
   private final Sources sources;
@@ -78,19 +77,15 @@ public final class StreamPlanner {
     StageBuilder stages = new StageBuilder(sources);
     stages.addNodes(new LogicalPlan(roots));
     deadLetterSink.ifPresent(stages::addToSourceStages);
-    Duration interval =
-        parseDuration(
-            options.getOrDefault(JobOptions.CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL));
+    Duration interval = StreamOptions.CHECKPOINT_INTERVAL.getValue(options);
     StreamSettings.Builder settings = StreamSettings.newBuilder();
-    JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.WATERMARK_RESET, ""))
-        .ifPresent(settings::setWatermarkResetMicros);
-    JobOptions.parseTimestampMicros(options.getOrDefault(JobOptions.LAST_FINAL_TIME, ""))
-        .ifPresent(settings::setLastFinalTimeMicros);
+    StreamOptions.WATERMARK_RESET.getValue(options).ifPresent(settings::setWatermarkResetMicros);
+    ResumeOptions.LAST_FINAL_TIME.getValue(options).ifPresent(settings::setLastFinalTimeMicros);
     StreamPlan result =
         stages.buildPlan(
             settings
                 .setCheckpointIntervalMillis(Math.max(1, interval.toMillis()))
-                .setParallelism(Integer.parseInt(options.getOrDefault(JobOptions.PARALLELISM, "0")))
+                .setParallelism(StreamOptions.PARALLELISM.getValue(options).orElse(0))
                 .setMayHaveMergedCounts(
                     plan.listNodes().stream().anyMatch(MergedCounts::mayAffectNode))
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
@@ -105,28 +100,24 @@ public final class StreamPlanner {
         sources.createSourceNodes(
             retentionMicros,
             deadLetterSink.isPresent(),
-            parseDuration(options.getOrDefault(JobOptions.IDLE_TIMEOUT, "0 s")),
-            JobOptions.getMaxClockSkew(options));
+            StreamOptions.IDLE_TIMEOUT.getValue(options).orElse(Duration.ZERO),
+            StreamOptions.MAX_CLOCK_SKEW.getValue(options));
     return new SinkPlanner(
         sources,
         new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), resumedOperatorIds));
   }
 
   private OptionalLong findRetentionMicros() {
-    String retention = options.get(JobOptions.STATE_RETENTION);
-    if (retention == null) {
+    Optional<Duration> retention = StreamOptions.STATE_RETENTION.getValue(options);
+    if (retention.isEmpty()) {
       return OptionalLong.empty();
     }
     if (!sources.hasWatermark()) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "Option '%s' is in event time, but the job reads no column that has a WATERMARK"
-              .formatted(JobOptions.STATE_RETENTION));
+              .formatted(StreamOptions.STATE_RETENTION));
     }
-    return OptionalLong.of(TimeUnit.MICROSECONDS.convert(parseDuration(retention)));
-  }
-
-  private static Duration parseDuration(String validatedText) {
-    return Durations.parseDuration(validatedText).orElseThrow();
+    return OptionalLong.of(TimeUnit.MICROSECONDS.convert(retention.get()));
   }
 }

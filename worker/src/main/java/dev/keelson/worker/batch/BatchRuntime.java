@@ -1,6 +1,5 @@
 package dev.keelson.worker.batch;
 
-import dev.keelson.columnar.Durations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.FailureCodec;
@@ -15,6 +14,7 @@ import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.worker.runtime.DiskMonitor;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -46,10 +46,8 @@ import org.slf4j.LoggerFactory;
  * by priority and reports the outcomes. Belongs to the event loop.
  */
 public final class BatchRuntime implements AutoCloseable {
-  static final String TIMEOUT_OPTION = "batch.task.timeout";
 
   private static final Logger logger = LoggerFactory.getLogger(BatchRuntime.class);
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration COPY_TIMEOUT = Duration.ofHours(1);
   private static final int MAX_RUN_COUNT = 5;
 
@@ -481,8 +479,7 @@ public final class BatchRuntime implements AutoCloseable {
   }
 
   private static Duration getTimeout(StageRuntime stage) {
-    String option = stage.getDefinition().getSettings().getOptionsOrDefault(TIMEOUT_OPTION, "");
-    return Durations.parseDuration(option).orElse(DEFAULT_TIMEOUT);
+    return BatchOptions.TASK_TIMEOUT.getValue(stage.getDefinition().getSettings());
   }
 
   private void finishRun(TaskChain chain, AttemptOutcome outcome) {

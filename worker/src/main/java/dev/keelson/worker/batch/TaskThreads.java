@@ -3,6 +3,7 @@ package dev.keelson.worker.batch;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.plan.Failure;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.TaskThread;
 import dev.keelson.worker.shuffle.InvalidInputException;
@@ -263,7 +264,7 @@ final class TaskThreads implements AutoCloseable {
     private synchronized Failure createTimeoutFailure() {
       String message =
           "The task made no progress for %d ms, the limit in %s%s"
-              .formatted(timeout.toMillis(), BatchRuntime.TIMEOUT_OPTION, body.describePosition());
+              .formatted(timeout.toMillis(), BatchOptions.TASK_TIMEOUT, body.describePosition());
       Throwable trace = new Throwable(message);
       if (thread != null) {
         trace.setStackTrace(thread.getStackTrace());

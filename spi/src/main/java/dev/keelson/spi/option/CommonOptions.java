@@ -1,0 +1,24 @@
+package dev.keelson.spi.option;
+
+import static dev.keelson.spi.option.JobKind.ANY;
+import static dev.keelson.spi.option.JobOption.declareOption;
+import static dev.keelson.spi.option.OptionParser.createIntegerParser;
+import static dev.keelson.spi.option.OptionParser.createListParser;
+
+import java.util.List;
+
+/** The options of both batch and stream jobs. */
+public final class CommonOptions {
+  public static final JobOption<Integer> WEIGHT =
+      declareOption("job.weight", ANY, createIntegerParser(1, 1000), 1);
+
+  public static final JobOption<List<String>> LOCATION_VARIABLES =
+      declareOption(
+              "job.location-variables",
+              ANY,
+              createListParser("names of environment variables"),
+              List.of())
+          .markTuning();
+
+  private CommonOptions() {}
+}

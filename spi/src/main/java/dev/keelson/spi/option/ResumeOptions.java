@@ -1,0 +1,35 @@
+package dev.keelson.spi.option;
+
+import static dev.keelson.spi.option.JobKind.STREAM;
+import static dev.keelson.spi.option.JobOption.declareOption;
+import static dev.keelson.spi.option.OptionParser.BOOLEAN;
+import static dev.keelson.spi.option.OptionParser.TIMESTAMP_MICROS;
+import static dev.keelson.spi.option.OptionParser.createEnumParser;
+
+import java.util.Optional;
+
+/** The options with which a stream job resumes another job's checkpoint. */
+public final class ResumeOptions {
+  /** Whether the job reads its bounded tables again; UNCHANGED also verifies their rows. */
+  public enum ReloadMode {
+    TRUE,
+    FALSE,
+    UNCHANGED
+  }
+
+  public static final JobOption<ReloadMode> RELOAD_TABLES =
+      declareOption(
+              "stream.resume.reload-tables",
+              STREAM,
+              createEnumParser(ReloadMode.class),
+              ReloadMode.FALSE)
+          .markTuning();
+
+  public static final JobOption<Boolean> ALLOW_STALE_ROWS =
+      declareOption("stream.resume.allow-stale-rows", STREAM, BOOLEAN, false).markTuning();
+
+  public static final JobOption<Optional<Long>> LAST_FINAL_TIME =
+      declareOption("stream.resume.last-final-time", STREAM, TIMESTAMP_MICROS).markTuning();
+
+  private ResumeOptions() {}
+}

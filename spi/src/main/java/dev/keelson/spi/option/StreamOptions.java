@@ -1,0 +1,67 @@
+package dev.keelson.spi.option;
+
+import static dev.keelson.spi.option.JobKind.STREAM;
+import static dev.keelson.spi.option.JobOption.declareOption;
+import static dev.keelson.spi.option.OptionParser.POSITIVE_DURATION;
+import static dev.keelson.spi.option.OptionParser.SIGNED_DURATION;
+import static dev.keelson.spi.option.OptionParser.TIMESTAMP_MICROS;
+import static dev.keelson.spi.option.OptionParser.createEnumParser;
+import static dev.keelson.spi.option.OptionParser.createIntegerParser;
+import static dev.keelson.spi.option.OptionParser.createListParser;
+import static dev.keelson.spi.option.OptionParser.createTextParser;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The options of stream jobs, except for {@link ResumeOptions}. */
+public final class StreamOptions {
+  public enum RejectedRowPolicy {
+    FAIL,
+    SKIP
+  }
+
+  /** The number of key groups, of which each task needs at least one. */
+  public static final int MAX_PARALLELISM = 1024;
+
+  public static final JobOption<Duration> CHECKPOINT_INTERVAL =
+      declareOption(
+              "execution.checkpointing.interval", STREAM, POSITIVE_DURATION, Duration.ofSeconds(2))
+          .markTuning();
+
+  public static final JobOption<Optional<Integer>> PARALLELISM =
+      declareOption("parallelism.default", STREAM, createIntegerParser(1, MAX_PARALLELISM))
+          .markTuning();
+
+  public static final JobOption<Optional<Duration>> STATE_RETENTION =
+      declareOption("stream.state.retention", STREAM, POSITIVE_DURATION);
+
+  public static final JobOption<Optional<Duration>> IDLE_TIMEOUT =
+      declareOption("table.exec.source.idle-timeout", STREAM, POSITIVE_DURATION).markTuning();
+
+  /** How far a plausible event time may be ahead of UTC. */
+  public static final JobOption<Duration> MAX_CLOCK_SKEW =
+      declareOption("stream.watermark.max-clock-skew", STREAM, SIGNED_DURATION, Duration.ZERO)
+          .markTuning();
+
+  public static final JobOption<Optional<Long>> WATERMARK_RESET =
+      declareOption("stream.watermark.reset-to", STREAM, TIMESTAMP_MICROS).markTuning();
+
+  public static final JobOption<List<String>> SNAPSHOT_TABLES =
+      declareOption(
+              "stream.snapshot-tables", STREAM, createListParser("names of tables"), List.of())
+          .markTuning();
+
+  public static final JobOption<Optional<String>> DEAD_LETTER_TABLE =
+      declareOption("stream.dead-letter-table", STREAM, createTextParser("the name of a table"));
+
+  public static final JobOption<RejectedRowPolicy> REJECTED_ROWS =
+      declareOption(
+              "stream.rejected-rows",
+              STREAM,
+              createEnumParser(RejectedRowPolicy.class),
+              RejectedRowPolicy.FAIL)
+          .markTuning();
+
+  private StreamOptions() {}
+}
