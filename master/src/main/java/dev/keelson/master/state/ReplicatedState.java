@@ -43,7 +43,7 @@ import java.util.stream.Stream;
  * records in the same way. Thread-safe; all returned values are immutable.
  */
 public final class ReplicatedState implements LogApplication {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_LARGE_PLANNING_COUNT = 100;

@@ -24,13 +24,13 @@ class StoredFormatTest {
     assertThatThrownBy(
             () ->
                 state.applyRecord(
-                    LogRecord.newBuilder().setFormatVersion(5).build().toByteString()))
-        .hasMessage("the log has format version 5; this build reads versions 2 to 4");
+                    LogRecord.newBuilder().setFormatVersion(6).build().toByteString()))
+        .hasMessage("the log has format version 6; this build reads versions 2 to 5");
     assertThatThrownBy(
             () ->
                 state.restoreSnapshot(
-                    StateSnapshot.newBuilder().setFormatVersion(5).build().toByteString()))
-        .hasMessage("the log has format version 5; this build reads versions 2 to 4");
+                    StateSnapshot.newBuilder().setFormatVersion(6).build().toByteString()))
+        .hasMessage("the log has format version 6; this build reads versions 2 to 5");
   }
 
   @Test

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements AutoCloseable {
   /** Nodes with different versions refuse each other's connections. */
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
 
   /** The limit on a frame's header and payload together. A larger frame closes the connection. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
