@@ -9,11 +9,11 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.leader.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
-import dev.keelson.master.stream.IncompatibleResumeException;
-import dev.keelson.master.stream.Predecessor;
-import dev.keelson.master.stream.ResumeCompatibility;
-import dev.keelson.master.stream.ResumedStream;
-import dev.keelson.master.stream.StoredStreams;
+import dev.keelson.master.stream.resume.IncompatibleResumeException;
+import dev.keelson.master.stream.resume.Predecessor;
+import dev.keelson.master.stream.resume.ResumeCompatibility;
+import dev.keelson.master.stream.resume.ResumedStream;
+import dev.keelson.master.stream.resume.StoredStreams;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.stream.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -267,16 +267,16 @@ final class StreamAdmission {
 
   private JobRecord getResumableJob(String jobId) {
     JobRecord job = StatusReporter.getJob(context, jobId);
-    findResumeObstacle(job)
+    findResumeRejectionReason(job)
         .ifPresent(
-            obstacle -> {
+            reason -> {
               throw new RequestRefusedException(
-                  Reason.INVALID_STATE, "Job %s cannot be resumed: %s".formatted(jobId, obstacle));
+                  Reason.INVALID_STATE, "Job %s cannot be resumed: %s".formatted(jobId, reason));
             });
     return job;
   }
 
-  private static Optional<String> findResumeObstacle(JobRecord job) {
+  private static Optional<String> findResumeRejectionReason(JobRecord job) {
     if (!JobRecords.isStream(job)) {
       return Optional.of("it is a batch job");
     } else if (!JobRecords.isFinished(job)) {

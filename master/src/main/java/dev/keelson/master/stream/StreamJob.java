@@ -373,7 +373,7 @@ final class StreamJob {
             checkpoints
                 .createDeployment(id)
                 .setSettings(definition.plan().getSettings())
-                .setPlan(StoredStreams.createDeployedPlan(definition))
+                .setPlan(definition.createDeployedPlan())
                 .setPlacement(placement));
   }
 

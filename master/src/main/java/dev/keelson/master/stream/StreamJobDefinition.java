@@ -1,8 +1,10 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.StreamPlan;
 
 /**
  * What the log holds about a stream job that has not ended.
@@ -21,4 +23,11 @@ public record StreamJobDefinition(
     StreamCheckpoint checkpoint,
     long publishedCheckpointId,
     boolean isRecovered,
-    StreamFailures failures) {}
+    StreamFailures failures) {
+  /** Returns the plan that the tasks of the job run. */
+  public StreamPlan createDeployedPlan() {
+    return checkpoint.getUsesFirstReleaseFunctions()
+        ? FirstReleaseFunctions.selectKernels(plan.getStream())
+        : plan.getStream();
+  }
+}

@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 /**
  * A plan would give wrong results from the checkpoint that it is to resume. The message is a clause

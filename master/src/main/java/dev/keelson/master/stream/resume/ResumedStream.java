@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import dev.keelson.planner.stream.FirstReleaseFunctions;
 import dev.keelson.planner.stream.StateDescriber;

@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +8,7 @@ import com.google.protobuf.TextFormat;
 import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.stream.StateDescriber;
@@ -801,9 +802,9 @@ final class ResumedStreamTest {
             (hasRecordLimit ? stored.setRecordLimit(1) : stored).build(),
             Instant.EPOCH);
     StreamPlan deployed =
-        StoredStreams.createDeployedPlan(
-            new StreamJobDefinition(
-                "job", plan, "", checkpoint, 0, false, StreamFailures.getDefaultInstance()));
+        new StreamJobDefinition(
+                "job", plan, "", checkpoint, 0, false, StreamFailures.getDefaultInstance())
+            .createDeployedPlan();
 
     assertThat(deployed.toString().contains("sql_version: -1")).isEqualTo(expectsFirstRelease);
   }

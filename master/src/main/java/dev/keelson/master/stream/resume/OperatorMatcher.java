@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import com.google.common.collect.Sets;
 import dev.keelson.protocol.plan.StateDescription;

@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;

@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;

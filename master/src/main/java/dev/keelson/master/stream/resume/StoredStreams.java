@@ -1,4 +1,4 @@
-package dev.keelson.master.stream;
+package dev.keelson.master.stream.resume;
 
 import dev.keelson.execution.stream.StateTimeTracker;
 import dev.keelson.planner.stream.FirstReleaseFunctions;
@@ -7,7 +7,6 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
-import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.option.StreamOptions;
 import java.time.Instant;
@@ -34,13 +33,6 @@ public final class StoredStreams {
     return isFromFirstRelease(submission) && usesFirstReleaseFunctions(submission, checkpoint)
         ? plan.toBuilder().setStream(FirstReleaseFunctions.rewritePlan(plan.getStream())).build()
         : plan;
-  }
-
-  /** Returns the plan that the tasks of {@code job} run. */
-  static StreamPlan createDeployedPlan(StreamJobDefinition job) {
-    return job.checkpoint().getUsesFirstReleaseFunctions()
-        ? FirstReleaseFunctions.selectKernels(job.plan().getStream())
-        : job.plan().getStream();
   }
 
   /**
