@@ -99,9 +99,9 @@ public final class GarbageCollector {
   /** Starts the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
   public void collectGarbage(long nowMillis) {
     boolean canArchive = archiving.isDone();
-    List<Garbage> garbageEntries = context.state().listGarbage();
+    List<Garbage> garbageEntries = context.state().getGarbage().listGarbage();
     List<JobRecord> finishedJobs =
-        context.state().listJobs().stream().filter(JobRecords::isFinished).toList();
+        context.state().getJobs().listJobs().stream().filter(JobRecords::isFinished).toList();
     if (canArchive) {
       // The next pass repeats what an outage has interrupted.
       archiving =
@@ -127,7 +127,7 @@ public final class GarbageCollector {
       }
     }
 
-    resweptJobIds.removeIf(jobId -> context.state().findJob(jobId).isEmpty());
+    resweptJobIds.removeIf(jobId -> context.state().getJobs().findJob(jobId).isEmpty());
     for (JobRecord job : finishedJobs) {
       if (needsSweep(job)
           && sweep.getSweptJobIdsCount() < MAX_JOBS_PER_PASS
@@ -204,7 +204,7 @@ public final class GarbageCollector {
   /** A successor that has published nothing does not record which tables hold the checkpoint. */
   private boolean describesPartialCheckpoint(JobRecord job) {
     return job.getPublicationProgress().getPublishedSinkIndexesCount() > 0
-        && context.state().findJob(job.getSuccessorJobId()).isPresent()
+        && context.state().getJobs().findJob(job.getSuccessorJobId()).isPresent()
         && !PublishRequests.isPublished(
             context.state(), job, job.getPublicationProgress().getCheckpointId());
   }

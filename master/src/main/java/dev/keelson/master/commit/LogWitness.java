@@ -53,7 +53,7 @@ public final class LogWitness {
   /** Returns whether the leader may delete the garbage of the records that precede this call. */
   public boolean allowsDeletions(long nowMillis) {
     Optional<EpochProgress> ownProgress =
-        context.state().listEpochs().stream()
+        context.state().getCluster().listEpochs().stream()
             .filter(epoch -> epoch.getEpoch() == context.epoch())
             .findFirst();
     if (ownProgress.isEmpty()) {
@@ -81,7 +81,7 @@ public final class LogWitness {
 
   private void compareWithStorage(EpochProgress ownProgress) {
     Map<String, Long> decisionCountsByUri =
-        context.state().listEpochs().stream()
+        context.state().getCluster().listEpochs().stream()
             .collect(Collectors.toMap(this::getUri, EpochProgress::getDecisionCount));
     List<String> uris =
         store.listObjects(directoryUri).stream()
@@ -100,7 +100,7 @@ public final class LogWitness {
         "The storage has seen decisions that the master log lacks, so no files are deleted. Restore the masters' newer directories, or delete %s to continue with this log"
             .formatted(directoryUri);
     logCause(cause);
-    for (JobRecord job : context.state().listUnfinishedJobs()) {
+    for (JobRecord job : context.state().getJobs().listUnfinishedJobs()) {
       if (warnedJobIds.add(job.getJobId())) {
         context.log().appendWarning(job.getJobId(), cause);
       }

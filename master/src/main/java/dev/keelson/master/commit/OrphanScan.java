@@ -28,7 +28,7 @@ final class OrphanScan {
                     context.connectorContext().getJobDirectory(""),
                     context.blobs().getDirectory("")));
     Set<String> ownerIds = new HashSet<>();
-    for (JobRecord job : context.state().listJobs()) {
+    for (JobRecord job : context.state().getJobs().listJobs()) {
       ownerIds.add(job.getJobId());
       ownerIds.addAll(job.getPredecessorJobIdsList());
     }

@@ -14,7 +14,7 @@ public final class PartialCheckpoints {
    * Omits a job that the operator has resolved, or whose tables a new stream job has taken over.
    */
   public static List<JobRecord> listJobs(ReplicatedState state) {
-    List<JobRecord> jobs = state.listJobs();
+    List<JobRecord> jobs = state.getJobs().listJobs();
     return jobs.stream()
         .filter(
             job ->
@@ -32,6 +32,7 @@ public final class PartialCheckpoints {
   private static boolean isResolved(ReplicatedState state, JobRecord job) {
     return job.getIsPublicationResolved()
         || state
+            .getJobs()
             .findJob(job.getSuccessorJobId())
             .filter(successor -> isResolved(state, successor))
             .isPresent();

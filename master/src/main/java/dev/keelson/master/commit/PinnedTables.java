@@ -60,7 +60,7 @@ public final class PinnedTables {
         (table, pinMillis) -> pins.merge(table, pinMillis, Math::min);
     // Pins move from a session to the log, so reading in this order misses none.
     sessions.forEach(session -> session.pinMillisByTable.forEach(collector));
-    state.listJobs().stream()
+    state.getJobs().listJobs().stream()
         .filter(PinnedTables::holdsPins)
         .forEach(job -> job.getSubmission().getPinMillisMap().forEach(collector));
     return pins;

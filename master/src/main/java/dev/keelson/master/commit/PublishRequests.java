@@ -141,6 +141,7 @@ public final class PublishRequests {
                 job.getPendingCommitsList().stream(), job.getUnpublishedCommitsList().stream())
             .noneMatch(commit -> commit.getCheckpointId() == checkpointId)
         || state
+            .getJobs()
             .findJob(job.getSuccessorJobId())
             .filter(successor -> isPublished(state, successor, checkpointId))
             .isPresent();

@@ -230,7 +230,8 @@ public final class ReadIsolation {
     /** Returns the jobs that write one of {@code identities} and another input of the session. */
     private Set<String> listSharedWriterIds(Set<String> identities) {
       Set<String> jobIds = new HashSet<>();
-      for (JobRecord job : identities.isEmpty() ? List.<JobRecord>of() : state.listJobs()) {
+      for (JobRecord job :
+          identities.isEmpty() ? List.<JobRecord>of() : state.getJobs().listJobs()) {
         SinkNames sinks = SinkNames.ofSubmission(job.getSubmission());
         if (sinks.countReadSinks(identities) > 0
             && (sinks.countReadSinks(scannedIdentities) > 1

@@ -73,9 +73,7 @@ public final class Retrier {
             context.log().appendWarning(jobId, cause);
           }
         }
-        if (context
-            .state()
-            .waitUntil(() -> !context.state().isJobLive(jobId), Duration.ofMillis(delayMillis))) {
+        if (context.state().getJobs().awaitOutcome(jobId, Duration.ofMillis(delayMillis))) {
           throw new CancellationException(description + " is no longer needed");
         }
       }

@@ -96,7 +96,7 @@ final class BatchJobManager {
   /** Adds the expected jobs that are still live, ahead of the queued jobs of this epoch. */
   void addInheritedJobs(SequencedMap<String, BatchJob> inheritedJobs) {
     Map<String, BatchJob> waitingJobs = new LinkedHashMap<>(inheritedJobs);
-    waitingJobs.keySet().removeIf(jobId -> !context.state().isJobLive(jobId));
+    waitingJobs.keySet().removeIf(jobId -> !context.state().getJobs().isJobLive(jobId));
     waitingJobs.putAll(queuedJobs);
     queuedJobs.clear();
     unreadJobCount = 0;
@@ -266,6 +266,7 @@ final class BatchJobManager {
         retainSummary(completion.jobId(), JobSummary.createForBatch(completion.progress()));
     context
         .state()
+        .getJobs()
         .findJob(completion.jobId())
         .filter(JobRecords::isLive)
         .ifPresent(

@@ -91,6 +91,7 @@ final class CommitManager {
         () ->
             context
                 .state()
+                .getJobs()
                 .findJob(jobId)
                 .ifPresent(job -> commits.updateJob(job, streamLoop.getNowMillis())));
   }
@@ -123,7 +124,7 @@ final class CommitManager {
     }
     streamLoop.execute(
         () -> {
-          if (context.state().isJobLive(jobId)) {
+          if (context.state().getJobs().isJobLive(jobId)) {
             commits.addOperation(
                 new SinkOperation.Verification(jobId, job.getSubmission(), decision));
           }
@@ -228,7 +229,12 @@ final class CommitManager {
   }
 
   private boolean tryBlockReads(String jobId) {
-    return context.state().findJob(jobId).filter(readIsolation::tryBeginPublication).isPresent();
+    return context
+        .state()
+        .getJobs()
+        .findJob(jobId)
+        .filter(readIsolation::tryBeginPublication)
+        .isPresent();
   }
 
   private void startOperation(PublisherAssignment publisher, SinkOperation operation) {

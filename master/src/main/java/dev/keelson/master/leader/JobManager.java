@@ -63,7 +63,7 @@ public final class JobManager {
    * read; batch jobs are read in the background.
    */
   public void recoverJobs() throws InterruptedException {
-    List<JobRecord> jobs = context.state().listUnfinishedJobs();
+    List<JobRecord> jobs = context.state().getJobs().listUnfinishedJobs();
     for (JobRecord job : jobs) {
       if (job.getPendingCommitsCount() > 0) {
         // No submission has started, so this succeeds.
@@ -143,6 +143,7 @@ public final class JobManager {
       String jobId, JobPlan plan, List<PlanStep> steps, StreamCheckpoint resumedCheckpoint) {
     context
         .state()
+        .getJobs()
         .findJob(jobId)
         .filter(JobRecords::isLive)
         .ifPresent(

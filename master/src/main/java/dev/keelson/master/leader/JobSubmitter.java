@@ -96,7 +96,7 @@ public final class JobSubmitter {
       concurrentSubmission.join();
     }
     try {
-      if (context.state().findJobByRequestId(request.requestId()).isEmpty()) {
+      if (context.state().getJobs().findJobByRequestId(request.requestId()).isEmpty()) {
         refuseExpiredRequest(request.requestId());
         SubmissionRequester requester =
             new SubmissionRequester(
@@ -124,6 +124,7 @@ public final class JobSubmitter {
   private void refuseExpiredRequest(String requestId) {
     context
         .state()
+        .getRequests()
         .findExpiredRequest(requestId)
         .ifPresent(
             expired -> {
@@ -138,6 +139,7 @@ public final class JobSubmitter {
     JobRecord job =
         context
             .state()
+            .getJobs()
             .findJobByRequestId(request.requestId())
             .orElseThrow(
                 () ->
@@ -187,7 +189,7 @@ public final class JobSubmitter {
       PinnedTables.Session pins)
       throws InterruptedException {
     int unfinishedJobCount =
-        context.state().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
+        context.state().getJobs().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
       throw new RequestRefusedException(
           Reason.TOO_MANY_JOBS,

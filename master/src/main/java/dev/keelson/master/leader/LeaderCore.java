@@ -55,8 +55,9 @@ public final class LeaderCore {
   public void subscribeToLog() {
     context
         .state()
+        .getJobs()
         .setOutcomeListener(job -> environment.loop().execute(() -> jobs.retireJob(job)));
-    context.state().setChangeListener(jobs.getCommits()::handleJobChange);
+    context.state().getJobs().setChangeListener(jobs.getCommits()::handleJobChange);
   }
 
   /**

@@ -33,6 +33,7 @@ final class PlanBudget {
     }
     Map<String, Long> bytesByJobId = new HashMap<>(reservedBytesByJobId);
     state
+        .getJobs()
         .listUnfinishedJobs()
         .forEach(job -> bytesByJobId.put(job.getJobId(), job.getSubmission().getPlanBytes()));
     long usedBytes =

@@ -45,7 +45,7 @@ final class PlanPrefetcher {
 
   void prefetchPlans(BooleanSupplier isFollower) {
     Map<Blob, Parser<?>> parsersByBlob = new LinkedHashMap<>();
-    for (JobRecord job : state.listUnfinishedJobs()) {
+    for (JobRecord job : state.getJobs().listUnfinishedJobs()) {
       if (JobRecords.isLive(job)) {
         parsersByBlob.put(job.getSubmission().getPlan(), JobPlan.parser());
         job.getPlanStepsList().forEach(step -> parsersByBlob.put(step, PlanStep.parser()));

@@ -46,6 +46,7 @@ public final class StatusReporter {
   static JobRecord getJob(LeaderContext context, String jobId) {
     return context
         .state()
+        .getJobs()
         .findJob(jobId)
         .orElseThrow(
             () -> {
@@ -62,23 +63,20 @@ public final class StatusReporter {
 
   /** Returns the job's status when it is finished, or after {@code maxWait}. */
   public JobStatus awaitJobStatus(String jobId, Duration maxWait) throws InterruptedException {
-    var _ =
-        context
-            .state()
-            .waitUntil(
-                () -> context.state().findJob(jobId).map(JobRecords::isFinished).orElse(true),
-                maxWait);
+    var _ = context.state().getJobs().awaitFinish(jobId, maxWait);
     return getStatus(getJob(jobId), true);
   }
 
   public List<JobStatus> listJobs() {
     context.log().confirmLeadership();
-    return context.state().listJobs().stream().map(job -> getStatus(job, false)).toList();
+    return context.state().getJobs().listJobs().stream().map(job -> getStatus(job, false)).toList();
   }
 
   /** Returns the status of the jobs that are not finished, without confirming the leadership. */
   public List<JobStatus> listUnfinishedJobs() {
-    return context.state().listUnfinishedJobs().stream().map(job -> getStatus(job, false)).toList();
+    return context.state().getJobs().listUnfinishedJobs().stream()
+        .map(job -> getStatus(job, false))
+        .toList();
   }
 
   private JobStatus getStatus(JobRecord job, boolean includesStages) {
@@ -91,7 +89,8 @@ public final class StatusReporter {
 
   /** Runs on the event loop, by when the job may have ended and left the state machines. */
   private JobStatus createCurrentStatus(JobRecord earlierRecord, boolean includesStages) {
-    JobRecord job = context.state().findJob(earlierRecord.getJobId()).orElse(earlierRecord);
+    JobRecord job =
+        context.state().getJobs().findJob(earlierRecord.getJobId()).orElse(earlierRecord);
     if (!JobRecords.isLive(job)) {
       return createLoggedStatus(job, includesStages);
     }
@@ -138,7 +137,7 @@ public final class StatusReporter {
                 .getStreamStatus(
                     job,
                     job.getPredecessorJobIdsList().stream()
-                        .flatMap(id -> context.state().findJob(id).stream()))
+                        .flatMap(id -> context.state().getJobs().findJob(id).stream()))
                 .withAddedDeadLetters(job.getRejectedRowCount())
             : null);
   }
@@ -169,7 +168,7 @@ public final class StatusReporter {
   void sampleJobs(long nowMillis) {
     if (nowMillis >= nextSampleMillis) {
       nextSampleMillis = nowMillis + JobSampler.INTERVAL_MILLIS;
-      context.state().listUnfinishedJobs().stream()
+      context.state().getJobs().listUnfinishedJobs().stream()
           .filter(job -> JobRecords.isLive(job) && !jobs.isQueued(job.getJobId()))
           .forEach(job -> sampler.addSample(job.getJobId(), nowMillis, jobs.getSummary(job)));
     }

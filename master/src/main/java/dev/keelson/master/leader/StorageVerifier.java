@@ -96,7 +96,7 @@ public final class StorageVerifier implements AutoCloseable {
     if (termination.isDone()) {
       return false;
     }
-    if (state.getStorage().getStorageId().isEmpty()) {
+    if (state.getCluster().getStorage().getStorageId().isEmpty()) {
       // This record precedes the epoch's submissions, so only an earlier release can have logged
       // jobs.
       log.startAppend(
@@ -104,7 +104,7 @@ public final class StorageVerifier implements AutoCloseable {
               .setStorage(
                   StorageIdentity.newBuilder()
                       .setStorageId(UUID.randomUUID().toString())
-                      .setHasEarlierJobs(!state.listJobs().isEmpty())));
+                      .setHasEarlierJobs(!state.getJobs().listJobs().isEmpty())));
     }
     leaderLog = log;
     leadershipGains.release();
@@ -117,9 +117,9 @@ public final class StorageVerifier implements AutoCloseable {
 
   /** Plans and checkpoints hold absolute URIs, which must stay valid while their jobs run. */
   private void checkStorageUri() {
-    String loggedUri = state.getStorage().getUri();
+    String loggedUri = state.getCluster().getStorage().getUri();
     if (!loggedUri.isEmpty()
-        && !state.listUnfinishedJobs().isEmpty()
+        && !state.getJobs().listUnfinishedJobs().isEmpty()
         && !ObjectUris.isSameDirectory(loggedUri, storageUri)) {
       throw new KeelsonException(
           ErrorCode.PATH_NOT_FOUND,
@@ -131,7 +131,7 @@ public final class StorageVerifier implements AutoCloseable {
   /** A job that a master with a wrong key has accepted must not stop those with the right one. */
   private void checkKeyOfUnfinishedJobs() {
     BlobStore blobs = new BlobStore(store, storageUri, key);
-    for (JobRecord job : state.listUnfinishedJobs()) {
+    for (JobRecord job : state.getJobs().listUnfinishedJobs()) {
       if (!areMarkersVerified && !blobs.canDecrypt(job.getSubmission()) && !checkKeyDigest(false)) {
         throw new KeelsonException(
             ErrorCode.UNSUPPORTED,
@@ -181,12 +181,12 @@ public final class StorageVerifier implements AutoCloseable {
           () -> {
             checkFormatVersion(false);
             checkKeyDigest(false);
-            if (log != null && !state.getStorage().getIsConfirmed()) {
+            if (log != null && !state.getCluster().getStorage().getIsConfirmed()) {
               claimStorage(log);
             }
           });
     }
-    StorageIdentity storage = state.getStorage();
+    StorageIdentity storage = state.getCluster().getStorage();
     if (!storage.getIsConfirmed()) {
       return false;
     }
@@ -208,7 +208,7 @@ public final class StorageVerifier implements AutoCloseable {
 
   private void claimStorage(DecisionLog log) {
     log.confirmLeadership();
-    StorageIdentity storage = state.getStorage();
+    StorageIdentity storage = state.getCluster().getStorage();
     if (marker.readStorageId().isEmpty()) {
       checkAdoption(storage);
     }

@@ -120,6 +120,7 @@ final class StreamAdmission {
   private Predecessor findTableOwner(Predecessor predecessor) {
     return context
         .state()
+        .getJobs()
         .findJob(predecessor.job().getSubmission().getResumedJobId())
         .filter(_ -> predecessor.hasUnverifiedTables())
         .map(earlier -> findTableOwner(readPredecessor(earlier, predecessor.checkpoint(), false)))
@@ -248,7 +249,7 @@ final class StreamAdmission {
   private ResumedStream adaptStream(JobPlan plan, Predecessor predecessor) {
     if (predecessor.mayHaveRelabeledState(
         predecessor.job().getPredecessorJobIdsList().stream()
-            .flatMap(id -> context.state().findJob(id).stream())
+            .flatMap(id -> context.state().getJobs().findJob(id).stream())
             .toList())) {
       throw new RequestRefusedException(
           Reason.INVALID_STATE,
@@ -297,7 +298,7 @@ final class StreamAdmission {
     if (submission.hasResumedCommit()) {
       var _ = getResumableJob(submission.getResumedJobId());
     }
-    for (JobRecord other : context.state().listUnfinishedJobs()) {
+    for (JobRecord other : context.state().getJobs().listUnfinishedJobs()) {
       if (JobRecords.isStream(other)
           && !Collections.disjoint(
               JobRecords.listTableIdentities(other.getSubmission()),

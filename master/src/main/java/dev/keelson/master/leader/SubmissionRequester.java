@@ -35,7 +35,7 @@ record SubmissionRequester(
   }
 
   void refuseRetryAfterLeaderFailure() {
-    for (LargePlanning planning : context.state().listLargePlannings()) {
+    for (LargePlanning planning : context.state().getRequests().listLargePlannings()) {
       if (planning.getRequestId().equals(requestId)
           && planning.getRequestDigest() == requestDigest
           && planning.getEpoch() < getEpoch()) {
@@ -48,6 +48,6 @@ record SubmissionRequester(
   }
 
   private long getEpoch() {
-    return context.state().getLeader().getEpoch();
+    return context.state().getCluster().getLeader().getEpoch();
   }
 }

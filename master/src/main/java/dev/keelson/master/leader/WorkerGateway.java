@@ -71,10 +71,13 @@ public final class WorkerGateway {
     MasterMessage.Builder reply =
         MasterMessage.newBuilder()
             .setRedirect(
-                Redirect.newBuilder().addAllAddedMasterAddresses(state.listAddedMasterAddresses()));
+                Redirect.newBuilder()
+                    .addAllAddedMasterAddresses(state.getCluster().listAddedMasterAddresses()));
     if (current != null) {
       reply.setEpoch(current.epoch()).setHeartbeat(heartbeat);
-      reply.getRedirectBuilder().setStorage(state.getStorage().toBuilder().setUri(storageUri));
+      reply
+          .getRedirectBuilder()
+          .setStorage(state.getCluster().getStorage().toBuilder().setUri(storageUri));
     }
     connection.send(reply.build());
   }

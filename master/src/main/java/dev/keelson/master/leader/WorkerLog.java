@@ -28,7 +28,7 @@ final class WorkerLog {
   WorkerLog(LeaderContext context, long lostTimeoutMillis) {
     this.context = context;
     this.lostTimeoutMillis = lostTimeoutMillis;
-    for (KnownWorker worker : context.state().listKnownWorkers()) {
+    for (KnownWorker worker : context.state().getWorkers().listKnownWorkers()) {
       unregisteredWorkers.put(worker.getWorker().getWorkerId(), worker);
     }
     workers.putAll(unregisteredWorkers);
@@ -76,7 +76,10 @@ final class WorkerLog {
     String stateName = "UNKNOWN";
     if (knownWorker.hasLossTimeMillis()) {
       stateName =
-          context.state().isWorkerDraining(worker.getWorkerId(), worker.getIncarnation())
+          context
+                  .state()
+                  .getWorkers()
+                  .isWorkerDraining(worker.getWorkerId(), worker.getIncarnation())
               ? "REMOVED"
               : "LOST";
     }

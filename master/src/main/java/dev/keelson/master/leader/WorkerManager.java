@@ -157,7 +157,10 @@ public final class WorkerManager {
     sessions.addDirectoryChange(member);
     sessions.openSession(member, connection, membership.getMembers());
     List<String> endedJobIds =
-        listJobIds(registration).distinct().filter(jobId -> !state.isJobLive(jobId)).toList();
+        listJobIds(registration)
+            .distinct()
+            .filter(jobId -> !state.getJobs().isJobLive(jobId))
+            .toList();
     if (!endedJobIds.isEmpty()) {
       sessions.sendEndedJobs(member.index(), endedJobIds);
       endedJobListener.accept(endedJobIds);
@@ -312,7 +315,9 @@ public final class WorkerManager {
   }
 
   private boolean isDraining(Member member) {
-    return state.isWorkerDraining(member.getWorkerId(), member.descriptor().getIncarnation());
+    return state
+        .getWorkers()
+        .isWorkerDraining(member.getWorkerId(), member.descriptor().getIncarnation());
   }
 
   /** Returns nothing while no worker has registered or more are about to. */

@@ -59,7 +59,7 @@ record MasterGroup(
 
   /** Returns the REST URL of the leader, if it is another master and known. */
   Optional<String> findLeaderUrl() {
-    LeaderDescriptor announced = state.getLeader();
+    LeaderDescriptor announced = state.getCluster().getLeader();
     return log.findLeader()
         .map(RaftMember::nodeId)
         .filter(leaderId -> leaderId.equals(announced.getNodeId()) && !leaderId.equals(nodeId))

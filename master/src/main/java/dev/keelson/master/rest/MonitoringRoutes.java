@@ -65,11 +65,11 @@ final class MonitoringRoutes {
     page.addGauge(
         "keelson_master_epoch",
         "The last epoch in this master's log",
-        masters.state().getLeader().getEpoch());
+        masters.state().getCluster().getLeader().getEpoch());
     page.addGauge(
         "keelson_garbage_entries",
         "Logged garbage that awaits its last sweep",
-        masters.state().listGarbage().size());
+        masters.state().getGarbage().listGarbage().size());
     if (leader.isPresent()) {
       addWorkerMetrics(page, leader.get().getStatusReporter().listWorkers());
       addJobMetrics(page, leader.get().getStatusReporter().listUnfinishedJobs());
@@ -105,7 +105,7 @@ final class MonitoringRoutes {
   }
 
   private void addJobMetrics(MetricsPage page, List<JobStatus> unfinishedJobs) {
-    List<JobRecord> history = masters.state().listJobs();
+    List<JobRecord> history = masters.state().getJobs().listJobs();
     List<JobState> states =
         Stream.concat(
                 unfinishedJobs.stream().map(JobStatus::state),

@@ -137,7 +137,7 @@ final class CommitFixture {
             new WaitCauses(),
             new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50), state);
-    coordinator = new CommitCoordinator(state.listUnfinishedJobs(), nowMillis);
+    coordinator = new CommitCoordinator(state.getJobs().listUnfinishedJobs(), nowMillis);
     List.of("worker-1", "worker-2")
         .forEach(workerId -> coordinator.handleRegistration(workerId, 0));
   }
@@ -164,7 +164,7 @@ final class CommitFixture {
   }
 
   JobRecord getJob(String jobId) {
-    return context.state().findJob(jobId).orElseThrow();
+    return context.state().getJobs().findJob(jobId).orElseThrow();
   }
 
   static Submission.Builder createSubmission(String jobId, boolean isStream, String... tableNames) {
@@ -263,7 +263,7 @@ final class CommitFixture {
   void runCoordinator() {
     List<CommitCommand> commands;
     do {
-      context.state().listJobs().forEach(job -> coordinator.updateJob(job, nowMillis));
+      context.state().getJobs().listJobs().forEach(job -> coordinator.updateJob(job, nowMillis));
       commands =
           coordinator.advanceTime(
               nowMillis, jobId -> readIsolation.tryBeginPublication(getJob(jobId)));

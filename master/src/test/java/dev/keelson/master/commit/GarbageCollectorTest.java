@@ -96,11 +96,18 @@ class GarbageCollectorTest {
     sweep(5);
 
     assertThat(listJobIds()).containsExactly("new");
-    assertThat(fixture.context.state().findJobByRequestId("old")).isEmpty();
+    assertThat(fixture.context.state().getJobs().findJobByRequestId("old")).isEmpty();
     fixture.failOver();
-    assertThat(fixture.context.state().findExpiredRequest("old").orElseThrow().getOutcome())
+    assertThat(
+            fixture
+                .context
+                .state()
+                .getRequests()
+                .findExpiredRequest("old")
+                .orElseThrow()
+                .getOutcome())
         .isEqualTo(JobOutcome.SUCCEEDED);
-    assertThat(fixture.context.state().listGarbage()).isEmpty();
+    assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
   }
 
   @Test
@@ -252,13 +259,13 @@ class GarbageCollectorTest {
 
     runShortEpoch(startMillis + 60_000);
     assertThat(fixture.getJob("old").getIsSwept()).isFalse();
-    assertThat(fixture.context.state().listGarbage()).hasSize(1);
+    assertThat(fixture.context.state().getGarbage().listGarbage()).hasSize(1);
 
     for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
       runShortEpoch(startMillis + 300_000 + 30_000L * epochIndex);
     }
     assertThat(listJobIds()).containsExactly("new", "stream");
-    assertThat(fixture.context.state().listGarbage()).isEmpty();
+    assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
   }
 
   @Test
@@ -277,7 +284,7 @@ class GarbageCollectorTest {
     sweep(2);
 
     assertThat(listFiles("jobs")).isEmpty();
-    assertThat(fixture.context.state().listGarbage()).isEmpty();
+    assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
     assertThat(blockedDeletions).hasSize(1);
   }
 
@@ -533,6 +540,6 @@ class GarbageCollectorTest {
   }
 
   private List<String> listJobIds() {
-    return fixture.context.state().listJobs().stream().map(JobRecord::getJobId).toList();
+    return fixture.context.state().getJobs().listJobs().stream().map(JobRecord::getJobId).toList();
   }
 }

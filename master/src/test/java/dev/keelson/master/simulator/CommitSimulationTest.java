@@ -70,7 +70,9 @@ class CommitSimulationTest {
     cluster.tableWriteMillis = 100;
     SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 4, 200));
     cluster.waitUntil(
-        () -> !cluster.leader.state.isJobLive(job.id) && findPublisher(cluster).isPresent());
+        () ->
+            !cluster.leader.state.getJobs().isJobLive(job.id)
+                && findPublisher(cluster).isPresent());
     SimulatedWorker publisher = findPublisher(cluster).orElseThrow();
 
     publisher.pauseProcess(20_000);

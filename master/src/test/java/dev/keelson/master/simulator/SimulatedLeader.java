@@ -158,7 +158,7 @@ final class SimulatedLeader extends SimulatedProcess {
   }
 
   Optional<JobSummary> getProgress(SimulatedJob job) {
-    return state.findJob(job.id).map(core.getJobs()::getSummary);
+    return state.getJobs().findJob(job.id).map(core.getJobs()::getSummary);
   }
 
   void drainWorker(SimulatedHost host) {
@@ -254,7 +254,7 @@ final class SimulatedLeader extends SimulatedProcess {
     state.applyRecord(content);
     SimulatedJob job = cluster.getJob(record.getJobId());
     if (job != null) {
-      JobRecord current = state.findJob(job.id).orElseThrow();
+      JobRecord current = state.getJobs().findJob(job.id).orElseThrow();
       // As a separate event, because the leader would turn a failed assertion into a failed job.
       cluster.events.addEvent(0, () -> observeRecord(job, record, current));
     }

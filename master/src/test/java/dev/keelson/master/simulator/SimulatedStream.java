@@ -36,7 +36,7 @@ final class SimulatedStream {
   }
 
   JobRecord getJob() {
-    return cluster.leader.state.findJob(getJobId()).orElseThrow();
+    return cluster.leader.state.getJobs().findJob(getJobId()).orElseThrow();
   }
 
   void resumeJob() {

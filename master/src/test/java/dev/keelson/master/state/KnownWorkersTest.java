@@ -25,7 +25,7 @@ class KnownWorkersTest {
             .setTimeMillis(Duration.ofHours(elapsedHours).toMillis())
             .setLeader(LeaderDescriptor.newBuilder().setEpoch(2)));
 
-    assertThat(state.listKnownWorkers())
+    assertThat(state.getWorkers().listKnownWorkers())
         .map(known -> known.getWorker().getWorkerId())
         .containsExactly(expectedIds.split(" "));
   }

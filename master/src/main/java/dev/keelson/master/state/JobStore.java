@@ -1,0 +1,224 @@
+package dev.keelson.master.state;
+
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.StateSnapshot;
+import dev.keelson.protocol.log.Sweep;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The unfinished jobs and the job history. Thread-safe; all returned values are immutable. */
+public final class JobStore implements StateComponent {
+  private final SequenceCounter sequence;
+  private final GarbageStore garbage;
+  private final RequestStore requests;
+  private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
+  private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
+  private final Map<String, String> jobIdsByRequestId = new HashMap<>();
+  // Released at the job's next change, so that a record wakes only the waiters of its own job.
+  private final Map<String, CountDownLatch> changeLatchesByJobId = new HashMap<>();
+  private Consumer<JobRecord> outcomeListener = _ -> {};
+  private Consumer<String> changeListener = _ -> {};
+
+  JobStore(SequenceCounter sequence, GarbageStore garbage, RequestStore requests) {
+    this.sequence = sequence;
+    this.garbage = garbage;
+    this.requests = requests;
+  }
+
+  /** Sets the listener that gets the id of each job that is added or changed. It must not block. */
+  public synchronized void setChangeListener(Consumer<String> listener) {
+    changeListener = listener;
+  }
+
+  /** Sets the listener that gets each job whose outcome is decided. It must not block. */
+  public synchronized void setOutcomeListener(Consumer<JobRecord> listener) {
+    outcomeListener = listener;
+  }
+
+  public synchronized Optional<JobRecord> findJob(String jobId) {
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  public synchronized Optional<JobRecord> findJobByRequestId(String requestId) {
+    return Optional.ofNullable(jobIdsByRequestId.get(requestId)).map(jobs::get);
+  }
+
+  public boolean isJobLive(String jobId) {
+    return findJob(jobId).filter(JobRecords::isLive).isPresent();
+  }
+
+  /** Returns the jobs in the order of submission. */
+  public synchronized List<JobRecord> listJobs() {
+    return List.copyOf(jobs.values());
+  }
+
+  /** Returns the jobs that are live or have pending commits, in the order of submission. */
+  public synchronized List<JobRecord> listUnfinishedJobs() {
+    return List.copyOf(unfinishedJobs.values());
+  }
+
+  /** Returns whether the job has an outcome, or does not exist, within {@code timeout}. */
+  public boolean awaitOutcome(String jobId, Duration timeout) throws InterruptedException {
+    return waitUntil(jobId, job -> !JobRecords.isLive(job), timeout);
+  }
+
+  /** Returns whether the job is finished, or does not exist, within {@code timeout}. */
+  public boolean awaitFinish(String jobId, Duration timeout) throws InterruptedException {
+    return waitUntil(jobId, JobRecords::isFinished, timeout);
+  }
+
+  private boolean waitUntil(String jobId, Predicate<JobRecord> condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    CountDownLatch changeLatch;
+    do {
+      synchronized (this) {
+        if (findJob(jobId).map(condition::test).orElse(true)) {
+          return true;
+        }
+        changeLatch = changeLatchesByJobId.computeIfAbsent(jobId, _ -> new CountDownLatch(1));
+      }
+    } while (changeLatch.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+    return false;
+  }
+
+  @Override
+  public synchronized void applyRecord(LogRecord record) {
+    switch (record.getKindCase()) {
+      case SUBMISSION -> addJob(record);
+      case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
+      case ARCHIVED_COMMIT ->
+          findJob(record.getJobId())
+              .ifPresent(job -> archiveCommit(job, record.getArchivedCommit()));
+      case LEADER -> listUnfinishedJobs().forEach(job -> updateJob(job, record));
+      // The records of other domains have no job id.
+      default -> findJob(record.getJobId()).ifPresent(job -> updateJob(job, record));
+    }
+  }
+
+  private void archiveCommit(JobRecord job, Commit archived) {
+    JobRecord.Builder next = job.toBuilder();
+    Stream.concat(
+            Stream.of(next.getLastCommitBuilder()),
+            next.getUnpublishedCommitsBuilderList().stream())
+        .filter(commit -> commit.getCheckpointId() == archived.getCheckpointId())
+        .forEach(commit -> commit.setContent(archived.getContent()));
+    putJob(next.build());
+  }
+
+  private void addJob(LogRecord record) {
+    if (jobIdsByRequestId.containsKey(record.getSubmission().getRequestId())) {
+      return;
+    }
+    JobRecord job = JobTransitions.createJob(record, sequence.getLastNumber());
+    JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
+    if (predecessor != null) {
+      putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
+      job =
+          job.toBuilder()
+              .addAllPredecessorJobIds(predecessor.getPredecessorJobIdsList())
+              .addPredecessorJobIds(predecessor.getJobId())
+              .setRejectedRowCount(predecessor.getRejectedRowCount())
+              .build();
+    } else if (record.getSubmission().hasResumedCommit()) {
+      return; // The resumed job has expired, so its state files are garbage.
+    }
+    putJob(job);
+    changeListener.accept(job.getJobId());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // JobTransitions returns its argument for no change.
+  private void updateJob(JobRecord job, LogRecord record) {
+    JobRecord next = JobTransitions.applyRecord(job, record, sequence.allocateNumber());
+    if (next == job) {
+      return;
+    }
+    putJob(next);
+    changeListener.accept(job.getJobId());
+    garbage.addGarbage(
+        record.getCommitDecision().getGarbage().toBuilder().setTimeMillis(record.getTimeMillis()));
+    garbage.addGarbage(
+        record.getObsoleteCheckpoints().toBuilder().setTimeMillis(record.getTimeMillis()));
+    Set<String> supersededUris = listCommitUris(job);
+    supersededUris.removeAll(listCommitUris(next));
+    garbage.addGarbage(
+        Garbage.newBuilder().addAllFileUris(supersededUris.stream().sorted().toList()));
+    if (JobRecords.isLive(job) && !JobRecords.isLive(next)) {
+      outcomeListener.accept(next);
+    }
+  }
+
+  private static Set<String> listCommitUris(JobRecord job) {
+    return Stream.concat(
+            JobRecords.listRetainedCommits(job).stream(), job.getPendingCommitsList().stream())
+        .map(Commit::getContent)
+        .map(Blob::getUri)
+        .filter(uri -> !uri.isEmpty())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private void applySweep(Sweep sweep, long timeMillis) {
+    for (String jobId : sweep.getSweptJobIdsList()) {
+      findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
+    }
+    Garbage.Builder expiredFiles =
+        Garbage.newBuilder()
+            .addAllBlobJobIds(sweep.getOrphanedJobIdsList())
+            .addAllDirectoryJobIds(sweep.getOrphanedJobIdsList());
+    for (String jobId : sweep.getExpiredJobIdsList()) {
+      JobRecord job = jobs.remove(jobId);
+      if (job != null) {
+        jobIdsByRequestId.remove(job.getSubmission().getRequestId());
+        requests.addExpiredJob(job, timeMillis);
+        expiredFiles.addBlobJobIds(jobId);
+        // A successor owns the directories of its chain.
+        if (job.getSuccessorJobId().isEmpty()) {
+          expiredFiles
+              .addDirectoryJobIds(jobId)
+              .addAllDirectoryJobIds(job.getPredecessorJobIdsList());
+        }
+      }
+    }
+    garbage.addGarbage(expiredFiles);
+  }
+
+  private void putJob(JobRecord job) {
+    jobs.put(job.getJobId(), job);
+    jobIdsByRequestId.put(job.getSubmission().getRequestId(), job.getJobId());
+    if (JobRecords.isFinished(job)) {
+      unfinishedJobs.remove(job.getJobId());
+    } else {
+      unfinishedJobs.put(job.getJobId(), job);
+    }
+    Optional.ofNullable(changeLatchesByJobId.remove(job.getJobId()))
+        .ifPresent(CountDownLatch::countDown);
+  }
+
+  @Override
+  public synchronized void writeSnapshot(StateSnapshot.Builder snapshot) {
+    snapshot.addAllJobs(jobs.values());
+  }
+
+  @Override
+  public synchronized void restoreSnapshot(StateSnapshot snapshot) {
+    changeLatchesByJobId.values().forEach(CountDownLatch::countDown);
+    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, changeLatchesByJobId).forEach(Map::clear);
+    snapshot.getJobsList().forEach(this::putJob);
+  }
+}
