@@ -1,8 +1,13 @@
 package dev.keelson.planner.job;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.analysis.ScriptAnalysis;
+import dev.keelson.planner.analysis.ScriptAnalyzer;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 
@@ -17,6 +22,31 @@ public final class ScriptPlanner {
    * @throws KeelsonException if a definition is invalid or an input is unreadable
    */
   public static JobPlan planScript(ScriptRequest request, ConnectorContext context) {
-    return new JobCompiler(request, context.withSharedInputVersions()).compileJob();
+    try (ScriptAnalyzer analyzer =
+        new ScriptAnalyzer(
+            request, context.withSharedInputVersions(), OptimizedPlan::optimizePlan)) {
+      return planJob(analyzer.analyzeScript());
+    }
+  }
+
+  private static JobPlan planJob(ScriptAnalysis analysis) {
+    WritePlanner writes = analysis.getWrites();
+    OptimizedPlan optimized = OptimizedPlan.optimizePlan(analysis, writes.getPlan());
+    boolean isStream = analysis.getScans().readsUnboundedTable(optimized.plan());
+    writes.applyPrimaryKeys();
+    writes.applyColumnConstraints(isStream);
+    if (analysis.getProfiledStatement().orElse(null) instanceof Token statement
+        && (isStream || optimized.plan().roots().size() > 1)) {
+      throw statement.createError(
+          ErrorCode.UNSUPPORTED,
+          "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");
+    }
+
+    JobPlan.Builder job =
+        JobPlan.newBuilder().setSettings(analysis.getSettings()).addAllResults(writes.getResults());
+    job.addAllWarnings(new ClauseChecks(analysis, optimized.plan()).checkClauses(isStream));
+    return isStream
+        ? new StreamJobPlanner(analysis, optimized).planJob(job)
+        : new BatchJobPlanner(analysis, optimized).planJob(job);
   }
 }

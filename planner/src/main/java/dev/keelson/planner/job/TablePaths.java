@@ -17,7 +17,7 @@ public final class TablePaths {
     return StatementParser.parseScript(
             script, name -> Optional.ofNullable(variables.get(name)), false)
         .stream()
-        .flatMap(statement -> LocationVariableCheck.findDeclaration(statement).stream())
+        .flatMap(statement -> statement.findDeclaration().stream())
         .map(
             declaration ->
                 ConnectorRegistry.resolvePaths(declaration.table(), Path.of(baseDirectory)))

@@ -9,6 +9,16 @@ public sealed interface Statement {
   /** Returns the token at which errors about the statement as a whole are reported. */
   Token subject();
 
+  /** Returns the table that the statement declares. */
+  default Optional<CreateTable> findDeclaration() {
+    return switch (this) {
+      case CreateTable declaration -> Optional.of(declaration);
+      case CreateTableAs create -> Optional.of(create.declaration());
+      case Explain explain -> explain.statement().findDeclaration();
+      default -> Optional.empty();
+    };
+  }
+
   /** What a CREATE statement does if its name is already defined. */
   enum ConflictPolicy {
     FAIL,

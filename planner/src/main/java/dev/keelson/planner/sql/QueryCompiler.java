@@ -37,17 +37,20 @@ public final class QueryCompiler {
   public static Relation.View compileQuery(
       QueryText query,
       String name,
-      Catalog catalog,
+      ScriptScope scriptScope,
       long submissionTimeMicros,
       StreamFindings streamFindings) {
     List<SqlCall> currentTimeCalls = new ArrayList<>();
     RexTranslator expressions =
         new RexTranslator(
-            query, submissionTimeMicros, catalog.getUserClassLoader(), catalog.getSqlVersion());
-    RelTranslator translator = new RelTranslator(catalog, expressions);
+            query,
+            submissionTimeMicros,
+            scriptScope.getUserClassLoader(),
+            scriptScope.getSqlVersion());
+    RelTranslator translator = new RelTranslator(scriptScope, expressions);
     try {
       BoundQuery bound =
-          QueryBinder.bindStatement(parseQuery(query), catalog, currentTimeCalls::add);
+          QueryBinder.bindStatement(parseQuery(query), scriptScope, currentTimeCalls::add);
       if (!currentTimeCalls.isEmpty()) {
         streamFindings.errors.add(
             new QueryCompiler(query).createCurrentTimeError(currentTimeCalls.getFirst()));

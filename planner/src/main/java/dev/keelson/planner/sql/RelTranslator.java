@@ -55,7 +55,7 @@ import org.apache.calcite.sql.SqlKind;
 
 /** Translates bound relational algebra to logical nodes, and decorrelates it on the way. */
 final class RelTranslator {
-  private final Catalog catalog;
+  private final ScriptScope scriptScope;
   private final RexTranslator expressions;
   private final Set<LogicalNode> namedNodes = new HashSet<>();
   private final Set<BoundRelation> randomOperands = Sets.newIdentityHashSet();
@@ -66,14 +66,14 @@ final class RelTranslator {
 
   private final Map<BoundRelation, LogicalNode> sharedNodes = new HashMap<>();
 
-  RelTranslator(Catalog catalog, RexTranslator expressions) {
-    this.catalog = catalog;
+  RelTranslator(ScriptScope scriptScope, RexTranslator expressions) {
+    this.scriptScope = scriptScope;
     this.expressions = expressions;
   }
 
   /** In a stream job the form of a subquery determines the stored state, so it must stay fixed. */
   boolean isStream() {
-    return catalog.readsUnboundedTable();
+    return scriptScope.readsUnboundedTable();
   }
 
   /** Translates a query without parameters, and gives {@code name} to its new nodes. */
@@ -99,11 +99,11 @@ final class RelTranslator {
   }
 
   int getSqlVersion() {
-    return catalog.getSqlVersion();
+    return scriptScope.getSqlVersion();
   }
 
   RandomCalls getRandomCalls() {
-    return catalog.getRandomCalls();
+    return scriptScope.getRandomCalls();
   }
 
   RexTranslator getExpressions() {
@@ -122,7 +122,7 @@ final class RelTranslator {
     }
     return switch (relation) {
       case Scan scan -> {
-        LogicalNode node = catalog.findRelation(scan.name()).orElseThrow().getNode();
+        LogicalNode node = scriptScope.findRelation(scan.name()).orElseThrow().getNode();
         namedNodes.add(node);
         yield node;
       }

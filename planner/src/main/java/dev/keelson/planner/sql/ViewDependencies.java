@@ -28,8 +28,7 @@ public final class ViewDependencies {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /**
-   * Runs {@code compiler}, which puts the view {@code name} into the catalog, and records its
-   * inputs.
+   * Runs {@code compiler}, which puts the view {@code name} into the scope, and records its inputs.
    */
   void compileView(String name, Runnable compiler) {
     readNames.clear();

@@ -8,6 +8,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
@@ -41,7 +42,7 @@ final class Sources {
   private static final Set<TypeKind> TIME_KINDS =
       Set.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_TZ, TypeKind.DATE);
 
-  private final Map<LogicalNode, TableSource> tables;
+  private final TableScans tables;
   private final Map<LogicalNode, List<PinnedSplit>> splits;
   private final Map<String, List<LogicalNode>> scansByTable = new LinkedHashMap<>();
   private final NodeAnalysis<Boolean> unboundedness =
@@ -49,15 +50,12 @@ final class Sources {
         @Override
         Boolean computeResult(LogicalNode node) {
           return node.getKind() == PlanNode.KindCase.SCAN
-              ? tables.get(node) instanceof TableSource.Unbounded
+              ? tables.getSource(node) instanceof TableSource.Unbounded
               : node.getInputs().stream().anyMatch(this::getResult);
         }
       };
 
-  Sources(
-      LogicalPlan plan,
-      Map<LogicalNode, TableSource> tables,
-      Map<LogicalNode, List<PinnedSplit>> splits) {
+  Sources(LogicalPlan plan, TableScans tables, Map<LogicalNode, List<PinnedSplit>> splits) {
     this.tables = tables;
     this.splits = splits;
     for (LogicalNode node : plan.listNodes()) {
@@ -176,7 +174,7 @@ final class Sources {
   TableSource.Unbounded getUnboundedTable(String name) {
     return (TableSource.Unbounded)
         Objects.requireNonNull(
-            tables.get(Objects.requireNonNull(scansByTable.get(name)).getFirst()));
+            tables.getSource(Objects.requireNonNull(scansByTable.get(name)).getFirst()));
   }
 
   /** A resumed source starts at its checkpoint, and its start options may no longer be valid. */

@@ -6,6 +6,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.DeadLetterNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -13,7 +14,6 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.planner.PinnedSplit;
-import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
 import java.time.Duration;
@@ -41,7 +41,7 @@ public final class StreamPlanner {
    */
   public StreamPlanner(
       LogicalPlan plan,
-      Map<LogicalNode, TableSource> tables,
+      TableScans tables,
       Map<LogicalNode, List<PinnedSplit>> splits,
       Map<String, String> options,
       Optional<LogicalNode> deadLetterSink) {

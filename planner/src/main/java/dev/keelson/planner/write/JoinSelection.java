@@ -1,11 +1,11 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
-import dev.keelson.planner.job.PartitionSelection.Grain;
-import dev.keelson.planner.job.PartitionSelection.PartitionJoin;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.write.PartitionSelection.Grain;
+import dev.keelson.planner.write.PartitionSelection.PartitionJoin;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.spi.function.BuiltInScalar;

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;

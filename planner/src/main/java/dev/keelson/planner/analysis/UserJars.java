@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.analysis;
 
 import com.google.common.io.ByteStreams;
 import dev.keelson.columnar.Cancellation;

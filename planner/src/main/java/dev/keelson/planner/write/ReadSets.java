@@ -1,17 +1,17 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.scan.SplitListing;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSink;
-import dev.keelson.spi.TableSource;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -19,26 +19,26 @@ import java.util.Set;
  * Finds what a batch job reads from each table that it writes, so that its commit can detect
  * conflicts.
  */
-final class ReadSets {
+public final class ReadSets {
   private final List<LogicalNode> nodes;
   private final LogicalPlan.Consumers consumers;
-  private final Map<LogicalNode, TableSource> scanSources;
+  private final TableScans scans;
 
-  ReadSets(LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
+  public ReadSets(LogicalPlan plan, TableScans scans) {
     nodes = plan.listNodes();
     consumers = plan.findConsumers();
-    this.scanSources = scanSources;
+    this.scans = scans;
   }
 
   /**
    * Returns {@code definition} with the job's scans of {@code table}, and with the {@code
    * checkedScans} of {@link EmptiedPartitionCheck}.
    */
-  SinkDefinition addReadSet(
+  public SinkDefinition addReadSet(
       SinkDefinition definition, TableSink table, Set<ReadSet.Scan> checkedScans) {
     SinkDefinition.Builder result = definition.toBuilder();
     for (LogicalNode node : nodes) {
-      Optional.ofNullable(scanSources.get(node))
+      Optional.ofNullable(scans.getSource(node))
           .flatMap(table::trackScan)
           .ifPresent(
               scan -> result.getReadSetBuilder().addScans(completeScan(scan, node, definition)));

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
 import com.google.common.collect.Sets;
 import dev.keelson.columnar.DataType;
@@ -11,6 +11,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.optimizer.UniqueKeys;
+import dev.keelson.planner.scan.TableDefinitions;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.protocol.TypeCodec;
@@ -33,7 +34,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The sinks and results of a job, which are the roots of its plan. */
-final class JobOutputs {
+public final class WritePlanner {
   private record Sink(Token name, LogicalNode node) {
     SinkDefinition getDefinition() {
       return node.getOperator().getSink().getSink();
@@ -45,23 +46,23 @@ final class JobOutputs {
   private final List<ResultDefinition> results = new ArrayList<>();
   private final List<LogicalNode> roots = new ArrayList<>();
 
-  JobOutputs(ConnectorRegistry connectors) {
+  public WritePlanner(ConnectorRegistry connectors) {
     this.connectors = connectors;
   }
 
-  LogicalPlan getPlan() {
+  public LogicalPlan getPlan() {
     return new LogicalPlan(roots);
   }
 
-  List<SinkDefinition> getSinks() {
+  public List<SinkDefinition> getSinks() {
     return sinks.values().stream().map(Sink::getDefinition).toList();
   }
 
-  List<ResultDefinition> getResults() {
+  public List<ResultDefinition> getResults() {
     return results;
   }
 
-  void addResult(View query) {
+  public void addResult(View query) {
     ResultNode.Builder result = ResultNode.newBuilder().setResultIndex(results.size());
     results.add(
         ResultDefinition.newBuilder()
@@ -76,7 +77,8 @@ final class JobOutputs {
    * @param columnNames the columns that the query supplies; empty for all
    * @return the rows as they are written
    */
-  View addSink(Token name, TableDefinition table, Mode mode, List<Token> columnNames, View query) {
+  public View addSink(
+      Token name, TableDefinition table, Mode mode, List<Token> columnNames, View query) {
     List<Field> columns =
         table.getColumnsCount() > 0
             ? TypeCodec.decodeFields(table.getColumnsList())
@@ -92,7 +94,7 @@ final class JobOutputs {
             .addAllOmittedColumns(
                 mode == Mode.APPEND ? listOmittedColumns(table, allNames, columnNames) : List.of())
             .setTable(
-                Table.withColumns(table, columns).toBuilder()
+                TableDefinitions.withColumns(table, columns).toBuilder()
                     .clearPartitionColumns()
                     .addAllPartitionColumns(
                         table.getPartitionColumnsList().stream()
@@ -189,7 +191,7 @@ final class JobOutputs {
   }
 
   /** Applies a column list, if there is one, and refuses duplicate names. */
-  static View nameColumns(Token name, List<Token> columnNames, View query) {
+  public static View nameColumns(Token name, List<Token> columnNames, View query) {
     View named =
         columnNames.isEmpty()
             ? query
@@ -255,7 +257,7 @@ final class JobOutputs {
   }
 
   /** In an optimized batch job, makes INSERT INTO a table with a primary key an upsert. */
-  void applyPrimaryKeys() {
+  public void applyPrimaryKeys() {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
       if (table.getPrimaryKeyCount() == 0) {
@@ -289,7 +291,7 @@ final class JobOutputs {
   /**
    * In an optimized plan, makes a value that violates NOT NULL or a declared length fail the job.
    */
-  void applyColumnConstraints(boolean isStream) {
+  public void applyColumnConstraints(boolean isStream) {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.scan;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.optimizer.TableStatistics;
@@ -6,13 +6,11 @@ import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
 /** The statistics that the sources know once their splits are listed. */
-record SplitStatistics(
-    Map<LogicalNode, List<PinnedSplit>> splits, Map<LogicalNode, TableSource> scanSources)
+public record SplitStatistics(Map<LogicalNode, List<PinnedSplit>> splits, TableScans scans)
     implements TableStatistics {
   @Override
   public List<PinnedSplit> getSplits(LogicalNode node) {
@@ -21,29 +19,28 @@ record SplitStatistics(
 
   @Override
   public LogicalNode copyScan(LogicalNode scan) {
-    LogicalNode copy = scan.copyNode();
+    LogicalNode copy = scans.copyScan(scan);
     splits.put(copy, getSplits(scan));
-    scanSources.put(copy, Objects.requireNonNull(scanSources.get(scan)));
     return copy;
   }
 
   @Override
   public OptionalLong getDistinctCount(LogicalNode scan, int columnIndex) {
-    return scanSources.get(scan) instanceof TableSource.Bounded source
+    return scans.getSource(scan) instanceof TableSource.Bounded source
         ? source.estimateDistinctCount(scan.getOperator().getScan().getColumns(columnIndex))
         : OptionalLong.empty();
   }
 
   @Override
   public boolean hasMostlyDistinctValues(LogicalNode scan, int columnIndex) {
-    return scanSources.get(scan) instanceof TableSource.Bounded source
+    return scans.getSource(scan) instanceof TableSource.Bounded source
         && source.hasMostlyDistinctValues(scan.getOperator().getScan().getColumns(columnIndex));
   }
 
   @Override
   public OptionalDouble estimateRangeFraction(
       LogicalNode scan, int columnIndex, long min, long max) {
-    return scanSources.get(scan) instanceof TableSource.Bounded source
+    return scans.getSource(scan) instanceof TableSource.Bounded source
         ? source.estimateRangeFraction(
             scan.getOperator().getScan().getColumns(columnIndex), min, max)
         : OptionalDouble.empty();

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.graph.Traverser;

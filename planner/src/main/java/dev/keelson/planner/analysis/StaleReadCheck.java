@@ -1,8 +1,9 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableIdentities;
@@ -25,16 +26,16 @@ final class StaleReadCheck {
   private static final List<String> LOCATION_KEYS =
       List.of("path", "url", "table-name", "properties.bootstrap.servers", "topic");
 
-  private final Map<LogicalNode, TableSource> scanSources;
+  private final TableScans scans;
   private final ConnectorRegistry connectors;
   private final Map<TableDefinition, Token> writersByTable = new LinkedHashMap<>();
   private final Map<TableDefinition, List<String>> readIdentitiesByTable = new HashMap<>();
   private final Map<TableDefinition, List<String>> writtenIdentitiesByTable = new HashMap<>();
   private final Set<LogicalNode> createdTables = new HashSet<>();
 
-  StaleReadCheck(ConnectorRegistry connectors, Map<LogicalNode, TableSource> scanSources) {
+  StaleReadCheck(ConnectorRegistry connectors, TableScans scans) {
     this.connectors = connectors;
-    this.scanSources = scanSources;
+    this.scans = scans;
   }
 
   void addWrite(Token statement, TableDefinition table) {
@@ -54,7 +55,7 @@ final class StaleReadCheck {
       LogicalNode node = pendingNodes.pop();
       if (!createdTables.contains(node) && visitedNodes.add(node)) {
         pendingNodes.addAll(node.getInputs());
-        if (scanSources.get(node) instanceof TableSource.Bounded) {
+        if (scans.getSource(node) instanceof TableSource.Bounded) {
           checkScan(statement, node.getOperator().getScan().getTable());
         }
       }

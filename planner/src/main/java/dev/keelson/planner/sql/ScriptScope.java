@@ -22,7 +22,7 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlTableFunction;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
-public final class Catalog implements Environment {
+public final class ScriptScope implements Environment {
   /** Distinguishes a function from a relation among the inputs of a view. */
   private static final String CALL_SUFFIX = "()";
 
@@ -37,10 +37,10 @@ public final class Catalog implements Environment {
   private long lastRecursionId;
   private int modifiedStarCount;
   private int plainStarCount;
-  private ClassLoader userClassLoader = Catalog.class.getClassLoader();
+  private ClassLoader userClassLoader = ScriptScope.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
-  public Catalog(BooleanSupplier readsUnboundedTable, int sqlVersion) {
+  public ScriptScope(BooleanSupplier readsUnboundedTable, int sqlVersion) {
     this.usesFirstReleaseLayout = sqlVersion == SqlVersions.FIRST_RELEASE;
     this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : sqlVersion;
     this.readsUnboundedTable = readsUnboundedTable;

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.write;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.ReadSet;
@@ -15,14 +16,12 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
-import dev.keelson.spi.TableSource;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -32,12 +31,12 @@ import java.util.Optional;
  *
  * @param commitScans receives, by sink index, the scans whose partitions the commit checks
  */
-record EmptiedPartitionCheck(
+public record EmptiedPartitionCheck(
     ConnectorRegistry connectors,
-    Map<LogicalNode, TableSource> scanSources,
+    TableScans scans,
     SetMultimap<Integer, ReadSet.Scan> commitScans) {
   /** Adds the checks of the simplified batch plan {@code plan}, and returns whether it changed. */
-  boolean addChecks(LogicalPlan plan) {
+  public boolean addChecks(LogicalPlan plan) {
     boolean hasBranch = false;
     for (LogicalNode root : plan.roots()) {
       SinkDefinition sink = root.getOperator().getSink().getSink();
@@ -65,7 +64,7 @@ record EmptiedPartitionCheck(
   private Map<PartitionedScan, ReadSet.Scan> findScans(LogicalNode rows, SinkDefinition sink) {
     Map<PartitionedScan, ReadSet.Scan> versions = new LinkedHashMap<>();
     for (LogicalNode node : new LogicalPlan(List.of(rows)).listNodes()) {
-      Optional.ofNullable(scanSources.get(node))
+      Optional.ofNullable(scans.getSource(node))
           .flatMap(source -> connectors.createSink(sink).trackScan(source))
           .ifPresent(
               version ->
@@ -110,18 +109,12 @@ record EmptiedPartitionCheck(
         LogicalNode emptiedPartitions =
             Joins.filterByRows(
                 JoinNode.Type.ANTI,
-                rewrite.createPartitionNode(writtenPartitions, this::copyScan),
+                rewrite.createPartitionNode(writtenPartitions, scans::copyScan),
                 writtenPartitions);
         branches.add(createFailure(emptiedPartitions, table, rows));
       }
     }
     return branches;
-  }
-
-  private LogicalNode copyScan(LogicalNode scan) {
-    LogicalNode copy = scan.copyNode();
-    scanSources.put(copy, Objects.requireNonNull(scanSources.get(scan)));
-    return copy;
   }
 
   /**

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.scan;
 
 import com.google.common.primitives.Ints;
 import dev.keelson.planner.ScriptRequest;
@@ -24,19 +24,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Pins the input of a job. */
-final class SplitListing {
+public final class SplitListing {
   private SplitListing() {}
 
   /**
    * Replaces the equal scans of a table whose reads may differ by one scan, as if it were a view.
    * This must precede column pruning.
    */
-  static void mergeNondeterministicScans(
-      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources) {
+  public static void mergeNondeterministicScans(LogicalPlan plan, TableScans scans) {
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<ScanNode, LogicalNode> firstNodesByScan = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {
-      if (scanSources.get(node) instanceof TableSource.Bounded source) {
+      if (scans.getSource(node) instanceof TableSource.Bounded source) {
         ScanNode.Builder scan = node.getOperator().getScan().toBuilder();
         scan.getTableBuilder().clearName();
         LogicalNode firstNode = firstNodesByScan.putIfAbsent(scan.build(), node);
@@ -48,17 +47,17 @@ final class SplitListing {
   }
 
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
-  static Map<LogicalNode, List<PinnedSplit>> listSplits(
-      LogicalPlan plan, Map<LogicalNode, TableSource> scanSources, ScriptRequest request) {
+  public static Map<LogicalNode, List<PinnedSplit>> listSplits(
+      LogicalPlan plan, TableScans scans, ScriptRequest request) {
     for (LogicalNode node : plan.listNodes()) {
-      if (scanSources.get(node) instanceof TableSource.Bounded source) {
+      if (scans.getSource(node) instanceof TableSource.Bounded source) {
         source.registerScan();
       }
     }
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {
-      if (!(scanSources.get(node) instanceof TableSource.Bounded source)) {
+      if (!(scans.getSource(node) instanceof TableSource.Bounded source)) {
         continue;
       }
       ScanNode scan = node.getOperator().getScan();
@@ -85,7 +84,7 @@ final class SplitListing {
    * Returns conjuncts over the columns of the table that the rows of the scan {@code node} must
    * satisfy.
    */
-  static List<Expression> listConditions(LogicalNode node, LogicalPlan.Consumers consumers) {
+  public static List<Expression> listConditions(LogicalNode node, LogicalPlan.Consumers consumers) {
     ScanNode scan = node.getOperator().getScan();
     LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
     return Nodes.listConjuncts(consumer.getOperator().getProject()).stream()
@@ -95,14 +94,14 @@ final class SplitListing {
   }
 
   /**
-   * Returns one copy of each table that needs one, with the columns of all its {@code scans}. A
-   * stream job copies all columns, because an edited script may resume with its copy.
+   * Returns one copy of each table that needs one, with the columns of all its scans in {@code
+   * nodes}. A stream job copies all columns, because an edited script may resume with its copy.
    */
-  static List<TableCopy> listTableCopies(
-      Collection<LogicalNode> scans, Map<LogicalNode, TableSource> scanSources, boolean isStream) {
+  public static List<TableCopy> listTableCopies(
+      Collection<LogicalNode> nodes, TableScans scans, boolean isStream) {
     Map<TableCopy, List<ScanNode>> scansByCopy = new HashMap<>();
-    for (LogicalNode node : scans) {
-      if (scanSources.get(node) instanceof TableSource.Copied source) {
+    for (LogicalNode node : nodes) {
+      if (scans.getSource(node) instanceof TableSource.Copied source) {
         scansByCopy
             .computeIfAbsent(source.describeCopy(), _ -> new ArrayList<>())
             .add(node.getOperator().getScan());

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * The options of one job: those that its SET statements give, and the definitions that override
  * them.
  */
-final class ScriptOptions {
+public final class ScriptOptions {
   private final Map<String, String> overrides = new HashMap<>();
   private final Map<String, Statement.SetOption> statementsByKey = new LinkedHashMap<>();
 
@@ -34,14 +34,14 @@ final class ScriptOptions {
     }
   }
 
-  Map<String, String> getValues() {
+  public Map<String, String> getValues() {
     Map<String, String> values = new TreeMap<>(overrides);
     statementsByKey.forEach((key, statement) -> values.putIfAbsent(key, statement.value()));
     return values;
   }
 
   /** Refuses an option that only the other kind of job reads. */
-  void validateJobKind(boolean isStream) {
+  public void validateJobKind(boolean isStream) {
     for (String key : getValues().keySet()) {
       if (JobOptions.isForOtherJobKind(key, isStream)) {
         String reason =

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.analysis;
 
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
@@ -8,7 +8,6 @@ import dev.keelson.spi.option.CommonOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Refuses a script that would disclose the value of an environment variable that it does not list.
@@ -27,18 +26,10 @@ final class LocationVariableCheck {
     }
     List<String> listedNames = CommonOptions.LOCATION_VARIABLES.getValue(options);
     for (Statement statement : statements) {
-      findDeclaration(statement)
+      statement
+          .findDeclaration()
           .ifPresent(declaration -> checkDeclaration(declaration, listedNames, environment));
     }
-  }
-
-  static Optional<Statement.CreateTable> findDeclaration(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateTable declaration -> Optional.of(declaration);
-      case Statement.CreateTableAs create -> Optional.of(create.declaration());
-      case Statement.Explain explain -> findDeclaration(explain.statement());
-      default -> Optional.empty();
-    };
   }
 
   private static void checkDeclaration(

@@ -1,4 +1,4 @@
-package dev.keelson.planner.job;
+package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -6,6 +6,8 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.scan.TableDefinitions;
+import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation;
 import dev.keelson.protocol.TypeCodec;
@@ -16,12 +18,11 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A declared table. Its source is created on first use, and then pins one version. */
-final class Table implements Relation {
+public final class Table implements Relation {
   private final Token name;
   private final TableDefinition definition;
 
@@ -29,7 +30,7 @@ final class Table implements Relation {
   private final boolean isReplaced;
 
   private final ConnectorRegistry connectors;
-  private final Map<LogicalNode, TableSource> scanSources;
+  private final TableScans scans;
   private @Nullable TableSource source;
   private @Nullable List<Field> columns;
   private @Nullable Token decimalWithoutPrecision;
@@ -37,21 +38,21 @@ final class Table implements Relation {
   private boolean isRead;
   private boolean isWritten;
 
-  /** Creates a table that records the source of each of its scans in {@code scanSources}. */
+  /** Creates a table that records the source of each of its scans in {@code scans}. */
   Table(
       Token name,
       TableDefinition definition,
       boolean isReplaced,
       ConnectorRegistry connectors,
-      Map<LogicalNode, TableSource> scanSources) {
+      TableScans scans) {
     this.name = name;
     this.definition = definition;
     this.isReplaced = isReplaced;
     this.connectors = connectors;
-    this.scanSources = scanSources;
+    this.scans = scans;
   }
 
-  Token getName() {
+  public Token getName() {
     return name;
   }
 
@@ -75,13 +76,13 @@ final class Table implements Relation {
     isRead = true;
     ScanNode.Builder scan =
         ScanNode.newBuilder()
-            .setTable(withColumns(definition, getColumns()))
+            .setTable(TableDefinitions.withColumns(definition, getColumns()))
             .addAllColumns(Nodes.listRange(0, getColumns().size()));
     LogicalNode node =
         LogicalNode.create(
             PlanNode.newBuilder().setScan(scan),
             TypeCodec.encodeTypes(getColumns().stream().map(Field::type).toList()));
-    scanSources.put(node, getSource());
+    scans.addScan(node, getSource());
     return node.setName(name.value());
   }
 
@@ -116,7 +117,7 @@ final class Table implements Relation {
   }
 
   /** Returns whether the script reads one version of a stored table, which may change later. */
-  boolean isReadAsSnapshot(Set<TableSource> scannedSources) {
+  public boolean isReadAsSnapshot(Set<TableSource> scannedSources) {
     return source instanceof TableSource.Bounded
         && scannedSources.contains(source)
         && !hasConnector("range");
@@ -154,13 +155,13 @@ final class Table implements Relation {
    * Returns the definition for an INSERT. Without declared columns it has those of the existing
    * table, or none if the table does not exist yet or is a topic.
    */
-  TableDefinition getSinkDefinition() {
+  public TableDefinition getSinkDefinition() {
     isUsed = true;
     if (isReplaced || definition.getColumnsCount() > 0 || hasConnector("kafka")) {
       return definition;
     }
     try {
-      return withColumns(definition, getColumns());
+      return TableDefinitions.withColumns(definition, getColumns());
     } catch (KeelsonException e) {
       if (e.getErrorCode() == ErrorCode.PATH_NOT_FOUND) {
         return definition;
@@ -170,7 +171,7 @@ final class Table implements Relation {
   }
 
   /** Refuses a clause of the declaration that has no effect on how the script uses the table. */
-  void validateUse() {
+  public void validateUse() {
     if (isRead) {
       validateSourceKey();
       validateDecimalScale();
@@ -198,9 +199,5 @@ final class Table implements Relation {
         throw sourceError;
       }
     }
-  }
-
-  static TableDefinition withColumns(TableDefinition table, List<Field> columns) {
-    return table.toBuilder().clearColumns().addAllColumns(TypeCodec.encodeFields(columns)).build();
   }
 }

@@ -1,0 +1,40 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.Statement.ConflictPolicy;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.List;
+
+/** Declares a table for the later statements of the script. */
+record CreateTableHandler(ScriptAnalysis analysis)
+    implements StatementHandler<Statement.CreateTable> {
+  @Override
+  public void handleStatement(Statement.CreateTable statement, WritePlanner writes) {
+    if (!Declarations.acceptRelationName(
+        analysis.getScope(), statement.subject(), statement.conflictPolicy())) {
+      return;
+    }
+    ScriptRequest request = analysis.getRequest();
+    Table table =
+        new Table(
+            statement.subject(),
+            addRequestedColumns(Declarations.resolvePaths(statement, request)),
+            statement.conflictPolicy() == ConflictPolicy.REPLACE
+                && !request.resumesUnchangedScript(),
+            analysis.getConnectors(),
+            analysis.getScans());
+    statement.decimalWithoutPrecision().ifPresent(table::setDecimalWithoutPrecision);
+    analysis.addTable(table);
+  }
+
+  private TableDefinition addRequestedColumns(TableDefinition table) {
+    return table.getColumnsCount() > 0
+        ? table
+        : table.toBuilder()
+            .addAllColumns(
+                analysis.getRequest().columnsByTable().getOrDefault(table.getName(), List.of()))
+            .build();
+  }
+}

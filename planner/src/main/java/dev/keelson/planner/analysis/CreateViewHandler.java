@@ -1,0 +1,36 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.ScriptScope;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.spi.function.SqlVersions;
+
+/** Defines a view, and updates the views that read an earlier definition of its name. */
+record CreateViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
+    implements StatementHandler<Statement.CreateView> {
+  @Override
+  public void handleStatement(Statement.CreateView statement, WritePlanner writes) {
+    Token name = statement.subject();
+    ScriptScope scope = analysis.getScope();
+    if (!Declarations.acceptRelationName(scope, name, statement.conflictPolicy())) {
+      return;
+    }
+    // A resumed job of an earlier release keeps the meaning that its script had.
+    boolean updatesDependentViews =
+        scope.findRelation(name.value()).isPresent()
+            && !(analysis.getRequest().resumesUnchangedScript()
+                && scope.getSqlVersion() == SqlVersions.INITIAL);
+    scope.putView(
+        name.value(),
+        statement.query().getSql(),
+        () ->
+            WritePlanner.nameColumns(
+                name,
+                statement.columnNames(),
+                queries.compileQuery(statement.query(), name.value())));
+    if (updatesDependentViews) {
+      scope.updateDependentViews(name.value());
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+
+/** Writes the rows of a query to a declared table. */
+record InsertHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
+    implements StatementHandler<Statement.Insert> {
+  @Override
+  public void handleStatement(Statement.Insert statement, WritePlanner writes) {
+    Token name = statement.subject();
+    Table table =
+        analysis
+            .findTable(name.value())
+            .orElseThrow(
+                () ->
+                    name.createError(
+                        ErrorCode.INVALID_SQL,
+                        "%s is not a table that CREATE TABLE ... WITH has declared"
+                            .formatted(name.value())));
+    Mode mode = table.getSinkMode(statement.isOverwrite());
+    TableDefinition definition = table.getSinkDefinition();
+    writes.addSink(
+        name,
+        definition,
+        mode,
+        statement.columnNames(),
+        queries.compileOutput(name, statement.query(), name.value()));
+    if (writes.equals(analysis.getWrites())) {
+      table.markWritten();
+      queries.getStaleReads().addWrite(name, definition);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.script.QueryText;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.QueryCompiler;
+import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.sql.ScriptScope;
+import dev.keelson.spi.TableSource;
+import java.util.List;
+
+/**
+ * Compiles the queries in a script's statements, and tracks which tables earlier statements write.
+ */
+final class QueryAnalyzer {
+  private final ScriptAnalysis analysis;
+  private final StaleReadCheck staleReads;
+
+  QueryAnalyzer(ScriptAnalysis analysis) {
+    this.analysis = analysis;
+    this.staleReads = new StaleReadCheck(analysis.getConnectors(), analysis.getScans());
+  }
+
+  StaleReadCheck getStaleReads() {
+    return staleReads;
+  }
+
+  View compileQuery(QueryText query, String name) {
+    ScriptScope scope = analysis.getScope();
+    int modifiedStarCount = scope.getModifiedStarCount();
+    int plainStarCount = scope.getPlainStarCount();
+    View view =
+        QueryCompiler.compileQuery(
+            query,
+            name,
+            scope,
+            analysis.getRequest().submissionTimeMicros(),
+            analysis.getStreamFindings());
+    if (scope.getModifiedStarCount() > modifiedStarCount) {
+      listSources(view).forEach(TableSource::requireCompleteSchema);
+    } else if (scope.getPlainStarCount() > plainStarCount) {
+      listSources(view).forEach(TableSource::recordStar);
+    }
+    return view;
+  }
+
+  private List<TableSource> listSources(View view) {
+    return analysis.getScans().listSources(new LogicalPlan(List.of(view.node())));
+  }
+
+  /** Compiles the query of a statement that returns or writes rows. */
+  View compileOutput(Token statement, QueryText query, String name) {
+    View rows = compileQuery(query, name);
+    staleReads.checkQuery(statement, rows.node());
+    return rows;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.connectors.ConnectorRegistry;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.StatementParser;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.spi.ConnectorContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Parses a script, and passes each statement to its handler. The classes of the script's JARs can
+ * be loaded until the analyzer is closed.
+ */
+public final class ScriptAnalyzer implements AutoCloseable {
+  private final ScriptRequest request;
+  private final Map<String, String> environment;
+  private final BiConsumer<ScriptAnalysis, LogicalPlan> optimizer;
+  private final ScriptAnalysis analysis;
+  private final QueryAnalyzer queries;
+  private final UserJars jars;
+
+  /** {@code optimizer} optimizes, in place, the plan that an EXPLAIN prints. */
+  public ScriptAnalyzer(
+      ScriptRequest request,
+      ConnectorContext context,
+      BiConsumer<ScriptAnalysis, LogicalPlan> optimizer) {
+    this.request = request;
+    this.environment = context.environment();
+    this.optimizer = optimizer;
+    this.analysis =
+        new ScriptAnalysis(request, new ConnectorRegistry(context.withPlannedJob(request.jobId())));
+    this.queries = new QueryAnalyzer(analysis);
+    this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
+  }
+
+  public ScriptAnalysis analyzeScript() {
+    Set<String> variableKeys = new HashSet<>();
+    List<Statement> statements =
+        StatementParser.parseScript(
+            request.script(),
+            key -> {
+              variableKeys.add(key);
+              return Optional.ofNullable(request.definitions().get(key));
+            },
+            !request.resumesUnchangedScript());
+    Map<String, String> overrides = new TreeMap<>(request.definitions());
+    overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
+    overrides.forEach(analysis.getOptions()::addOverride);
+    // The resumed job has already stored the locations of an unchanged script.
+    if (!request.resumesUnchangedScript()) {
+      LocationVariableCheck.checkStatements(statements, overrides, environment);
+    }
+
+    statements.forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
+    Optional.ofNullable(analysis.getOptions().getValues().get(JobOptions.DEAD_LETTER_TABLE))
+        .flatMap(analysis::findTable)
+        .ifPresent(Table::markUsed);
+    analysis.getTables().forEach(Table::validateIfUnused);
+    return analysis;
+  }
+
+  private void dispatchStatement(Statement statement, WritePlanner writes) {
+    switch (statement) {
+      case Statement.SetOption option -> analysis.getOptions().addStatement(option);
+      case Statement.AddJar jar -> new AddJarHandler(analysis, jars).handleStatement(jar, writes);
+      case Statement.CreateTable create ->
+          new CreateTableHandler(analysis).handleStatement(create, writes);
+      case Statement.CreateTableAs create ->
+          new CreateTableAsHandler(analysis, queries).handleStatement(create, writes);
+      case Statement.CreateView create ->
+          new CreateViewHandler(analysis, queries).handleStatement(create, writes);
+      case Statement.CreateFunction create ->
+          new CreateFunctionHandler(analysis.getScope()).handleStatement(create, writes);
+      case Statement.Insert insert ->
+          new InsertHandler(analysis, queries).handleStatement(insert, writes);
+      case Statement.Select select -> new SelectHandler(queries).handleStatement(select, writes);
+      case Statement.Explain explain ->
+          new ExplainHandler(analysis, this::dispatchStatement, optimizer)
+              .handleStatement(explain, writes);
+    }
+  }
+
+  @Override
+  public void close() {
+    jars.close();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keelson.planner.job;
+
+import com.google.common.base.Splitter;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.analysis.ScriptAnalysis;
+import dev.keelson.planner.analysis.Table;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.script.Token;
+import dev.keelson.spi.TableSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Refuses each clause of a script that would not have the effect that its author expects. */
+record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
+  /**
+   * Returns the refusals as warnings if the job resumes an unchanged script, and otherwise throws
+   * the first.
+   */
+  List<String> checkClauses(boolean isStream) {
+    List<String> warnings = new ArrayList<>();
+    for (Runnable check : listChecks(isStream)) {
+      try {
+        check.run();
+      } catch (KeelsonException e) {
+        if (!analysis.getRequest().resumesUnchangedScript()) {
+          throw e;
+        }
+        // An error would make the checkpoint of a job that an earlier version accepted unresumable.
+        warnings.add(
+            "The job resumes, but a new job with this script is refused: " + e.getMessage());
+      }
+    }
+    return warnings;
+  }
+
+  private List<Runnable> listChecks(boolean isStream) {
+    List<Runnable> checks = new ArrayList<>();
+    if (!analysis.hasExplain()) {
+      checks.add(() -> analysis.getOptions().validateJobKind(isStream));
+      analysis.getTables().forEach(table -> checks.add(table::validateUse));
+    }
+    if (isStream) {
+      for (KeelsonException error : analysis.getStreamFindings().getErrors()) {
+        checks.add(
+            () -> {
+              throw error;
+            });
+      }
+      checks.add(this::validateSnapshotTables);
+    }
+    return checks;
+  }
+
+  /**
+   * A stream job never sees a change of a bounded table, so the script must say that it means that.
+   */
+  private void validateSnapshotTables() {
+    Set<String> snapshotNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Splitter.on(',')
+        .trimResults()
+        .split(analysis.getOptions().getValues().getOrDefault(JobOptions.SNAPSHOT_TABLES, ""))
+        .forEach(snapshotNames::add);
+    Set<TableSource> scannedSources = Set.copyOf(analysis.getScans().listSources(plan));
+    for (Table table : analysis.getTables()) {
+      Token name = table.getName();
+      if (table.isReadAsSnapshot(scannedSources) && !snapshotNames.contains(name.value())) {
+        throw name.createError(
+            ErrorCode.UNSUPPORTED,
+            ("A stream job reads the bounded table %s once, at submission, and never sees a later change. "
+                    + "If that is intended, list the table in SET '%s' = '%1$s'")
+                .formatted(name.value(), JobOptions.SNAPSHOT_TABLES));
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.keelson.planner.job;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.keelson.planner.analysis.ScriptAnalysis;
+import dev.keelson.planner.logical.CallVersions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.optimizer.Optimizer;
+import dev.keelson.planner.scan.SplitListing;
+import dev.keelson.planner.scan.SplitStatistics;
+import dev.keelson.planner.scan.TableScans;
+import dev.keelson.planner.script.JobOptions;
+import dev.keelson.planner.write.EmptiedPartitionCheck;
+import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.planner.PinnedSplit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * An optimized plan whose input is pinned.
+ *
+ * @param splits the splits of each scan of a bounded table
+ * @param checkedScans by sink index, the scans whose partitions the commit of an overwrite checks
+ */
+record OptimizedPlan(
+    LogicalPlan plan,
+    Map<LogicalNode, List<PinnedSplit>> splits,
+    SetMultimap<Integer, ReadSet.Scan> checkedScans) {
+  /** Optimizes {@code plan} in place, and lists its splits. */
+  static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
+    TableScans scans = analysis.getScans();
+    SetMultimap<Integer, ReadSet.Scan> checkedScans = LinkedHashMultimap.create();
+    new CallVersions(analysis.getScope().getSqlVersion()).markPlan(plan);
+    // A stream job keeps its scans, because its checkpoints retain the rows of each.
+    if (!scans.readsUnboundedTable()) {
+      SplitListing.mergeNondeterministicScans(plan, scans);
+    }
+    Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
+    if (!scans.readsUnboundedTable()
+        && !"keep".equals(analysis.getOptions().getValues().get(JobOptions.UNWRITTEN_PARTITIONS))
+        && new EmptiedPartitionCheck(analysis.getConnectors(), scans, checkedScans)
+            .addChecks(plan)) {
+      Optimizer.simplifyPlan(plan, false);
+    }
+    Map<LogicalNode, List<PinnedSplit>> splits =
+        SplitListing.listSplits(plan, scans, analysis.getRequest());
+    boolean isBounded =
+        plan.listNodes().stream()
+            .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
+    Optimizer.finishPlan(
+        plan, isBounded ? Optional.of(new SplitStatistics(splits, scans)) : Optional.empty());
+    return new OptimizedPlan(plan, splits, checkedScans);
+  }
+}
