@@ -7,6 +7,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.text.BatchParser;
 import dev.keelson.spi.read.MalformedRecordHandler;
+import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.RecordLocation;
 import java.util.Arrays;
 import java.util.List;
@@ -28,13 +29,16 @@ public final class JsonEventDecoder {
   // By row of the current batch.
   private final String[] rowPartitions = new String[RowBatch.TARGET_ROW_COUNT];
   private final long[] rowOffsets = new long[RowBatch.TARGET_ROW_COUNT];
+  private final long[] rowArrivalTimesMillis = new long[RowBatch.TARGET_ROW_COUNT];
 
   // By record of the current group.
   private final int[] starts = new int[ShapeDecoder.MAX_RECORD_COUNT];
   private final int[] ends = new int[ShapeDecoder.MAX_RECORD_COUNT];
   private final long[] offsets = new long[ShapeDecoder.MAX_RECORD_COUNT];
+  private final long[] arrivalTimesMillis = new long[ShapeDecoder.MAX_RECORD_COUNT];
 
   private @Nullable ShapeDecoder shape;
+  private long arrivalTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private int backoffGroupCount;
   private int remainingBackoffGroupCount;
 
@@ -59,6 +63,16 @@ public final class JsonEventDecoder {
   /** Returns the partition of {@link #locateRow}, without an allocation. */
   public String getRowPartition(int rowIndex) {
     return rowPartitions[rowIndex];
+  }
+
+  /** Sets the arrival time of the records that are added from now on. */
+  public void setArrivalTimeMillis(long arrivalTimeMillis) {
+    this.arrivalTimeMillis = arrivalTimeMillis;
+  }
+
+  /** Returns the arrival time of a row of the batch that is being emitted. */
+  public long getRowArrivalTimeMillis(int rowIndex) {
+    return rowArrivalTimesMillis[rowIndex];
   }
 
   /** Locates a row of the batch that is being emitted. */
@@ -107,6 +121,7 @@ public final class JsonEventDecoder {
       starts[recordCount] = start;
       ends[recordCount] = end;
       offsets[recordCount] = offset;
+      arrivalTimesMillis[recordCount] = arrivalTimeMillis;
       if (++recordCount == ShapeDecoder.MAX_RECORD_COUNT) {
         decodeRecords();
       }
@@ -148,6 +163,7 @@ public final class JsonEventDecoder {
         parsedShape.setRows(bytes, startIndex, count);
         Arrays.fill(rowPartitions, rowIndex, rowIndex + count, partition);
         System.arraycopy(offsets, startIndex, rowOffsets, rowIndex, count);
+        System.arraycopy(arrivalTimesMillis, startIndex, rowArrivalTimesMillis, rowIndex, count);
         batch.finishRows(count, ends[startIndex + count - 1] - starts[startIndex]);
       }
       return count;
@@ -156,6 +172,7 @@ public final class JsonEventDecoder {
     private void decodeRecord(int index) {
       rowPartitions[batch.getRowIndex()] = partition;
       rowOffsets[batch.getRowIndex()] = offsets[index];
+      rowArrivalTimesMillis[batch.getRowIndex()] = arrivalTimesMillis[index];
       try {
         decoder.decodeRecord(bytes, starts[index], ends[index]);
       } catch (KeelsonException e) {

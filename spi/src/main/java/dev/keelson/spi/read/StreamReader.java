@@ -19,6 +19,15 @@ public interface StreamReader extends AutoCloseable {
   /** Names the partition of a row of the batch that {@link #pollRecords} is emitting. */
   String getPartitionName(int rowIndex);
 
+  /**
+   * Returns when a row of the batch that {@link #pollRecords} is emitting was appended to the
+   * table, as its record timestamp or its file's modification time states, or {@link
+   * ReaderStatus#UNKNOWN_TIME}.
+   */
+  default long getArrivalTimeMillis(int rowIndex) {
+    return ReaderStatus.UNKNOWN_TIME;
+  }
+
   /** Locates a row of the batch that {@link #pollRecords} is emitting, if the source can tell. */
   default Optional<RecordLocation> locateRow(int rowIndex) {
     return Optional.empty();
