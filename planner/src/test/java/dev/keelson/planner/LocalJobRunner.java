@@ -55,20 +55,20 @@ import java.util.stream.IntStream;
  * Runs a batch script on one thread, with the real planner and operators and in-memory exchanges. A
  * seed chooses the order in which stages finish and in which a task receives its blocks.
  */
-final class LocalJobRunner {
+public final class LocalJobRunner {
   private static final int BATCHES_PER_REVOCATION = 23;
 
   static final ClusterShape DEFAULT_CLUSTER = new ClusterShape(2, 4, 256 << 20);
 
   /** The rows of each result and sink by index, and the stages in the order of their ids. */
-  record JobResult(
+  public record JobResult(
       JobPlan plan,
       Map<Integer, List<List<Object>>> results,
       Map<Integer, List<List<Object>>> sinks,
       List<Stage> stages,
       List<ExchangeStatistics> statistics,
       int stepCount) {
-    List<List<Object>> getRows() {
+    public List<List<Object>> getRows() {
       return results.getOrDefault(0, List.of());
     }
 
@@ -119,7 +119,7 @@ final class LocalJobRunner {
         new ObjectStores(), ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
 
-  static JobPlan planScript(String script, Map<String, String> definitions, Path directory) {
+  public static JobPlan planScript(String script, Map<String, String> definitions, Path directory) {
     return ScriptPlanner.planScript(
         new ScriptRequest("job", script, definitions, directory.toString(), 0),
         createContext(directory));
@@ -141,11 +141,11 @@ final class LocalJobRunner {
         createContext(directory));
   }
 
-  static JobResult runPlan(JobPlan plan, Path directory) {
+  public static JobResult runPlan(JobPlan plan, Path directory) {
     return new LocalJobRunner(directory, DEFAULT_CLUSTER, 0).runJob(plan, UnaryOperator.identity());
   }
 
-  static JobResult runScript(String script, Path directory) {
+  public static JobResult runScript(String script, Path directory) {
     return runScript(script, Map.of(), directory, DEFAULT_CLUSTER, 0);
   }
 
