@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
@@ -16,9 +17,8 @@ final class OperationFailures {
   static final int MAX_CRASH_COUNT = 10;
 
   static final long INITIAL_CRASH_DELAY_MILLIS = 60_000;
-  private static final long MAX_CRASH_DELAY_MILLIS = 3_600_000;
-  private static final long INITIAL_DELAY_MILLIS = 20;
-  private static final long MAX_DELAY_MILLIS = 1000;
+  private static final Backoff CRASH_BACKOFF = new Backoff(INITIAL_CRASH_DELAY_MILLIS, 3_600_000);
+  private static final Backoff RETRY_BACKOFF = new Backoff(20, 1000);
   private static final int MAX_ERROR_COUNT = 3;
   private static final int MAX_CALL_FAILURE_COUNT = 2;
 
@@ -97,9 +97,7 @@ final class OperationFailures {
 
   /** Returns the delay that follows the latest crash, if {@link #isCrashingWorkers}. */
   long getCrashDelayMillis() {
-    return Math.min(
-        MAX_CRASH_DELAY_MILLIS,
-        INITIAL_CRASH_DELAY_MILLIS << Math.min(countCrashes() - MAX_CRASH_COUNT, 10));
+    return CRASH_BACKOFF.getDelayMillis(countCrashes() - MAX_CRASH_COUNT);
   }
 
   long getStallMillis(long nowMillis) {
@@ -112,8 +110,6 @@ final class OperationFailures {
 
   /** The first retry has no delay, because it runs on another worker. */
   long getRetryDelayMillis() {
-    return failureCount <= 1
-        ? 0
-        : Math.min(MAX_DELAY_MILLIS, INITIAL_DELAY_MILLIS << Math.min(failureCount - 2, 10));
+    return RETRY_BACKOFF.getDelayMillis(failureCount - 2L);
   }
 }

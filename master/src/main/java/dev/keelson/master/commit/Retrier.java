@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.FailureCodec;
@@ -16,9 +17,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Retrier {
   private static final Logger logger = LoggerFactory.getLogger(Retrier.class);
-  private static final long INITIAL_DELAY_MILLIS = 20;
+
   private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(3);
-  private static final long MAX_DELAY_MILLIS = 1000;
+  private static final Backoff BACKOFF = new Backoff(20, 1000);
 
   private final LeaderContext context;
   private final String jobId;
@@ -52,9 +53,7 @@ public final class Retrier {
   public <T> T call(String description, Supplier<T> action) throws InterruptedException {
     try (WaitCauses.Wait wait = context.waitCauses().startWait(jobId)) {
       wait.setCause(description + " is slow: storage has not answered", SLOW_CALL_DURATION);
-      for (long delayMillis = INITIAL_DELAY_MILLIS;
-          ;
-          delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
+      for (long retryIndex = 0; ; retryIndex++) {
         try {
           return action.get();
         } catch (RuntimeException e) {
@@ -68,12 +67,13 @@ public final class Retrier {
               "%s failed and is being retried: %s"
                   .formatted(description, FailureCodec.encodeFailure(e).getMessage());
           wait.setCause(cause);
-          if (delayMillis == INITIAL_DELAY_MILLIS) {
+          if (retryIndex == 0) {
             logger.warn("Job {}: {}", jobId, cause);
             context.log().appendWarning(jobId, cause);
           }
         }
-        if (context.state().getJobs().awaitOutcome(jobId, Duration.ofMillis(delayMillis))) {
+        Duration delay = Duration.ofMillis(BACKOFF.getDelayMillis(retryIndex));
+        if (context.state().getJobs().awaitOutcome(jobId, delay)) {
           throw new CancellationException(description + " is no longer needed");
         }
       }

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.protocol.control.StreamTaskStatus;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,7 @@ final class ReaderRelocationPolicy {
   /** The first delay if no reader reaches the source. */
   static final long OUTAGE_DELAY_MILLIS = 60_000;
 
-  private static final int MAX_DOUBLING_COUNT = 5;
+  private static final int MAX_DELAY_FACTOR = 32;
 
   /** After this time without an unreachable source, the earlier moves are forgotten. */
   private static final long RESET_DELAY_MILLIS = 10 * 60_000;
@@ -83,6 +84,6 @@ final class ReaderRelocationPolicy {
         outageTimeMillis == null || nowMillis - outageTimeMillis >= ISOLATED_READER_DELAY_MILLIS;
     long delayMillis = isIsolated ? ISOLATED_READER_DELAY_MILLIS : OUTAGE_DELAY_MILLIS;
     return reader.getSource().getUnreachableMillis()
-        >= delayMillis << Math.min(relocationCount, MAX_DOUBLING_COUNT);
+        >= new Backoff(delayMillis, MAX_DELAY_FACTOR * delayMillis).getDelayMillis(relocationCount);
   }
 }

@@ -1,12 +1,13 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.columnar.Backoff;
+
 /**
  * Decides when a job that started while few workers were usable moves to the free slots of others.
  * Those workers may be the reason for the imbalance, so the delay doubles with each move.
  */
 final class RebalancePolicy {
-  private static final long MIN_DELAY_MILLIS = 10_000;
-  private static final int MAX_DOUBLING_COUNT = 8;
+  private static final Backoff MOVE_BACKOFF = new Backoff(10_000, 2_560_000);
 
   /** After this time without an imbalance, the earlier moves are forgotten. */
   private static final long RESET_DELAY_MILLIS = 10 * 60_000;
@@ -25,8 +26,7 @@ final class RebalancePolicy {
     if (!isImbalanced && durationMillis >= RESET_DELAY_MILLIS) {
       moveCount = 0;
     }
-    if (!isImbalanced
-        || durationMillis < (MIN_DELAY_MILLIS << Math.min(moveCount, MAX_DOUBLING_COUNT))) {
+    if (!isImbalanced || durationMillis < MOVE_BACKOFF.getDelayMillis(moveCount)) {
       return false;
     }
     moveCount++;

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.master.membership.WorkerSpecificErrors;
 import dev.keelson.protocol.FailureCodec;
@@ -33,7 +34,7 @@ final class RestartPolicy {
   private static final int MIN_STABLE_CHECKPOINT_COUNT = 3;
 
   /** It exceeds the pauses that a job tolerates, and doubles while moves do not help. */
-  private static final long MIN_STORAGE_TIMEOUT_MILLIS = 30_000;
+  private static final Backoff STORAGE_TIMEOUTS = new Backoff(30_000, WINDOW_MILLIS);
 
   /** Of worker crashes with no progress between them. */
   private static final int MAX_CRASH_COUNT = 5;
@@ -43,22 +44,16 @@ final class RestartPolicy {
    * quadruples the time, so that one fault that kills workers over several seconds cannot reach
    * {@link #MAX_CRASH_COUNT}.
    */
-  private static final long MIN_CRASH_BACKOFF_MILLIS = 1000;
+  private static final Backoff CRASH_BACKOFF = new Backoff(1000, 16_000);
 
-  private static final long MAX_CRASH_BACKOFF_MILLIS = 16_000;
-
-  private static final long MIN_RESTART_DELAY_MILLIS = 50;
-  private static final long MAX_RESTART_DELAY_MILLIS = 3000;
+  private static final Backoff RESTART_BACKOFF = new Backoff(50, 3000);
 
   /**
    * The workers of a paused rack become silent at different times, which can take several moves.
    */
   private static final int IMMEDIATE_RELOCATION_COUNT = 3;
 
-  private static final long MIN_RELOCATION_DELAY_MILLIS = 1000;
-  private static final long MAX_RELOCATION_DELAY_MILLIS = 30_000;
-
-  private static final int MAX_DOUBLING_COUNT = 16;
+  private static final Backoff RELOCATION_BACKOFF = new Backoff(1000, 30_000);
 
   private final Deque<Long> dataErrorTimes = new ArrayDeque<>();
   private final Deque<Long> taskErrorTimes = new ArrayDeque<>();
@@ -153,7 +148,7 @@ final class RestartPolicy {
 
   /** Returns how long a worker's request to the storage may be unanswered before the job moves. */
   long getStorageTimeoutMillis() {
-    return computeBackoff(MIN_STORAGE_TIMEOUT_MILLIS, WINDOW_MILLIS, storageTimeoutCount);
+    return STORAGE_TIMEOUTS.getDelayMillis(storageTimeoutCount);
   }
 
   void recordStorageTimeout() {
@@ -175,7 +170,7 @@ final class RestartPolicy {
     if (!silencedWorkerIds.remove(workerId)) {
       return Optional.empty();
     }
-    if (lastRelocationMillis - firstRelocationMillis < MAX_CRASH_BACKOFF_MILLIS) {
+    if (lastRelocationMillis - firstRelocationMillis < CRASH_BACKOFF.maxDelayMillis()) {
       // One fault can silence several workers in this time, so they count as one crash.
       silencedWorkerIds.clear();
     }
@@ -206,14 +201,12 @@ final class RestartPolicy {
     int doublingCount =
         Math.max(restartCountSinceProgress++, isOutageRestart ? outageRestartCount++ : 0);
     isOutageRestart = false;
-    long delayMillis =
-        computeBackoff(MIN_RESTART_DELAY_MILLIS, MAX_RESTART_DELAY_MILLIS, doublingCount);
+    long delayMillis = RESTART_BACKOFF.getDelayMillis(doublingCount);
     if (crashCount < 2) {
       crashBackoffStartMillis = nowMillis;
       return delayMillis;
     }
-    long crashBackoffMillis =
-        computeBackoff(MIN_CRASH_BACKOFF_MILLIS, MAX_CRASH_BACKOFF_MILLIS, 2 * (crashCount - 2));
+    long crashBackoffMillis = CRASH_BACKOFF.getDelayMillis(2L * (crashCount - 2));
     return Math.max(delayMillis, crashBackoffStartMillis + crashBackoffMillis - nowMillis);
   }
 
@@ -222,14 +215,8 @@ final class RestartPolicy {
    * while moves bring no progress, as in a cluster whose workers are all overloaded.
    */
   long getRelocationDelayMillis() {
-    int doublingCount = relocationCountSinceProgress - IMMEDIATE_RELOCATION_COUNT;
-    return doublingCount < 0
-        ? 0
-        : computeBackoff(MIN_RELOCATION_DELAY_MILLIS, MAX_RELOCATION_DELAY_MILLIS, doublingCount);
-  }
-
-  private static long computeBackoff(long minMillis, long maxMillis, int doublingCount) {
-    return Math.min(maxMillis, minMillis << Math.min(doublingCount, MAX_DOUBLING_COUNT));
+    return RELOCATION_BACKOFF.getDelayMillis(
+        (long) relocationCountSinceProgress - IMMEDIATE_RELOCATION_COUNT);
   }
 
   /** Returns the number of events in the window, including the new one. */

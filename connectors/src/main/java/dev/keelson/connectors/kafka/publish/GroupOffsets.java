@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.publish;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -19,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 record GroupOffsets(KafkaTable table, Admin admin) {
   static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0, "");
 
-  private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  private static final Backoff RETRY_BACKOFF = new Backoff(1, 100);
 
   /** The only other source of group metadata is a consumer that has joined the group. */
   @SuppressWarnings("removal")
@@ -50,14 +51,12 @@ record GroupOffsets(KafkaTable table, Admin admin) {
     long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
     return table.runRequest(
         () -> {
-          for (long delayMillis = 1;
-              deadlineNanos - System.nanoTime() > 0;
-              delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+          for (int retryIndex = 0; deadlineNanos - System.nanoTime() > 0; retryIndex++) {
             Optional<OffsetAndMetadata> offset = findOffset(group, requiresStable);
             if (offset.isPresent()) {
               return offset.get();
             }
-            Thread.sleep(delayMillis);
+            Thread.sleep(RETRY_BACKOFF.getDelayMillis(retryIndex));
           }
           throw new KeelsonException(
               ErrorCode.SERVICE_UNAVAILABLE,

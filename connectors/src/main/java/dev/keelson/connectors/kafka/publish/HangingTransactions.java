@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka.publish;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 record HangingTransactions(
     KafkaTable table, Admin admin, TopicFiles files, String transactionalId) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HangingTransactions.class);
-  private static final long MAX_POLL_DELAY_MILLIS = 50;
+  private static final Backoff POLL_BACKOFF = new Backoff(1, 50);
   private static final Set<TransactionState> ENDED_STATES =
       Set.of(
           TransactionState.EMPTY,
@@ -72,16 +73,14 @@ record HangingTransactions(
     long deadlineNanos = System.nanoTime() + KafkaTable.REQUEST_TIMEOUT.toNanos();
     return table.runRequest(
         () -> {
-          for (long delayMillis = 1;
-              deadlineNanos - System.nanoTime() > 0;
-              delayMillis = Math.min(2 * delayMillis, MAX_POLL_DELAY_MILLIS)) {
+          for (int pollIndex = 0; deadlineNanos - System.nanoTime() > 0; pollIndex++) {
             TransactionState state =
                 describeTransaction().map(TransactionDescription::state).orElse(null);
             if (state != TransactionState.PREPARE_COMMIT
                 && state != TransactionState.PREPARE_ABORT) {
               return state != null;
             }
-            Thread.sleep(delayMillis);
+            Thread.sleep(POLL_BACKOFF.getDelayMillis(pollIndex));
           }
           throw createOutageError("the coordinator has not written all transaction markers yet");
         });
