@@ -8,7 +8,7 @@
 
 **Fix.** The first leader logs a random storage id, writes it with put-if-absent and logs the confirmation. A leader with another log finds another id, and stops. At an upgrade, a log with jobs must find a used storage, and an empty log an unused one.
 
-An older copy of the log has the right id, and can reach the same epoch and index again. A marker per accepted job was considered: it costs a write and a deletion per job, and covers neither later checkpoints nor a later resume. `LogWitness` instead keeps one object per epoch, named by a random epoch id, with the count of that epoch's decisions. A leader whose log lacks such a position deletes nothing until an operator deletes the objects.
+An older copy of the log has the right id, and can reach the same epoch and index again. A marker per accepted job was considered: it costs a write and a deletion per job, and covers neither later checkpoints nor a later resume. `LogRollbackDetector` instead keeps one object per epoch, named by a random epoch id, with the count of that epoch's decisions. A leader whose log lacks such a position deletes nothing until an operator deletes the objects.
 
 Cost: up to two small writes a second, log format 4, and one manual step after a restore. Limit: the position is written before each pass of the collector, so decisions of the last half second before the newer log stopped may have none. If the write fails, deletions go on, because only they can free a full storage.
 

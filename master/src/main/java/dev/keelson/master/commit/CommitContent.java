@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
  * @param stagingJobId the job whose tasks staged the writes
  * @param retainedUris the result files or state files that outlive the job
  */
-record CommitContent(
+public record CommitContent(
     String ownerId, String stagingJobId, List<SinkWrites> sinks, Set<String> retainedUris) {
-  static CommitContent readCommit(
+  public static CommitContent readCommit(
       BlobStore blobs, String jobId, Submission submission, Commit commit) {
     if (submission.getIsStream()) {
       StreamCheckpoint checkpoint = blobs.readBlob(commit.getContent(), StreamCheckpoint.parser());

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * another cluster in the same storage directory for its own garbage.
  */
 public final class JobIds {
-  static final String ID_PATTERN = "[0-9]{8}-[0-9]{6}-[0-9a-f]{12}";
+  public static final String ID_PATTERN = "[0-9]{8}-[0-9]{6}-[0-9a-f]{12}";
 
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
@@ -36,7 +36,7 @@ public final class JobIds {
     this.clusterId = clusterId;
   }
 
-  String getClusterId() {
+  public String getClusterId() {
     return clusterId;
   }
 

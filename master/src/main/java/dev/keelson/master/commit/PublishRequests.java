@@ -136,7 +136,7 @@ public final class PublishRequests {
   /**
    * Returns whether {@code job} or one of the jobs that resumed it has published the checkpoint.
    */
-  static boolean isPublished(ReplicatedState state, JobRecord job, long checkpointId) {
+  public static boolean isPublished(ReplicatedState state, JobRecord job, long checkpointId) {
     return Stream.concat(
                 job.getPendingCommitsList().stream(), job.getUnpublishedCommitsList().stream())
             .noneMatch(commit -> commit.getCheckpointId() == checkpointId)

@@ -1,11 +1,12 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.master.commit.GarbageCollector;
 import dev.keelson.master.commit.LeaderContext;
-import dev.keelson.master.commit.LogWitness;
 import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.garbage.GarbageCollector;
+import dev.keelson.master.garbage.LogRollbackDetector;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.result.ResultReader;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -87,7 +88,7 @@ public final class Leader {
             garbageDeletionThreads,
             jobDeletionThreads,
             jobs.getCommits()::deleteStagedData,
-            new LogWitness(context)::allowsDeletions,
+            new LogRollbackDetector(context)::allowsDeletions,
             settings.maxHistoryJobCount(),
             loop.getNowMillis());
     WorkerManager workers = core.getWorkers();

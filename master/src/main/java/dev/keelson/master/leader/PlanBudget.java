@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
 import java.util.HashMap;
 import java.util.Map;

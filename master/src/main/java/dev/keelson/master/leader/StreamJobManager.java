@@ -2,9 +2,9 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
-import dev.keelson.master.commit.CheckpointGarbage;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
+import dev.keelson.master.garbage.CheckpointGarbage;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;

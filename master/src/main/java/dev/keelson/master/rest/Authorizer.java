@@ -1,7 +1,7 @@
 package dev.keelson.master.rest;
 
-import dev.keelson.master.leader.RequestRefusedException;
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.protocol.http.Role;
 import java.util.Locale;
 

@@ -5,7 +5,7 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.master.leader.Leader;
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.http.Role;

@@ -2,8 +2,8 @@ package dev.keelson.master.rest;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
-import dev.keelson.master.leader.RequestRefusedException;
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

@@ -46,11 +46,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** A commit coordinator on an in-memory log and in-memory tables, with a hook at every step. */
-final class CommitFixture {
+public final class CommitFixture {
   /** Applies each commit once, in order per owner, and rejects stale epochs. */
-  static final class FakeTable {
+  public static final class FakeTable {
     final List<String> writes = new CopyOnWriteArrayList<>();
-    final List<String> sweptJobIds = new CopyOnWriteArrayList<>();
+    public final List<String> sweptJobIds = new CopyOnWriteArrayList<>();
     private final Map<String, Long> sequenceNumbers = new HashMap<>();
     private long epoch;
 
@@ -78,13 +78,13 @@ final class CommitFixture {
     }
   }
 
-  final ConnectorContext connectorContext;
+  public final ConnectorContext connectorContext;
   private final Map<String, FakeTable> tables = new ConcurrentHashMap<>();
 
   /** Gets names such as "before publish a" and "after append", and may throw or block. */
-  volatile Consumer<String> stepHook = _ -> {};
+  public volatile Consumer<String> stepHook = _ -> {};
 
-  LeaderContext context;
+  public LeaderContext context;
   ReadIsolation readIsolation;
   CommitCoordinator coordinator;
   long nowMillis;
@@ -97,7 +97,7 @@ final class CommitFixture {
   /** The workers that do not execute their requests. */
   final Set<String> pausedWorkerIds = new HashSet<>();
 
-  CommitFixture(Path storageDirectory) {
+  public CommitFixture(Path storageDirectory) {
     connectorContext =
         new ConnectorContext(
             new ObjectStores(Map.of()), ObjectUris.toUri(storageDirectory), Map.of());
@@ -105,7 +105,7 @@ final class CommitFixture {
   }
 
   /** Starts the next epoch from a snapshot of the state. */
-  void failOver() {
+  public void failOver() {
     ReplicatedState state = new ReplicatedState();
     state.restoreSnapshot(context.state().createSnapshot());
     stepHook = _ -> {};
@@ -149,7 +149,7 @@ final class CommitFixture {
   }
 
   /** Ends the epoch at the step with index {@code stepIndex} from now. */
-  void crashAtStep(int stepIndex) {
+  public void crashAtStep(int stepIndex) {
     int[] stepCount = {0};
     stepHook =
         _ -> {
@@ -159,15 +159,16 @@ final class CommitFixture {
         };
   }
 
-  FakeTable getTable(String name) {
+  public FakeTable getTable(String name) {
     return tables.computeIfAbsent(name, _ -> new FakeTable());
   }
 
-  JobRecord getJob(String jobId) {
+  public JobRecord getJob(String jobId) {
     return context.state().getJobs().findJob(jobId).orElseThrow();
   }
 
-  static Submission.Builder createSubmission(String jobId, boolean isStream, String... tableNames) {
+  public static Submission.Builder createSubmission(
+      String jobId, boolean isStream, String... tableNames) {
     Submission.Builder submission =
         Submission.newBuilder().setRequestId(jobId).setIsStream(isStream);
     for (String name : tableNames) {
@@ -181,7 +182,7 @@ final class CommitFixture {
     return submission;
   }
 
-  void submitJob(String jobId, boolean isStream, String... tableNames) {
+  public void submitJob(String jobId, boolean isStream, String... tableNames) {
     context
         .log()
         .appendRecord(
@@ -190,12 +191,12 @@ final class CommitFixture {
                 .setSubmission(createSubmission(jobId, isStream, tableNames)));
   }
 
-  void endJob(String jobId, JobOutcome outcome) {
+  public void endJob(String jobId, JobOutcome outcome) {
     context.log().appendJobEnd(jobId, JobEnd.newBuilder().setOutcome(outcome));
   }
 
   /** Commits the job's id as the only write to each of its tables. */
-  void commitBatchJob(String jobId) {
+  public void commitBatchJob(String jobId) {
     Submission submission = getJob(jobId).getSubmission();
     BatchCommit.Builder commit = BatchCommit.newBuilder();
     for (int index = 0; index < submission.getSinksCount(); index++) {
@@ -227,7 +228,7 @@ final class CommitFixture {
    * Decides the job's next checkpoint, whose only write to each table is its id. It is stored by
    * reference.
    */
-  void decideCheckpoint(String jobId, StreamCheckpoint.Builder checkpoint, Garbage garbage) {
+  public void decideCheckpoint(String jobId, StreamCheckpoint.Builder checkpoint, Garbage garbage) {
     long checkpointId = getJob(jobId).getLastCommit().getCheckpointId() + 1;
     checkpoint.setCheckpointId(checkpointId).setOwnerId(jobId);
     for (int index = 0; index < getJob(jobId).getSubmission().getSinksCount(); index++) {
@@ -260,7 +261,7 @@ final class CommitFixture {
   }
 
   /** Performs the coordinator's commands until it has none. */
-  void runCoordinator() {
+  public void runCoordinator() {
     List<CommitCommand> commands;
     do {
       context.state().getJobs().listJobs().forEach(job -> coordinator.updateJob(job, nowMillis));
@@ -271,7 +272,7 @@ final class CommitFixture {
     } while (!commands.isEmpty());
   }
 
-  void deleteStagedData(JobRecord job) {
+  public void deleteStagedData(JobRecord job) {
     for (String name : job.getSubmission().getTableIdentitiesList()) {
       runStep("delete " + name, () -> getTable(name).sweptJobIds.add(job.getJobId()));
     }

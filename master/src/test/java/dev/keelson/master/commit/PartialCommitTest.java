@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.garbage.GarbageCollector;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;

@@ -3,7 +3,7 @@ package dev.keelson.master.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;

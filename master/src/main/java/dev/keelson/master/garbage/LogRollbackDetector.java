@@ -1,9 +1,10 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.protocol.log.EpochProgress;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectMetadata;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each epoch writes its count of decisions to an object that is named by the epoch's random id.
  * An older log can reach the same epoch and the same index again, but not with that id.
  */
-public final class LogWitness {
-  private static final Logger logger = LoggerFactory.getLogger(LogWitness.class);
+public final class LogRollbackDetector {
+  private static final Logger logger = LoggerFactory.getLogger(LogRollbackDetector.class);
   private static final long RECHECK_INTERVAL_MILLIS = 10_000;
 
   private final LeaderContext context;
@@ -41,7 +42,7 @@ public final class LogWitness {
   private List<String> supersededUris = List.of();
   private String loggedCause = "";
 
-  public LogWitness(LeaderContext context) {
+  public LogRollbackDetector(LeaderContext context) {
     this.context = context;
     this.store = context.connectorContext().objectStore();
     this.directoryUri =

@@ -1,4 +1,4 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.CommitFixture;
+import dev.keelson.master.commit.JobIds;
+import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -412,7 +415,7 @@ class GarbageCollectorTest {
 
   @Test
   void olderLogDeletesNothingUntilTheOperatorAcceptsIt() {
-    startWitnessedEpoch();
+    startEpochWithRollbackDetection();
     fixture.submitJob("stream", true, "a");
     ByteString olderLog = fixture.context.state().createSnapshot();
     String laterJobId = new JobIds("cluster").reserveId(Instant.EPOCH);
@@ -424,7 +427,7 @@ class GarbageCollectorTest {
 
     fixture.context.state().restoreSnapshot(olderLog);
     for (int epochIndex = 0; epochIndex < 2; epochIndex++) {
-      startWitnessedEpoch();
+      startEpochWithRollbackDetection();
       // The older log passes the newer one's count of decisions.
       runBatchJobs("a" + epochIndex, "b" + epochIndex, "c" + epochIndex);
       fixture.endJob("stream", JobOutcome.FAILED);
@@ -441,7 +444,7 @@ class GarbageCollectorTest {
   @Test
   void currentLogKeepsDeletingAfterFailovers() {
     for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
-      startWitnessedEpoch();
+      startEpochWithRollbackDetection();
       runBatchJobs("job-" + epochIndex);
       writeFile("job-" + epochIndex, "lineage");
 
@@ -452,7 +455,7 @@ class GarbageCollectorTest {
     }
   }
 
-  private void startWitnessedEpoch() {
+  private void startEpochWithRollbackDetection() {
     fixture.failOver();
     fixture
         .context
@@ -463,7 +466,7 @@ class GarbageCollectorTest {
                     LeaderDescriptor.newBuilder()
                         .setEpoch(fixture.context.epoch())
                         .setEpochId(UUID.randomUUID().toString())));
-    deletionGate = new LogWitness(fixture.context)::allowsDeletions;
+    deletionGate = new LogRollbackDetector(fixture.context)::allowsDeletions;
     collector = createCollector(Runnable::run, nowMillis);
   }
 

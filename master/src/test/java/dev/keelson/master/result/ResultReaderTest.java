@@ -1,4 +1,4 @@
-package dev.keelson.master.leader;
+package dev.keelson.master.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

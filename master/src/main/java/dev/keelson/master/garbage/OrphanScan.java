@@ -1,5 +1,6 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
+import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.HashSet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.keelson.master.leader;
+package dev.keelson.master.result;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -22,7 +22,8 @@ import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.master.commit.LeaderContext;
-import dev.keelson.master.leader.RequestRefusedException.Reason;
+import dev.keelson.master.request.RequestRefusedException;
+import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.ResultOutput;
@@ -71,7 +72,7 @@ public final class ResultReader {
   // The cursors at the ends of recent pages, so that the next page need not skip from the start.
   private final Cache<String, Cursor> cursorsByJobAndToken;
 
-  ResultReader(LeaderContext context) {
+  public ResultReader(LeaderContext context) {
     this(
         context.connectorContext().objectStore(),
         job -> context.blobs().readBlob(job.getLastCommit().getContent(), BatchCommit.parser()),

@@ -1,7 +1,8 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.JobIds;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

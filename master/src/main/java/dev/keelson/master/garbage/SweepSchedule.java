@@ -1,4 +1,4 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
 import java.util.HashMap;
 import java.util.List;

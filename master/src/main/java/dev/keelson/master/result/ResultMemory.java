@@ -1,4 +1,4 @@
-package dev.keelson.master.leader;
+package dev.keelson.master.result;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;

@@ -1,4 +1,4 @@
-package dev.keelson.master.leader;
+package dev.keelson.master.result;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;

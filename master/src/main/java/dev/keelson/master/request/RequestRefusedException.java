@@ -1,4 +1,4 @@
-package dev.keelson.master.leader;
+package dev.keelson.master.request;
 
 /** A client's request that had no effect, with the HTTP status and the code of the response. */
 public final class RequestRefusedException extends RuntimeException {

@@ -1,6 +1,9 @@
-package dev.keelson.master.commit;
+package dev.keelson.master.garbage;
 
 import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.master.commit.CommitContent;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.Blob;
@@ -69,7 +72,7 @@ public final class GarbageCollector {
    * @param garbageExecutor runs the deletions of garbage entries, which only call the storage
    * @param jobExecutor runs the deletions of finished jobs, which also wait for their sinks
    * @param stagedDataDeleter deletes what a job has staged in its sinks, and blocks
-   * @param deletionGate behaves as {@link LogWitness#allowsDeletions}
+   * @param deletionGate behaves as {@link LogRollbackDetector#allowsDeletions}
    */
   public GarbageCollector(
       LeaderContext context,
