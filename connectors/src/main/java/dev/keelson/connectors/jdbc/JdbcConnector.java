@@ -6,6 +6,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkOptions;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.protocol.TypeCodec;
@@ -18,12 +19,11 @@ import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.util.List;
-import java.util.Optional;
 
 /** PostgreSQL tables. */
 public final class JdbcConnector implements Connector {
   private record Options(
-      PostgresDatabase database, String tableName, Optional<Long> lastAppliedCommit) {}
+      PostgresDatabase database, String tableName, PostgresSinkOptions sinkOptions) {}
 
   @Override
   public String getName() {
@@ -68,7 +68,7 @@ public final class JdbcConnector implements Connector {
                 : sink.getOmittedColumnsList(),
             sink.getPartlyOmittedColumnsList(),
             sink.getHasQueryColumnNames(),
-            options.lastAppliedCommit));
+            options.sinkOptions));
   }
 
   @Override
@@ -98,7 +98,7 @@ public final class JdbcConnector implements Connector {
         new Options(
             new PostgresDatabase(options),
             options.getString("table-name"),
-            options.findLong(PostgresSinkDefinition.LAST_APPLIED_COMMIT));
+            PostgresSinkOptions.parseOptions(options));
     options.getChoice("driver", "org.postgresql.Driver");
     options.rejectUnknownOptions();
     if (table.getPartitionColumnsCount() > 0) {

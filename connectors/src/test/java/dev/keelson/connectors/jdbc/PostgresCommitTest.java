@@ -630,6 +630,88 @@ class PostgresCommitTest {
         .hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 100000", "1100, 0"})
+  void acceptsALargeCycleOfReferencesBesideAViolation(int rowCount, int paddingLength)
+      throws SQLException {
+    assertThat(publishAcceptedRows("id", createCycleWithViolation(rowCount, paddingLength)))
+        .hasSize(1);
+    assertThat(execute("SELECT id FROM target")).hasSize(rowCount);
+  }
+
+  @Test
+  void failsIfTheUndecidedRowsExceedTheMemoryLimit() throws SQLException {
+    List<List<Object>> changes = createCycleWithViolation(34, 1 << 20);
+
+    assertFailure(ErrorCode.SINK_CONFLICT, () -> publishAcceptedRows("id", changes), "32 MiB");
+    assertThat(execute("SELECT id FROM target")).isEmpty();
+  }
+
+  @Test
+  void failsWithoutTheSearchTableUnlessTheTableAllowsRejection() throws SQLException {
+    execute(
+        """
+      CREATE TABLE target (id bigint PRIMARY KEY, name text, EXCLUDE (lower(name) WITH =) DEFERRABLE);
+      INSERT INTO target VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd');
+      CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN
+        IF current_query() LIKE '%TEMPORARY%' THEN RAISE 'refused'; END IF; END$$;
+      CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()
+      """);
+    // The first three rows rotate their names, and the next two are invalid.
+    List<List<Object>> changes =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index ->
+                    createRow(
+                        index < 3 ? index + 1L : index + 2L,
+                        "bcaDdz".substring(index, index + 1),
+                        false))
+            .toList();
+    TableDefinition rejectingTable =
+        defineTable("target").toBuilder()
+            .putOptions("sink.on-search-limit", "reject")
+            .addPrimaryKey("id")
+            .build();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> publishAcceptedRows("id", changes),
+        "temporary table",
+        "'sink.on-search-limit' = 'reject'");
+
+    assertThat(publishAcceptedRows(rejectingTable, changes)).hasSize(5);
+    assertThat(execute("SELECT string_agg(name, '' ORDER BY id) FROM target"))
+        .containsExactly("abcdz");
+  }
+
+  /** Returns {@code rowCount} rows that each reference the next, and one with a missing parent. */
+  private static List<List<Object>> createCycleWithViolation(int rowCount, int paddingLength)
+      throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint PRIMARY KEY, name text, next_id bigint GENERATED ALWAYS AS (CAST(name AS bigint)) STORED REFERENCES target DEFERRABLE)");
+    List<List<Object>> changes = new ArrayList<>();
+    for (long id = 0; id < rowCount; id++) {
+      changes.add(createRow(id, (id + 1) % rowCount + " ".repeat(paddingLength), false));
+    }
+    changes.add(2, createRow(-1L, "-2", false));
+    return changes;
+  }
+
+  @Test
+  void rejectsMissingReferencesToAnUnwrittenTableWithoutASearch() throws SQLException {
+    execute(
+        "CREATE TABLE parents (id bigint PRIMARY KEY); CREATE TABLE target (id bigint PRIMARY KEY REFERENCES parents DEFERRABLE, name text, attempt serial)");
+
+    assertThat(
+            publishAcceptedRows(
+                "id",
+                LongStream.range(0, 200).mapToObj(id -> createRow(id, "row", false)).toList()))
+        .hasSize(200);
+
+    assertThat(Long.valueOf(execute("SELECT nextval('target_attempt_seq')").getFirst()))
+        .isLessThan(3_000);
+  }
+
   @Test
   void countsNoRowOfARolledBackSavepoint() throws SQLException {
     execute(
@@ -1305,12 +1387,12 @@ class PostgresCommitTest {
   }
 
   private List<RejectedRow> publishAcceptedRows(String keyName, List<List<Object>> changes) {
-    GroupMember member =
-        stageRows(
-            defineTable("target").toBuilder().addPrimaryKey(keyName).build(),
-            Mode.UPSERT,
-            1,
-            changes);
+    return publishAcceptedRows(
+        defineTable("target").toBuilder().addPrimaryKey(keyName).build(), changes);
+  }
+
+  private List<RejectedRow> publishAcceptedRows(TableDefinition table, List<List<Object>> changes) {
+    GroupMember member = stageRows(table, Mode.UPSERT, 1, changes);
     List<RejectedRow> rejectedRows = new ArrayList<>();
     member.committer().publishAcceptedRows(member.commit(), rejectedRows::addAll);
     return rejectedRows;

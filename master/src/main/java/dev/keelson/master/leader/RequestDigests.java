@@ -30,6 +30,8 @@ record RequestDigests(EncryptionKey key) {
           "scan.on-data-loss",
           "sink.on-data-loss",
           "sink.last-applied-commit",
+          "sink.on-search-limit",
+          "sink.outside-changes",
           "source.on-repeated-text",
           "csv.date-order",
           "csv.decimal-separator",

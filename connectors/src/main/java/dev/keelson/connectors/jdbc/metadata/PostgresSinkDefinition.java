@@ -6,7 +6,6 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** What a script declares about a PostgreSQL table that it writes. */
 public record PostgresSinkDefinition(
@@ -23,10 +22,7 @@ public record PostgresSinkDefinition(
     List<Integer> omittedIndexes,
     List<Integer> partlyOmittedIndexes,
     boolean hasQueryColumnNames,
-    Optional<Long> lastAppliedCommit) {
-  /** The option with which the user states which commit of a stream job a restored table holds. */
-  public static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
-
+    PostgresSinkOptions options) {
   public String getTableIdentity() {
     return database.describeTable(tableName);
   }

@@ -286,17 +286,24 @@ final class RowStatements {
 
   private void throwIfRowError(SQLException failure) {
     if (PostgresDatabase.isRowError(failure)) {
-      throw createRejection(String.valueOf(failure.getMessage()));
+      throw createRejection(sink.getTableIdentity(), failure);
     }
   }
 
   private KeelsonException createRejection(String reason) {
-    return createRejection(sink.getTableIdentity(), reason);
+    return new KeelsonException(
+        ErrorCode.ROW_REJECTED, describeRejection(sink.getTableIdentity(), reason));
   }
 
-  static KeelsonException createRejection(String tableIdentity, String reason) {
+  static KeelsonException createRejection(String tableIdentity, SQLException cause) {
     return new KeelsonException(
-        ErrorCode.ROW_REJECTED, "%s rejects a row: %s".formatted(tableIdentity, reason));
+        ErrorCode.ROW_REJECTED,
+        describeRejection(tableIdentity, String.valueOf(cause.getMessage())),
+        cause);
+  }
+
+  private static String describeRejection(String tableIdentity, String reason) {
+    return "%s rejects a row: %s".formatted(tableIdentity, reason);
   }
 
   static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {

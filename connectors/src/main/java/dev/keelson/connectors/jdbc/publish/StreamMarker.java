@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkOptions;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
 import dev.keelson.connectors.publish.CommitMarker;
@@ -65,7 +66,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     if (marker.sequenceNumber() >= expectedNumber) {
       return marker;
     }
-    if (sink.lastAppliedCommit().equals(Optional.of(expectedNumber))) {
+    if (sink.options().lastAppliedCommit().equals(Optional.of(expectedNumber))) {
       return new CommitMarker(expectedNumber, 0);
     }
     throw new KeelsonException(
@@ -76,7 +77,7 @@ record StreamMarker(TargetTable target, CommitTable commits) {
                 marker.sequenceNumber(),
                 commit.ownerId(),
                 expectedNumber,
-                PostgresSinkDefinition.LAST_APPLIED_COMMIT,
+                PostgresSinkOptions.LAST_APPLIED_COMMIT,
                 expectedNumber));
   }
 

@@ -1,0 +1,75 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Savepoints that also cover what {@code tables} have recorded about their applied rows. */
+record RowSavepoints(SqlSession session, List<CommitRows> tables) {
+  @FunctionalInterface
+  interface SqlAction {
+    void execute() throws SQLException;
+  }
+
+  /** Runs {@code action}. If a table rejects a row, rolls it back and returns the error. */
+  Optional<KeelsonException> tryAction(SqlAction action) throws SQLException {
+    return runAction(action, false);
+  }
+
+  /** As {@link #tryAction}, but also rolls back an action that succeeds. */
+  Optional<KeelsonException> probeAction(SqlAction action) throws SQLException {
+    return runAction(action, true);
+  }
+
+  private Optional<KeelsonException> runAction(SqlAction action, boolean isProbe)
+      throws SQLException {
+    List<CommitRows.AppliedRows> appliedRows =
+        tables.stream().map(CommitRows::getAppliedRows).toList();
+    Savepoint savepoint = session.connection().setSavepoint();
+    Optional<KeelsonException> error = Optional.empty();
+    try {
+      action.execute();
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.ROW_REJECTED) {
+        throw e;
+      }
+      error = Optional.of(e);
+    }
+    if (isProbe || error.isPresent()) {
+      session.connection().rollback(savepoint);
+      for (int index = 0; index < tables.size(); index++) {
+        tables.get(index).resetAppliedRows(appliedRows.get(index));
+      }
+    }
+    session.connection().releaseSavepoint(savepoint);
+    return error;
+  }
+
+  void deferConstraints() throws SQLException {
+    session.execute("SET CONSTRAINTS ALL DEFERRED");
+  }
+
+  /** Checks deferred constraints now and after each later statement, instead of at COMMIT. */
+  void checkDeferredConstraints() throws SQLException {
+    try {
+      session.executeUnbounded("SET CONSTRAINTS ALL IMMEDIATE");
+    } catch (SQLException e) {
+      if (PostgresDatabase.isRowError(e)) {
+        throw RowStatements.createRejection(describeTables(), e);
+      }
+      throw e;
+    }
+  }
+
+  String describeTables() {
+    return tables.stream()
+        .map(table -> table.getSink().getTableIdentity())
+        .collect(Collectors.joining(" or "));
+  }
+}
