@@ -201,7 +201,8 @@ final class FileObjectStore implements ObjectStore {
     return new ObjectMetadata(
         uri,
         attributes.size(),
-        Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+        Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)),
+        attributes.lastModifiedTime().toMillis());
   }
 
   private static FileChannel openFile(String uri) throws IOException {

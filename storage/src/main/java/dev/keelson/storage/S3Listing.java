@@ -43,7 +43,14 @@ final class S3Listing {
         lastKey = object.key();
         if (!lastKey.endsWith("/")) {
           String uri = new S3Location(location.bucket(), lastKey).getUri();
-          visitor.accept(new ObjectMetadata(uri, object.size(), object.eTag()));
+          visitor.accept(
+              new ObjectMetadata(
+                  uri,
+                  object.size(),
+                  object.eTag(),
+                  object.lastModified() == null
+                      ? ObjectMetadata.UNKNOWN_TIME
+                      : object.lastModified().toEpochMilli()));
         }
       }
       token = page.nextContinuationToken();
