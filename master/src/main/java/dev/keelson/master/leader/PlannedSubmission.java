@@ -1,0 +1,29 @@
+package dev.keelson.master.leader;
+
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
+import java.util.List;
+
+/**
+ * A job that is planned and verified, and not yet in the log. Close it once it is in the log, or
+ * once this epoch will never add it.
+ *
+ * @param steps the first step of a batch job, if the cluster's size is known
+ * @param resumedCheckpoint empty unless the job resumes another
+ * @param reservationReleaser releases the job id, the input pins and the plan budget
+ */
+record PlannedSubmission(
+    String jobId,
+    Submission submission,
+    JobPlan plan,
+    List<PlanStep> steps,
+    StreamCheckpoint resumedCheckpoint,
+    Runnable reservationReleaser)
+    implements AutoCloseable {
+  @Override
+  public void close() {
+    reservationReleaser.run();
+  }
+}

@@ -1,0 +1,204 @@
+package dev.keelson.master.leader;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.PinnedTables;
+import dev.keelson.master.commit.ReadIsolation;
+import dev.keelson.master.commit.SinkProfiles;
+import dev.keelson.master.planning.PlanSizes;
+import dev.keelson.master.planning.PlanningSupervisor;
+import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.stream.resume.ResumedStream;
+import dev.keelson.master.stream.resume.StatefulOperator;
+import dev.keelson.master.stream.resume.StoredStreams;
+import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TablePins;
+import dev.keelson.spi.function.SqlVersions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Plans a submission, pins its inputs and verifies its sinks, on the caller's thread. Thread-safe.
+ */
+final class SubmissionPlanner {
+  private final LeaderContext context;
+  private final EventLoop loop;
+  private final WorkerManager workers;
+  private final CommitManager commits;
+  private final StreamAdmission streamAdmission;
+  private final PlanningSupervisor planning;
+  private final InputPinner inputPinner;
+  private final RequestDigests digests;
+  private final PlanBudget planBudget;
+
+  SubmissionPlanner(
+      LeaderContext context,
+      EventLoop loop,
+      WorkerManager workers,
+      CommitManager commits,
+      StreamAdmission streamAdmission,
+      ReadIsolation readIsolation,
+      PlanningSupervisor planning) {
+    this.context = context;
+    this.loop = loop;
+    this.workers = workers;
+    this.commits = commits;
+    this.streamAdmission = streamAdmission;
+    this.planning = planning;
+    this.inputPinner = new InputPinner(loop, workers.getTableCopies(), readIsolation);
+    this.digests = new RequestDigests(context.blobs().getKey());
+    this.planBudget = new PlanBudget(context.state(), Runtime.getRuntime().maxMemory());
+  }
+
+  PlannedSubmission planSubmission(
+      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    String jobId = context.jobIds().reserveId(now);
+    PinnedTables.Session pins = context.pinnedTables().openSession();
+    try {
+      return planSubmission(jobId, now, request, requester, pins);
+    } catch (InterruptedException | RuntimeException | Error e) {
+      releaseReservations(jobId, pins);
+      throw e;
+    }
+  }
+
+  private PlannedSubmission planSubmission(
+      String jobId,
+      Instant now,
+      SubmitJobRequest request,
+      PlanningSupervisor.Requester requester,
+      PinnedTables.Session pins)
+      throws InterruptedException {
+    // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
+    // inherited publications.
+    Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
+    StreamCheckpoint checkpoint = streamAdmission.readResumedCheckpoint(request);
+    ScriptRequest script =
+        new ScriptRequest(
+            jobId,
+            request.script(),
+            request.options(),
+            getBaseDirectory(request),
+            ChronoUnit.MICROS.between(Instant.EPOCH, now),
+            StatefulOperator.listIds(checkpoint),
+            checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
+            streamAdmission.resumesUnchangedScript(request),
+            getSqlVersion(request));
+    JobPlan plan =
+        streamAdmission.planJob(
+            request,
+            checkpoint,
+            (columns, conditions) ->
+                inputPinner.pinInputs(
+                    session ->
+                        planJob(
+                            script.withKeptTables(columns, conditions), session, pins, requester),
+                    requester));
+    if (!plan.hasStream()) {
+      plan = addRandomSeed(plan);
+    }
+    PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
+    List<PlanStep> steps =
+        plan.hasStream() || shape.isEmpty()
+            ? List.of()
+            : planning
+                .planNextStep(plan.getBatchPlannerState(), List.of(), shape.get(), requester)
+                .stream()
+                .toList();
+    long planBytes =
+        plan.getSerializedSize() + steps.stream().mapToLong(PlanStep::getSerializedSize).sum();
+    planBudget.reserveJob(jobId, planBytes);
+    Submission.Builder submission =
+        Submission.newBuilder()
+            .setRequestId(request.requestId())
+            .setRequestDigest(digests.computeRequestDigest(request))
+            .setBaseDirectory(getBaseDirectory(request))
+            .setIsStream(plan.hasStream())
+            .setSqlVersion(script.sqlVersion())
+            .setPlanBytes(planBytes)
+            .putAllPinMillis(pins.getPinMillisByTable())
+            .addAllResults(plan.getResultsList());
+    if (plan.hasStream()) {
+      submission.setScriptDigest(digests.computeScriptDigest(request));
+      StreamAdmission.addStateDescription(plan.getStream(), submission);
+      StreamAdmission.addRejectedRowPolicy(plan, submission);
+    }
+    context.blobs().writeSinks(plan.getSinksList(), submission);
+    SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
+    if (request.resumeJobId() != null) {
+      ResumedStream resumed =
+          streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
+      plan = plan.toBuilder().setStream(resumed.plan()).addAllWarnings(resumed.warnings()).build();
+      checkpoint = resumed.checkpoint();
+    }
+    commits.verifySinks(jobId, submission.build(), checkpoint);
+    storePlan(jobId, plan, steps, submission);
+    return new PlannedSubmission(
+        jobId, submission.build(), plan, steps, checkpoint, () -> releaseReservations(jobId, pins));
+  }
+
+  private void releaseReservations(String jobId, PinnedTables.Session pins) {
+    pins.close();
+    context.jobIds().releaseId(jobId);
+    planBudget.releaseJob(jobId);
+  }
+
+  static String getBaseDirectory(SubmitJobRequest request) {
+    return Objects.requireNonNullElse(request.baseDirectory(), "/");
+  }
+
+  private int getSqlVersion(SubmitJobRequest request) {
+    String resumedJobId = request.resumeJobId();
+    return resumedJobId == null
+        ? SqlVersions.CURRENT
+        : StoredStreams.getSqlVersion(StatusReporter.getJob(context, resumedJobId).getSubmission());
+  }
+
+  private static JobPlan addRandomSeed(JobPlan plan) {
+    return plan.toBuilder()
+        .setSettings(
+            plan.getSettings().toBuilder()
+                .setRandomSeed(ByteString.copyFromUtf8(UUID.randomUUID().toString())))
+        .build();
+  }
+
+  private void storePlan(
+      String jobId, JobPlan plan, List<PlanStep> steps, Submission.Builder submission) {
+    int maxInlineBytes =
+        plan.hasStream()
+            ? BlobStore.MAX_RETAINED_INLINE_BYTES
+            : BlobStore.MAX_TRANSIENT_INLINE_BYTES;
+    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan, maxInlineBytes));
+    steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
+  }
+
+  private JobPlan planJob(
+      ScriptRequest script,
+      ReadIsolation.ReadSession session,
+      TablePins pins,
+      PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    ConnectorContext shared = context.connectorContext();
+    ConnectorContext observed =
+        new ConnectorContext(
+            new ObservedObjectStore(shared.objectStore(), session::beginRead),
+            shared.storageUri(),
+            shared.environment(),
+            session.observePins(pins));
+    return planning.runPlanner(() -> ScriptPlanner.planScript(script, observed), requester);
+  }
+}
