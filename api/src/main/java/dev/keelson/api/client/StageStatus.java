@@ -27,38 +27,4 @@ public record StageStatus(
     double startSeconds,
     double endSeconds,
     boolean checkpointed,
-    boolean partial) {
-  /** Creates a status that is not partial. */
-  public StageStatus(
-      int id,
-      String name,
-      List<Integer> inputStageIds,
-      int taskCount,
-      int runningTaskCount,
-      int finishedTaskCount,
-      long outputRowCount,
-      long outputBytes,
-      long spilledBytes,
-      double taskSeconds,
-      double maxTaskSeconds,
-      double startSeconds,
-      double endSeconds,
-      boolean checkpointed) {
-    this(
-        id,
-        name,
-        inputStageIds,
-        taskCount,
-        runningTaskCount,
-        finishedTaskCount,
-        outputRowCount,
-        outputBytes,
-        spilledBytes,
-        taskSeconds,
-        maxTaskSeconds,
-        startSeconds,
-        endSeconds,
-        checkpointed,
-        false);
-  }
-}
+    boolean partial) {}

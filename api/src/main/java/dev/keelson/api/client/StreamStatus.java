@@ -38,40 +38,8 @@ public record StreamStatus(
     long stateBytes,
     List<String> unknownFields) {
   public StreamStatus {
-    // The responses and the stored summaries of earlier releases lack this component.
+    // The stored job summaries of earlier releases lack this component.
     unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
-  }
-
-  /** Creates a status without unknown fields. */
-  public StreamStatus(
-      long checkpointId,
-      long checkpointTimeMillis,
-      long checkpointDurationMillis,
-      long eventCount,
-      double eventsPerSecond,
-      long lagMillis,
-      int restartCount,
-      List<String> workerIds,
-      int parallelism,
-      @Nullable Long backlogEventCount,
-      int unreachableReaderCount,
-      long deadLetterCount,
-      long stateBytes) {
-    this(
-        checkpointId,
-        checkpointTimeMillis,
-        checkpointDurationMillis,
-        eventCount,
-        eventsPerSecond,
-        lagMillis,
-        restartCount,
-        workerIds,
-        parallelism,
-        backlogEventCount,
-        unreachableReaderCount,
-        deadLetterCount,
-        stateBytes,
-        List.of());
   }
 
   /** Returns this status with {@code count} added to {@code deadLetterCount}. */

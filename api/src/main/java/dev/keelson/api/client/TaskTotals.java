@@ -18,22 +18,4 @@ public record TaskTotals(
     long spilledBytes,
     boolean partial) {
   public static final TaskTotals EMPTY = new TaskTotals(0, 0, 0, 0, 0, 0, false);
-
-  /** Creates totals that are not partial. */
-  public TaskTotals(
-      long finishedTaskCount,
-      double taskSeconds,
-      long recomputedTaskCount,
-      double recomputedTaskSeconds,
-      long failedAttemptCount,
-      long spilledBytes) {
-    this(
-        finishedTaskCount,
-        taskSeconds,
-        recomputedTaskCount,
-        recomputedTaskSeconds,
-        failedAttemptCount,
-        spilledBytes,
-        false);
-  }
 }
