@@ -3,11 +3,12 @@ package dev.keelson.planner.analysis;
 import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.option.JobOptions;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,8 @@ public final class ScriptAnalyzer implements AutoCloseable {
     }
 
     statements.forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
-    Optional.ofNullable(analysis.getOptions().getValues().get(JobOptions.DEAD_LETTER_TABLE))
+    StreamOptions.DEAD_LETTER_TABLE
+        .getValue(analysis.getOptions().getValues())
         .flatMap(analysis::findTable)
         .ifPresent(Table::markUsed);
     analysis.getTables().forEach(Table::validateIfUnused);

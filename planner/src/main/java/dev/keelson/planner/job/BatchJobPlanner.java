@@ -4,14 +4,16 @@ import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.optimizer.Optimizer;
 import dev.keelson.planner.scan.SplitListing;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.stage.RemainingPlan;
 import dev.keelson.planner.stage.StageProfiles;
 import dev.keelson.planner.write.ReadSets;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.planner.StageOptions;
 import dev.keelson.spi.TableSink;
+import dev.keelson.spi.option.BatchOptions;
+import java.util.Map;
 
 /** Plans a job whose tables are all bounded. */
 record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
@@ -25,9 +27,7 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
     Optimizer.closeRecursions(plan);
     RemainingPlan state =
         new RemainingPlan(
-            plan,
-            optimized.splits(),
-            JobOptions.getStageOptions(job.getSettings().getOptionsMap()));
+            plan, optimized.splits(), createStageOptions(job.getSettings().getOptionsMap()));
     if (analysis.getProfiledStatement().isPresent()) {
       state.startAnalysis();
       job.clearResults()
@@ -45,5 +45,15 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
               readSets.addReadSet(sink, table, optimized.checkedScans().get(job.getSinksCount())))
           .addAllWarnings(table.listWarnings());
     }
+  }
+
+  /** Returns what the stage planner reads from {@code options}; 0 stands for an unset option. */
+  private static StageOptions createStageOptions(Map<String, String> options) {
+    return StageOptions.newBuilder()
+        .setFixedPartitionCount(BatchOptions.SHUFFLE_PARTITIONS.getValue(options).orElse(0))
+        .setMaxBroadcastRowCount(BatchOptions.BROADCAST_MAX_ROWS.getValue(options))
+        .setMaxScanTaskRowCount(BatchOptions.SCAN_MAX_TASK_ROWS.getValue(options).orElse(0))
+        .setMinHotRowCount(BatchOptions.SKEW_MIN_ROWS.getValue(options))
+        .build();
   }
 }

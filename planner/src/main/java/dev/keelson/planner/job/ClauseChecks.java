@@ -1,14 +1,13 @@
 package dev.keelson.planner.job;
 
-import com.google.common.base.Splitter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.Table;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.script.Token;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -60,10 +59,7 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
    */
   private void validateSnapshotTables() {
     Set<String> snapshotNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Splitter.on(',')
-        .trimResults()
-        .split(analysis.getOptions().getValues().getOrDefault(JobOptions.SNAPSHOT_TABLES, ""))
-        .forEach(snapshotNames::add);
+    snapshotNames.addAll(StreamOptions.SNAPSHOT_TABLES.getValue(analysis.getOptions().getValues()));
     Set<TableSource> scannedSources = Set.copyOf(analysis.getScans().listSources(plan));
     for (Table table : analysis.getTables()) {
       Token name = table.getName();
@@ -72,7 +68,7 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
             ErrorCode.UNSUPPORTED,
             ("A stream job reads the bounded table %s once, at submission, and never sees a later change. "
                     + "If that is intended, list the table in SET '%s' = '%1$s'")
-                .formatted(name.value(), JobOptions.SNAPSHOT_TABLES));
+                .formatted(name.value(), StreamOptions.SNAPSHOT_TABLES));
       }
     }
   }

@@ -10,10 +10,11 @@ import dev.keelson.planner.optimizer.Optimizer;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.scan.SplitStatistics;
 import dev.keelson.planner.scan.TableScans;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.write.EmptiedPartitionCheck;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.option.BatchOptions;
+import dev.keelson.spi.option.BatchOptions.UnwrittenPartitionPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +40,8 @@ record OptimizedPlan(
     }
     Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
     if (!scans.readsUnboundedTable()
-        && !"keep".equals(analysis.getOptions().getValues().get(JobOptions.UNWRITTEN_PARTITIONS))
+        && BatchOptions.UNWRITTEN_PARTITIONS.getValue(analysis.getOptions().getValues())
+            == UnwrittenPartitionPolicy.FAIL
         && new EmptiedPartitionCheck(analysis.getConnectors(), scans, checkedScans)
             .addChecks(plan)) {
       Optimizer.simplifyPlan(plan, false);

@@ -9,13 +9,13 @@ import dev.keelson.planner.analysis.Table;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.scan.SplitListing;
-import dev.keelson.planner.script.JobOptions;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,7 +47,8 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
 
   /** Adds the sink of the dead-letter table to the outputs, if the job has one, and returns it. */
   private Optional<LogicalNode> addDeadLetterSink() {
-    String name = analysis.getOptions().getValues().get(JobOptions.DEAD_LETTER_TABLE);
+    String name =
+        StreamOptions.DEAD_LETTER_TABLE.getValue(analysis.getOptions().getValues()).orElse(null);
     if (name == null) {
       return Optional.empty();
     }
@@ -66,7 +67,7 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "Option '%s' is '%s'; expected a declared table that has no column list and no INSERT"
-              .formatted(JobOptions.DEAD_LETTER_TABLE, name));
+              .formatted(StreamOptions.DEAD_LETTER_TABLE, name));
     }
     return Optional.of(writes.getPlan().roots().getLast());
   }
