@@ -9,6 +9,7 @@ import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -49,7 +50,7 @@ record DeltaSink(DeltaTarget target) implements TableSink {
     if (!(source instanceof DeltaSource table) || !isTarget(table.getTableUri())) {
       return Optional.empty();
     }
-    if (target.mode() == Mode.OVERWRITE || target.mode() == Mode.REPLACE) {
+    if (SinkModes.replacesRows(target.mode())) {
       target.context().pins().pinTable(target.getRewritePinName());
     }
     DeltaSnapshot snapshot = table.getSnapshot();
@@ -62,7 +63,7 @@ record DeltaSink(DeltaTarget target) implements TableSink {
 
   @Override
   public TableDefinition resolveColumnNames(TableDefinition table) {
-    if (target.mode() == Mode.CREATE || target.mode() == Mode.REPLACE) {
+    if (SinkModes.definesSchema(target.mode())) {
       return table;
     }
     try (DeltaLog log = target.openLog()) {

@@ -5,6 +5,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.log.SinkProfile;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableSink;
 import java.util.Comparator;
@@ -51,7 +52,7 @@ public final class SinkProfiles {
           IntStream.range(0, sinks.size())
               .<List<String>>mapToObj(
                   index ->
-                      replacesRows(definitions.get(index))
+                      SinkModes.replacesRows(definitions.get(index).getMode())
                           ? submission.getSinkProfiles(index).getOverlapIdentitiesList()
                           : sinks.get(index).resolveWrittenIdentities())
               .toList();
@@ -78,7 +79,7 @@ public final class SinkProfiles {
       }
       TableSink other = sinks.get(otherIndex);
       List<String> otherIdentities = profiles.get(otherIndex).getOverlapIdentitiesList();
-      boolean isOtherReplaced = replacesRows(definitions.get(otherIndex));
+      boolean isOtherReplaced = SinkModes.replacesRows(definitions.get(otherIndex).getMode());
       boolean sharesTransaction =
           profile.getTransactionGroup().equals(profiles.get(otherIndex).getTransactionGroup());
       boolean hasConflict =
@@ -104,11 +105,6 @@ public final class SinkProfiles {
                 .formatted(sink.getTableIdentity(), other.getTableIdentity()));
       }
     }
-  }
-
-  private static boolean replacesRows(SinkDefinition sink) {
-    return sink.getMode() == SinkDefinition.Mode.REPLACE
-        || sink.getMode() == SinkDefinition.Mode.OVERWRITE;
   }
 
   /** Returns all names of a sink, for {@link TableIdentities#haveOverlap}. */

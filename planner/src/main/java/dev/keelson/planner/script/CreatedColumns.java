@@ -5,8 +5,8 @@ import dev.keelson.columnar.Field;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
-import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.SinkModes;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -30,7 +30,7 @@ public final class CreatedColumns {
 
   public static List<String> formatMessages(JobPlan plan) {
     return plan.getSinksList().stream()
-        .filter(sink -> sink.getMode() == Mode.CREATE || sink.getMode() == Mode.REPLACE)
+        .filter(sink -> SinkModes.definesSchema(sink.getMode()))
         .map(SinkDefinition::getTable)
         .filter(CreatedColumns::requiresColumnList)
         .map(

@@ -16,6 +16,7 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
@@ -51,8 +52,7 @@ final class SinkPlanner {
     SinkDefinition sink = root.getOperator().getSink().getSink();
     TableDefinition table = sink.getTable();
     LogicalNode query = root.getInput(0);
-    if (sink.getMode() != SinkDefinition.Mode.APPEND
-        && sink.getMode() != SinkDefinition.Mode.UPSERT) {
+    if (!SinkModes.isIncremental(sink.getMode())) {
       throw RelationPlanner.createUnsupportedError(
           root,
           "creating or overwriting table %s from a query; use INSERT INTO"

@@ -24,6 +24,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ public final class WritePlanner {
             .setHasQueryColumnNames(
                 table.getColumnsCount() == 0
                     && columnNames.isEmpty()
-                    && (mode == Mode.APPEND || mode == Mode.OVERWRITE))
+                    && !SinkModes.definesSchema(mode))
             .addAllOmittedColumns(
                 mode == Mode.APPEND ? listOmittedColumns(table, allNames, columnNames) : List.of())
             .setTable(

@@ -21,6 +21,7 @@ import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.ArrayList;
@@ -56,10 +57,12 @@ final class CommitAttempt implements AutoCloseable {
     snapshot = log.getSnapshot();
     // Only the first commit of a stream job creates or replaces the table.
     mode =
-        commit.sequenceNumber() <= 1 || target.mode() == Mode.UPSERT ? target.mode() : Mode.APPEND;
+        commit.sequenceNumber() <= 1 || SinkModes.isIncremental(target.mode())
+            ? target.mode()
+            : Mode.APPEND;
     checkMode();
     // An overwrite that omits a column would erase its values.
-    boolean allowsOmittedColumns = mode != Mode.OVERWRITE;
+    boolean allowsOmittedColumns = SinkModes.isIncremental(mode);
     tableLayout =
         definesSchema()
             ? target.layout()
@@ -219,9 +222,12 @@ final class CommitAttempt implements AutoCloseable {
    */
   private boolean isRewrite() {
     return target.readSet().getScansCount() > 0
-        && (mode == Mode.OVERWRITE
-            || (mode == Mode.REPLACE
-                && DeltaCompatibility.hasSameLayout(snapshot, target.layout())));
+        && switch (mode) {
+          case OVERWRITE -> true;
+          case REPLACE -> DeltaCompatibility.hasSameLayout(snapshot, target.layout());
+          case APPEND, CREATE, UPSERT -> false;
+          case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
+        };
   }
 
   private void checkMode() {

@@ -16,6 +16,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.SinkModes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -118,9 +119,12 @@ final class ConflictDetector implements AutoCloseable {
 
   /** An upsert could replace an appended row, and a new layout would not fit the appended files. */
   private boolean canKeepAppends() {
-    return target.mode() == Mode.REPLACE
-        ? DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout())
-        : target.mode() != Mode.UPSERT;
+    return switch (target.mode()) {
+      case APPEND, CREATE, OVERWRITE -> true;
+      case REPLACE -> DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout());
+      case UPSERT -> false;
+      case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
+    };
   }
 
   /**

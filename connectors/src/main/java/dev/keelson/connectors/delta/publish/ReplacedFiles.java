@@ -14,6 +14,7 @@ import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,7 +87,7 @@ final class ReplacedFiles implements AutoCloseable {
   }
 
   void forEachFile(Consumer<FileAction> output) {
-    if (mode == Mode.OVERWRITE || mode == Mode.REPLACE) {
+    if (SinkModes.replacesRows(mode)) {
       snapshot
           .getFiles()
           .forEachFile(

@@ -9,6 +9,7 @@ import dev.keelson.connectors.jdbc.read.TableFingerprint;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
@@ -123,7 +124,7 @@ final class TableCommit {
   }
 
   private boolean replacesRows() {
-    return mode == Mode.REPLACE || mode == Mode.OVERWRITE;
+    return SinkModes.replacesRows(mode);
   }
 
   void deleteReplacedRows() throws SQLException {
