@@ -427,8 +427,7 @@ final class ShellScript {
 
   boolean isDefinition(String text) {
     return switch (parseStatement(text)) {
-      case Statement.CreateTableAs _, Statement.Insert _, Statement.Select _, Statement.Explain _ ->
-          false;
+      case Statement.Executable _, Statement.Explain _ -> false;
       default -> true;
     };
   }

@@ -19,6 +19,9 @@ public sealed interface Statement {
     };
   }
 
+  /** A statement that returns rows or changes a table, and so needs a job. */
+  sealed interface Executable extends Statement {}
+
   /** What a CREATE statement does if its name is already defined. */
   enum ConflictPolicy {
     FAIL,
@@ -38,7 +41,7 @@ public sealed interface Statement {
       implements Statement {}
 
   /** {@code CREATE [OR REPLACE] TABLE ... AS}. */
-  record CreateTableAs(CreateTable declaration, QueryText query) implements Statement {
+  record CreateTableAs(CreateTable declaration, QueryText query) implements Executable {
     @Override
     public Token subject() {
       return declaration.subject();
@@ -52,10 +55,10 @@ public sealed interface Statement {
 
   /** {@code INSERT INTO} or {@code INSERT OVERWRITE}. */
   record Insert(Token subject, boolean isOverwrite, List<Token> columnNames, QueryText query)
-      implements Statement {}
+      implements Executable {}
 
   /** A query whose rows go to the client. */
-  record Select(Token subject, QueryText query) implements Statement {}
+  record Select(Token subject, QueryText query) implements Executable {}
 
   /** {@code EXPLAIN [ANALYZE]}, of a statement that has a query. */
   record Explain(Token subject, boolean isAnalysis, Statement statement) implements Statement {}

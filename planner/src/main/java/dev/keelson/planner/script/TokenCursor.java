@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 
 /** A position in a script's tokens, with the primitives of a recursive-descent parser. */
 final class TokenCursor {
+  private static final List<String> QUERY_KEYWORDS = List.of("SELECT", "WITH", "VALUES", "TABLE");
+
   private final List<Token> tokens;
   private final boolean validatesVariables;
   private int index;
@@ -107,6 +109,16 @@ final class TokenCursor {
     } while (accept(","));
     expect(closer);
     return elements;
+  }
+
+  boolean isAtQueryKeyword() {
+    return QUERY_KEYWORDS.stream().anyMatch(this::isAt);
+  }
+
+  /** Reads the optional column list before a query, which may itself start with a parenthesis. */
+  List<Token> readColumnNames() {
+    boolean isQuery = isAt("(", "(") || QUERY_KEYWORDS.stream().anyMatch(word -> isAt("(", word));
+    return isAt("(") && !isQuery ? readList("(", this::readIdentifier, ")") : List.of();
   }
 
   /** Runs {@code parser} on tokens that may be a wrongly quoted password, so errors omit them. */
