@@ -4,14 +4,42 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Gives access to one kind of table. Both factory methods validate the table's options, refuse
  * unknown ones, and perform no I/O.
+ *
+ * <p>A connector is registered in {@code META-INF/services/dev.keelson.spi.Connector} on the nodes'
+ * class path. One instance serves all jobs and threads.
  */
 public interface Connector {
   /** Returns the value of the {@code connector} option that selects this connector. */
   String getName();
+
+  /** Returns the capabilities of {@code table}, without I/O and without validating its options. */
+  Set<TableCapability> getCapabilities(TableDefinition table);
+
+  /** Returns the keys of the options that address a stored table. */
+  default List<String> getLocationKeys() {
+    return List.of(TableOptions.PATH);
+  }
+
+  /**
+   * Returns the names of the {@code ${env:NAME}} references in {@code value}, the value of location
+   * option {@code key}, that cannot stay secret. A table's location is part of its identity in the
+   * master log, and of checkpoints, dead letters and error messages.
+   */
+  default List<String> listDisclosedVariables(
+      String key, String value, Map<String, String> environment) {
+    return TableOptions.VARIABLE.matcher(value).results().map(match -> match.group(1)).toList();
+  }
+
+  /** Returns whether {@code uri} names table metadata, which planning reads also for a sink. */
+  default boolean isMetadataUri(String uri) {
+    return false;
+  }
 
   TableSource createSource(TableDefinition table, ConnectorContext context);
 

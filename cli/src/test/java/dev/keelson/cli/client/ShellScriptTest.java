@@ -97,12 +97,15 @@ class ShellScriptTest {
   void repeatsDefinitionsButNeverWrites() {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement("CREATE VIEW v AS SELECT 1;");
-    script.recordStatement("CREATE TABLE t WITH ('path' = ') AS ') AS SELECT ABS(x) AS y FROM v;");
+    script.recordStatement(
+        "CREATE TABLE t WITH ('connector' = 'delta', 'path' = ') AS ') AS SELECT ABS(x) AS y FROM v;");
     script.recordStatement("INSERT INTO t SELECT 2;");
 
     assertThat(buildScript(script, "SELECT 3;").lines())
         .containsExactly(
-            "CREATE VIEW v AS SELECT 1;", "CREATE TABLE t WITH ('path' = ') AS ');", "SELECT 3;");
+            "CREATE VIEW v AS SELECT 1;",
+            "CREATE TABLE t WITH ('connector' = 'delta', 'path' = ') AS ');",
+            "SELECT 3;");
   }
 
   @Test
@@ -164,10 +167,13 @@ class ShellScriptTest {
   void declaresCreatedTableWithoutReplacingItAgain(String modifiers) {
     ShellScript script = new ShellScript(Map.of());
     script.recordStatement(
-        "CREATE %s TABLE t WITH ('path' = 'p') AS SELECT 1;".formatted(modifiers));
+        "CREATE %s TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 1;"
+            .formatted(modifiers));
 
     assertThat(buildScript(script, "INSERT INTO t VALUES (2);").lines())
-        .containsExactly("CREATE TABLE t WITH ('path' = 'p');", "INSERT INTO t VALUES (2);");
+        .containsExactly(
+            "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 'p');",
+            "INSERT INTO t VALUES (2);");
   }
 
   @Test
@@ -230,7 +236,7 @@ class ShellScriptTest {
     script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");
     script.recordStatement("CREATE VIEW v AS SELECT * FROM t;");
     script.recordStatement(
-        "CREATE OR REPLACE TABLE t %s WITH ('path' = 'p', 'format' = '%s') AS SELECT 10 AS cents;"
+        "CREATE OR REPLACE TABLE t %s WITH ('connector' = 'filesystem', 'path' = 'p', 'format' = '%s') AS SELECT 10 AS cents;"
             .formatted(columns, format));
 
     String nextScript = buildScript(script, "SELECT MAX(cents) FROM t;");
@@ -267,7 +273,7 @@ class ShellScriptTest {
     ShellScript script = new ShellScript(Map.of());
 
     script.recordStatement(
-        "CREATE TABLE t (PRIMARY KEY (a) NOT ENFORCED) WITH ('format' = 'csv') AS SELECT 1 AS a;",
+        "CREATE TABLE t (PRIMARY KEY (a) NOT ENFORCED) WITH ('connector' = 'filesystem', 'format' = 'csv') AS SELECT 1 AS a;",
         List.of("Table t has the columns (a INT)"));
 
     assertThat(buildScript(script, "TABLE t;"))
@@ -280,8 +286,9 @@ class ShellScriptTest {
     script.recordStatement("CREATE TABLE t WITH ('path' = 'old');");
     script.recordStatement("CREATE VIEW v AS TABLE t;");
     script.recordStatement(
-        "CREATE OR REPLACE TABLE t WITH ('path' = 'p', 'format' = 'csv') AS SELECT 10 AS cents;");
-    String declaration = "CREATE TABLE t (cents INT) WITH ('path' = 'p', 'format' = 'csv');";
+        "CREATE OR REPLACE TABLE t WITH ('connector' = 'filesystem', 'path' = 'p', 'format' = 'csv') AS SELECT 10 AS cents;");
+    String declaration =
+        "CREATE TABLE t (cents INT) WITH ('connector' = 'filesystem', 'path' = 'p', 'format' = 'csv');";
     assertThat(buildScript(script, declaration)).startsWith(declaration);
     script.recordStatement(declaration);
 
@@ -292,10 +299,12 @@ class ShellScriptTest {
   @Test
   void omitsInvalidViewAfterItsReplacement() {
     ShellScript script = new ShellScript(Map.of());
-    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
+    script.recordStatement(
+        "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
     script.recordStatement("CREATE VIEW a AS SELECT cents, depot FROM t;");
     script.recordStatement("CREATE VIEW b AS SELECT cents FROM a;");
-    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS cents;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 5 AS cents;");
     script.recordStatement("CREATE OR REPLACE VIEW a AS SELECT cents FROM t;");
 
     assertThat(buildScript(script, "TABLE b;"))
@@ -306,12 +315,14 @@ class ShellScriptTest {
   @Test
   void movesReadersOfAnInvalidViewBehindItsReplacement() {
     ShellScript script = new ShellScript(Map.of());
-    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
+    script.recordStatement(
+        "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 1 AS cents, 2 AS depot;");
     script.recordStatement("CREATE VIEW a AS SELECT cents, depot FROM t;");
     script.recordStatement("CREATE VIEW b AS SELECT cents FROM a;");
     script.recordStatement("CREATE VIEW c AS TABLE b;");
     script.recordStatement("CREATE VIEW invalid AS SELECT depot FROM a;");
-    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS cents;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 5 AS cents;");
     script.recordStatement("CREATE FUNCTION f AS 'F';");
     script.recordStatement("CREATE VIEW later AS SELECT f(cents) AS cents FROM t;");
     script.recordStatement("CREATE OR REPLACE VIEW a AS TABLE later;");
@@ -324,12 +335,14 @@ class ShellScriptTest {
   @Test
   void sendsReplacementOfAViewThatAnEarlierViewReads() {
     ShellScript script = new ShellScript(Map.of());
-    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
+    script.recordStatement(
+        "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 10 AS cents;");
     script.recordStatement("CREATE VIEW a AS SELECT 1 AS x;");
     script.recordStatement("CREATE VIEW b AS SELECT x FROM a;");
     script.recordStatement("CREATE VIEW c AS SELECT 2 AS x;");
     script.recordStatement("CREATE OR REPLACE VIEW a AS SELECT x FROM c;");
-    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 20 AS cents;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 20 AS cents;");
 
     assertThat(buildScript(script, "SELECT x FROM b;"))
         .containsSubsequence("VIEW a", "VIEW b", "VIEW c", "REPLACE VIEW a");
@@ -338,10 +351,12 @@ class ShellScriptTest {
   @Test
   void sendsViewsOfReplacedTableOnlyWithStatementsThatReadThem() {
     ShellScript script = new ShellScript(Map.of());
-    script.recordStatement("CREATE TABLE t WITH ('path' = 'p') AS SELECT 10 AS cents;");
+    script.recordStatement(
+        "CREATE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 10 AS cents;");
     script.recordStatement("CREATE VIEW v AS SELECT cents FROM t;");
     script.recordStatement("CREATE VIEW \"w\"\"x\" AS TABLE V;");
-    script.recordStatement("CREATE OR REPLACE TABLE t WITH ('path' = 'p') AS SELECT 5 AS amount;");
+    script.recordStatement(
+        "CREATE OR REPLACE TABLE t WITH ('connector' = 'delta', 'path' = 'p') AS SELECT 5 AS amount;");
 
     assertThat(buildScript(script, "INSERT INTO t VALUES (1);")).doesNotContain("VIEW");
     assertThat(buildScript(script, "TABLE \"w\"\"x\";")).contains("cents", "TABLE V");

@@ -12,12 +12,14 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
+import java.util.Set;
 
 /** Delta Lake tables in object storage. */
 public final class DeltaConnector implements Connector {
@@ -27,6 +29,20 @@ public final class DeltaConnector implements Connector {
   @Override
   public String getName() {
     return "delta";
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(TableDefinition table) {
+    return Set.of(
+        TableCapability.INFERS_COLUMNS,
+        TableCapability.STORES_SCHEMA,
+        TableCapability.HAS_FILE_SPLITS,
+        TableCapability.REJECTS_ROWS);
+  }
+
+  @Override
+  public boolean isMetadataUri(String uri) {
+    return (uri + "/").contains("/_delta_log/");
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.DataLossPolicy;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
@@ -25,14 +26,35 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Plain files: one file, or a directory tree with Hive-style partitions. */
 public final class FileSystemConnector implements Connector {
   @Override
   public String getName() {
     return "filesystem";
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(TableDefinition table) {
+    Set<TableCapability> capabilities =
+        EnumSet.of(
+            TableCapability.INFERS_COLUMNS,
+            TableCapability.HAS_FILE_SPLITS,
+            TableCapability.HAS_UNVERSIONED_FILES);
+    if (table.containsOptions("source.monitor-interval")) {
+      capabilities.add(TableCapability.IS_LOG);
+    }
+    if (Set.of("csv", "json").contains(table.getOptionsOrDefault("format", ""))) {
+      capabilities.add(TableCapability.HAS_TEXT_VALUES);
+    } else if (table.getPartitionColumnsCount() == 0) {
+      // Partition directories store neither the types nor the positions of their columns.
+      capabilities.add(TableCapability.STORES_SCHEMA);
+    }
+    return capabilities;
   }
 
   @Override

@@ -14,11 +14,16 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** PostgreSQL tables. */
 public final class JdbcConnector implements Connector {
@@ -28,6 +33,42 @@ public final class JdbcConnector implements Connector {
   @Override
   public String getName() {
     return "jdbc";
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(TableDefinition table) {
+    return Set.of(
+        TableCapability.INFERS_COLUMNS,
+        TableCapability.STORES_SCHEMA,
+        TableCapability.REJECTS_ROWS,
+        TableCapability.APPLIES_DEFAULTS_AT_COMMIT,
+        TableCapability.HAS_CHANGED_TYPE_INFERENCE);
+  }
+
+  @Override
+  public List<String> getLocationKeys() {
+    return List.of("url", "table-name");
+  }
+
+  /** The parameters of a JDBC URL hold credentials, and are neither stored nor shown. */
+  @Override
+  public List<String> listDisclosedVariables(
+      String key, String value, Map<String, String> environment) {
+    if (!key.equals("url")) {
+      return Connector.super.listDisclosedVariables(key, value, environment);
+    }
+    String address = value.contains("?") ? value.substring(0, value.indexOf('?')) : value;
+    List<String> names = new ArrayList<>();
+    for (String name : Connector.super.listDisclosedVariables(key, address, environment)) {
+      int parametersIndex = environment.getOrDefault(name, "").indexOf('?');
+      if (parametersIndex != 0) {
+        names.add(name);
+      }
+      if (parametersIndex >= 0) {
+        break;
+      }
+    }
+    return names;
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.DataLossPolicy;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
@@ -19,6 +20,7 @@ import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Kafka topics whose record values are JSON objects. */
 public final class KafkaConnector implements Connector {
@@ -29,6 +31,17 @@ public final class KafkaConnector implements Connector {
   @Override
   public String getName() {
     return "kafka";
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(TableDefinition table) {
+    return Set.of(
+        TableCapability.IS_LOG, TableCapability.HAS_TEXT_VALUES, TableCapability.REJECTS_ROWS);
+  }
+
+  @Override
+  public List<String> getLocationKeys() {
+    return List.of("topic", "properties.bootstrap.servers");
   }
 
   @Override

@@ -9,10 +9,12 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.util.List;
+import java.util.Set;
 
 /** The integers from {@code start}, inclusive, to {@code end}, exclusive, as one BIGINT column. */
 public final class RangeConnector implements Connector {
@@ -21,6 +23,11 @@ public final class RangeConnector implements Connector {
   @Override
   public String getName() {
     return "range";
+  }
+
+  @Override
+  public Set<TableCapability> getCapabilities(TableDefinition table) {
+    return Set.of(TableCapability.IS_IMMUTABLE, TableCapability.INFERS_COLUMNS);
   }
 
   @Override

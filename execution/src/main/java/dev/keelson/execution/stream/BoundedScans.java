@@ -17,6 +17,8 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
@@ -99,7 +101,7 @@ public final class BoundedScans implements LeafReader {
     // The splits of these tables determine their rows without any object that a user can change.
     boolean isImmutable =
         table instanceof TableSource.Copied
-            || scan.getTable().getOptionsOrDefault("connector", "").equals("range");
+            || Connectors.hasCapability(scan.getTable(), TableCapability.IS_IMMUTABLE);
     if (writesCopies && !isImmutable) {
       copiesByDigest.put(digest, writeCopy(rows, output).setScanDigest(digest).build());
     } else {

@@ -4,10 +4,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TablePins;
 import dev.keelson.storage.ObjectUris;
@@ -66,17 +66,16 @@ public final class ReadIsolation {
         List<String> names = new ArrayList<>(SinkProfiles.listIdentities(submission, index));
         names.addAll(
             Maps.filterKeys(
-                    submission.getSinks(index).getTable().getOptionsMap(),
-                    ConnectorRegistry::isPathOption)
+                    submission.getSinks(index).getTable().getOptionsMap(), Connectors::isPathOption)
                 .values());
         namesBySink.add(names);
       }
       return new SinkNames(namesBySink);
     }
 
-    /** The planner also reads the log of a Delta sink. A scan reports the table's own URI too. */
+    /** The planner also reads the metadata of a sink. A scan reports the table's own URI too. */
     long countScannedSinks(Set<String> uris) {
-      return countReadSinks(Sets.filter(uris, uri -> !(uri + "/").contains("/_delta_log/")));
+      return countReadSinks(Sets.filter(uris, uri -> !Connectors.isMetadataUri(uri)));
     }
 
     long countReadSinks(Set<String> uris) {

@@ -9,10 +9,10 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.Connectors;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +77,7 @@ public final class BlobStore {
       copy.getTableBuilder()
           .clearOptions()
           .putAllOptions(
-              Maps.filterKeys(sink.getTable().getOptionsMap(), ConnectorRegistry::isPathOption));
+              Maps.filterKeys(sink.getTable().getOptionsMap(), Connectors::isPathOption));
       submission
           .addSinks(copy)
           .addEncryptedSinks(ByteString.copyFrom(key.encryptBytes(sink.toByteArray())));

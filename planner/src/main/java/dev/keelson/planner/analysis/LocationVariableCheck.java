@@ -2,8 +2,9 @@ package dev.keelson.planner.analysis;
 
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.connectors.LocationVariables;
 import dev.keelson.planner.script.Statement;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.option.CommonOptions;
 import java.util.HashMap;
 import java.util.List;
@@ -36,20 +37,23 @@ final class LocationVariableCheck {
       Statement.CreateTable declaration,
       List<String> listedNames,
       Map<String, String> environment) {
-    for (LocationVariables.Reference reference :
-        LocationVariables.listReferences(declaration.table(), environment)) {
-      if (!listedNames.contains(reference.name())) {
-        throw declaration
-            .subject()
-            .createError(
-                ErrorCode.INVALID_OPTION,
-                "Option '%s' reads environment variable %s, but a table's location, without the parameters of a JDBC URL, is stored and shown in plain text; if it is no secret, pass -D %s=%s"
-                    .formatted(
-                        reference.optionKey(),
-                        reference.name(),
-                        CommonOptions.LOCATION_VARIABLES,
-                        String.join(
-                            ",", Iterables.concat(listedNames, List.of(reference.name())))));
+    TableDefinition table = declaration.table();
+    for (Map.Entry<String, String> option : Connectors.getLocation(table).entrySet()) {
+      for (String name :
+          Connectors.getConnector(table)
+              .listDisclosedVariables(option.getKey(), option.getValue(), environment)) {
+        if (!listedNames.contains(name)) {
+          throw declaration
+              .subject()
+              .createError(
+                  ErrorCode.INVALID_OPTION,
+                  "Option '%s' reads environment variable %s, but a table's location, without the parameters of a JDBC URL, is stored and shown in plain text; if it is no secret, pass -D %s=%s"
+                      .formatted(
+                          option.getKey(),
+                          name,
+                          CommonOptions.LOCATION_VARIABLES,
+                          String.join(",", Iterables.concat(listedNames, List.of(name)))));
+        }
       }
     }
   }

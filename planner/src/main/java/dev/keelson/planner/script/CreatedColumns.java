@@ -7,6 +7,8 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.SinkModes;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -23,9 +25,7 @@ public final class CreatedColumns {
    * list would infer other types, and put the partition columns last.
    */
   public static boolean requiresColumnList(TableDefinition table) {
-    String format = table.getOptionsOrDefault("format", "");
-    return format.matches("csv|json")
-        || (!format.isEmpty() && table.getPartitionColumnsCount() > 0);
+    return !Connectors.hasCapability(table, TableCapability.STORES_SCHEMA);
   }
 
   public static List<String> formatMessages(JobPlan plan) {

@@ -21,6 +21,8 @@ import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.PinnedSplit;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,11 +141,11 @@ final class Sources {
 
   /**
    * Adds the columns that only the dead letter of a late event has. They are read as text, so that
-   * a value that the query does not use cannot make its event malformed. Parquet has no such
+   * a value that the query does not use cannot make its event malformed. Typed formats have no such
    * conversion.
    */
   private static void addUnreadColumns(TableDefinition.Builder table, Set<Integer> columns) {
-    boolean isText = !table.getOptionsOrDefault("format", "").equals("parquet");
+    boolean isText = Connectors.hasCapability(table.build(), TableCapability.HAS_TEXT_VALUES);
     for (int column = 0; column < table.getColumnsCount(); column++) {
       if (isText && columns.add(column)) {
         table.getColumnsBuilder(column).setType(Expressions.VARCHAR);

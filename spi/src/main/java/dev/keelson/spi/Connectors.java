@@ -1,0 +1,98 @@
+package dev.keelson.spi;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.storage.ObjectUris;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/**
+ * The installed connectors, and what they declare about table definitions. No method performs I/O.
+ * A table with an unknown connector has no capability and no location; {@link #getConnector}
+ * refuses it.
+ */
+public final class Connectors {
+  // The thread's context class loader may be that of a job, whose JARs must not add a connector.
+  private static final ImmutableMap<String, Connector> CONNECTORS_BY_NAME =
+      Maps.uniqueIndex(
+          ServiceLoader.load(Connector.class, Connector.class.getClassLoader()),
+          Connector::getName);
+
+  private Connectors() {}
+
+  public static List<Connector> listConnectors() {
+    return CONNECTORS_BY_NAME.values().asList();
+  }
+
+  /** Returns the connector that the {@code connector} option of {@code table} selects. */
+  public static Connector getConnector(TableDefinition table) {
+    return findConnector(table)
+        .orElseThrow(
+            () ->
+                new KeelsonException(
+                    ErrorCode.INVALID_OPTION,
+                    "Option 'connector' of table %s is '%s'; expected one of %s"
+                        .formatted(
+                            table.getName(),
+                            getConnectorName(table),
+                            CONNECTORS_BY_NAME.keySet())));
+  }
+
+  public static boolean hasCapability(TableDefinition table, TableCapability capability) {
+    return findConnector(table)
+        .filter(connector -> connector.getCapabilities(table).contains(capability))
+        .isPresent();
+  }
+
+  /** Returns the options that address the stored table, with their variables unresolved. */
+  public static Map<String, String> getLocation(TableDefinition table) {
+    Map<String, String> location = new LinkedHashMap<>();
+    for (String key : findConnector(table).map(Connector::getLocationKeys).orElse(List.of())) {
+      if (table.containsOptions(key)) {
+        location.put(key, table.getOptionsOrThrow(key));
+      }
+    }
+    return location;
+  }
+
+  /** See {@link Connector#isMetadataUri}. */
+  public static boolean isMetadataUri(String uri) {
+    return listConnectors().stream().anyMatch(connector -> connector.isMetadataUri(uri));
+  }
+
+  /** Returns whether {@code table} is stored under a path or a storage URI. */
+  public static boolean hasPath(TableDefinition table) {
+    return table.containsOptions(TableOptions.PATH);
+  }
+
+  /** Returns whether the value of the table option {@code key} is a path or a storage URI. */
+  public static boolean isPathOption(String key) {
+    return key.equals(TableOptions.PATH);
+  }
+
+  /** Returns {@code table} with relative paths resolved against the client's working directory. */
+  public static TableDefinition resolvePaths(TableDefinition table, Path workingDirectory) {
+    String path = table.getOptionsOrDefault(TableOptions.PATH, "");
+    if (path.isEmpty() || path.startsWith(TableOptions.VARIABLE_PREFIX)) {
+      return table;
+    }
+    return table.toBuilder()
+        .putOptions(TableOptions.PATH, ObjectUris.resolveUri(path, workingDirectory))
+        .build();
+  }
+
+  private static Optional<Connector> findConnector(TableDefinition table) {
+    return Optional.ofNullable(CONNECTORS_BY_NAME.get(getConnectorName(table)));
+  }
+
+  private static String getConnectorName(TableDefinition table) {
+    return table.getOptionsOrDefault(TableOptions.CONNECTOR, "");
+  }
+}

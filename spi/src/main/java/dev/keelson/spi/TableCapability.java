@@ -1,0 +1,34 @@
+package dev.keelson.spi;
+
+/** A property of a table on which the engine's behavior depends. Its connector declares it. */
+public enum TableCapability {
+  /** Each record is read as a new row, even if it repeats the primary key of an earlier record. */
+  IS_LOG,
+
+  /** The definition alone determines the rows, so they never change. */
+  IS_IMMUTABLE,
+
+  /** Values are stored as text and parsed as the declared types, so each is readable as VARCHAR. */
+  HAS_TEXT_VALUES,
+
+  /** A source may find the columns of an existing table that is declared without a column list. */
+  INFERS_COLUMNS,
+
+  /** A created table stores its column types and order, so a later read needs no column list. */
+  STORES_SCHEMA,
+
+  /** Each split is a serialized {@code FileSplit}. */
+  HAS_FILE_SPLITS,
+
+  /** Other programs replace or delete the table's files, and the table keeps no earlier version. */
+  HAS_UNVERSIONED_FILES,
+
+  /** The sink of a stream job can reject single rows, which then go to the dead-letter table. */
+  REJECTS_ROWS,
+
+  /** The sink computes the defaults of {@code SinkDefinition.defaulted_columns} when it commits. */
+  APPLIES_DEFAULTS_AT_COMMIT,
+
+  /** Earlier releases inferred other column types, which a resumed stream job must keep. */
+  HAS_CHANGED_TYPE_INFERENCE
+}
