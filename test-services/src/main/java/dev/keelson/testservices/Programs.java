@@ -16,9 +16,7 @@ public final class Programs {
   /** Searches the install cache, {@code PATH}, and the directories of Debian's servers. */
   public static Path findProgram(String name) throws IOException {
     List<Path> directories = new ArrayList<>();
-    String cacheHome =
-        System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
-    directories.add(Path.of(cacheHome, "keelson/test-services/bin"));
+    directories.add(getCacheDirectory().resolve("test-services/bin"));
     Pattern.compile(":")
         .splitAsStream(System.getenv().getOrDefault("PATH", ""))
         .map(Path::of)
@@ -41,5 +39,20 @@ public final class Programs {
                 new IOException(
                     "The program %s is not installed; run scripts/install-test-services"
                         .formatted(name)));
+  }
+
+  /** Returns the file or directory at {@code relativePath} in the install cache. */
+  static Path findCachedFile(String relativePath) throws IOException {
+    Path path = getCacheDirectory().resolve(relativePath);
+    if (!Files.exists(path)) {
+      throw new IOException(path + " is not installed; run scripts/install-test-services");
+    }
+    return path;
+  }
+
+  private static Path getCacheDirectory() {
+    return Path.of(
+        System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache"),
+        "keelson");
   }
 }

@@ -62,6 +62,14 @@ final class ServiceProcess implements AutoCloseable {
     }
   }
 
+  /** Starts a server that the caller talks to through its standard input and output. */
+  Process startWithPipes(List<String> command, Map<String, String> environment) throws IOException {
+    Process started =
+        createBuilder(command, environment).redirectError(getLogFile().toFile()).start();
+    process = started;
+    return started;
+  }
+
   boolean isAlive() {
     Process running = process;
     return running != null && running.isAlive();
@@ -89,20 +97,23 @@ final class ServiceProcess implements AutoCloseable {
   }
 
   private Process launch(List<String> command, Map<String, String> environment) throws IOException {
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    return createBuilder(command, environment)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+        .start();
+  }
+
+  private ProcessBuilder createBuilder(List<String> command, Map<String, String> environment) {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().putAll(environment);
-    return builder.start();
+    return builder;
   }
 
   private Path getLogFile() {
     return directory.resolve("server.log");
   }
 
-  private IOException createFailure(String message) throws IOException {
+  IOException createFailure(String message) throws IOException {
     return new IOException(message + "\n" + Files.readString(getLogFile()));
   }
 

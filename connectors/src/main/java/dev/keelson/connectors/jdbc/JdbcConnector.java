@@ -22,7 +22,6 @@ import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** PostgreSQL tables. */

@@ -1,0 +1,66 @@
+package dev.keelson.testservices;
+
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Apache Spark with Delta Lake, in a separate process on JDK 17. Its start takes about 10 s, so all
+ * tests of a JVM share one session, and a test that changes a setting must {@code RESET} it. The
+ * session's time zone is UTC, and ANSI mode is on.
+ */
+public final class SparkSql {
+  private static final List<String> OPENED_PACKAGES =
+      List.of(
+          "java.lang",
+          "java.lang.invoke",
+          "java.net",
+          "java.nio",
+          "java.util",
+          "sun.nio.ch",
+          "sun.util.calendar");
+  private static final Supplier<EngineProcess> PROCESS = Suppliers.memoize(SparkSql::startProcess);
+
+  private SparkSql() {}
+
+  /**
+   * Runs one statement, and returns its rows with each value cast to STRING, or null for NULL.
+   *
+   * @throws EngineException if the statement fails
+   */
+  public static List<List<@Nullable String>> runStatement(String sql) {
+    return PROCESS.get().sendRequest(sql);
+  }
+
+  /** Returns the name by which a statement refers to the Delta table in {@code directory}. */
+  public static String formatDeltaTableName(Path directory) {
+    return "delta.`" + directory.toString().replace("`", "``") + "`";
+  }
+
+  private static EngineProcess startProcess() {
+    try {
+      List<String> command =
+          new ArrayList<>(
+              List.of(
+                  Programs.findCachedFile("test-spark/jdk/bin/java").toString(),
+                  "-Xmx1g",
+                  "-XX:+UseSerialGC",
+                  "-XX:TieredStopAtLevel=1",
+                  "-XX:ReservedCodeCacheSize=256m",
+                  "-Xlog:disable",
+                  "-Duser.timezone=UTC",
+                  "--class-path",
+                  Programs.findCachedFile("test-spark/jars") + "/*"));
+      OPENED_PACKAGES.forEach(
+          name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
+      return new EngineProcess("spark", command, "SparkDriver.java");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
