@@ -657,16 +657,15 @@ class PostgresCommitTest {
         IF current_query() LIKE '%TEMPORARY%' THEN RAISE 'refused'; END IF; END$$;
       CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()
       """);
-    // The first three rows rotate their names, and the next two are invalid.
+    // Rows 1 to 3 rotate their names, and rows 5 and 6 are invalid.
     List<List<Object>> changes =
-        IntStream.range(0, 6)
-            .mapToObj(
-                index ->
-                    createRow(
-                        index < 3 ? index + 1L : index + 2L,
-                        "bcaDdz".substring(index, index + 1),
-                        false))
-            .toList();
+        List.of(
+            createRow(1L, "b", false),
+            createRow(5L, "D", false),
+            createRow(2L, "c", false),
+            createRow(6L, "d", false),
+            createRow(3L, "a", false),
+            createRow(7L, "z", false));
     TableDefinition rejectingTable =
         defineTable("target").toBuilder()
             .putOptions("sink.on-search-limit", "reject")

@@ -7,6 +7,7 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.formats.json.JsonEncoder;
@@ -111,7 +112,7 @@ final class TransactionRows {
       bisectBatch(table, batch.slice(rowCount / 2, rowCount - rowCount / 2), action);
     } else {
       action.handleRejection(
-          new Rejection(rejectionCount++, table, batch.gather(new int[] {0}, 0, 1), error.get()));
+          new Rejection(rejectionCount++, table, RowBatches.compact(batch), error.get()));
     }
   }
 
