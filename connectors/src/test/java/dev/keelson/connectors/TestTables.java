@@ -19,6 +19,7 @@ import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSink;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.columnar.ColumnValues;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;

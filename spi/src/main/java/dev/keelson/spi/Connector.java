@@ -36,6 +36,14 @@ public interface Connector {
     return TableOptions.VARIABLE.matcher(value).results().map(match -> match.group(1)).toList();
   }
 
+  /**
+   * Returns the keys of the options that an error of a stream job can ask for. A script that
+   * changes only these resumes as an unchanged script.
+   */
+  default List<String> getRecoveryKeys() {
+    return List.of();
+  }
+
   /** Returns whether {@code uri} names table metadata, which planning reads also for a sink. */
   default boolean isMetadataUri(String uri) {
     return false;

@@ -72,6 +72,11 @@ public final class Connectors {
     return table.containsOptions(TableOptions.PATH);
   }
 
+  /** Returns the declared path of {@code table}, or the empty string. */
+  public static String getPath(TableDefinition table) {
+    return table.getOptionsOrDefault(TableOptions.PATH, "");
+  }
+
   /** Returns whether the value of the table option {@code key} is a path or a storage URI. */
   public static boolean isPathOption(String key) {
     return key.equals(TableOptions.PATH);
@@ -79,7 +84,7 @@ public final class Connectors {
 
   /** Returns {@code table} with relative paths resolved against the client's working directory. */
   public static TableDefinition resolvePaths(TableDefinition table, Path workingDirectory) {
-    String path = table.getOptionsOrDefault(TableOptions.PATH, "");
+    String path = getPath(table);
     if (path.isEmpty() || path.startsWith(TableOptions.VARIABLE_PREFIX)) {
       return table;
     }

@@ -1,6 +1,5 @@
 package dev.keelson.worker;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.protocol.control.DirectoryUpdate;
@@ -14,6 +13,7 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;

@@ -1,7 +1,6 @@
 package dev.keelson.worker;
 
 import dev.keelson.columnar.DataType;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.StageDefinition;
@@ -18,6 +17,7 @@ import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectStores;
 import java.util.List;

@@ -46,6 +46,11 @@ public final class DeltaConnector implements Connector {
   }
 
   @Override
+  public List<String> getRecoveryKeys() {
+    return List.of("sink.on-data-loss");
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTable(ObjectUris.resolveCanonicalUri(options.tableUri));

@@ -58,6 +58,16 @@ public final class FileSystemConnector implements Connector {
   }
 
   @Override
+  public List<String> getRecoveryKeys() {
+    return List.of(
+        "scan.on-data-loss",
+        "source.on-repeated-text",
+        "csv.date-order",
+        "csv.decimal-separator",
+        "csv.skip-lines");
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     ObjectStore store = context.objectStore();

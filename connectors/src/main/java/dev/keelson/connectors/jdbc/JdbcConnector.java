@@ -71,6 +71,11 @@ public final class JdbcConnector implements Connector {
   }
 
   @Override
+  public List<String> getRecoveryKeys() {
+    return List.of("sink.last-applied-commit", "sink.on-search-limit", "sink.outside-changes");
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     return new PostgresSource(

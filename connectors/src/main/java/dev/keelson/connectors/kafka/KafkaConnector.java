@@ -45,6 +45,11 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
+  public List<String> getRecoveryKeys() {
+    return List.of("scan.on-data-loss", "sink.last-applied-commit");
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);

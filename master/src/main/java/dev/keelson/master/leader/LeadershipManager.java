@@ -1,6 +1,5 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
@@ -15,6 +14,7 @@ import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;

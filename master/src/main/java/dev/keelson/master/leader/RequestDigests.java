@@ -7,6 +7,7 @@ import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.option.JobOption;
 import dev.keelson.spi.option.JobOptions;
 import java.util.Arrays;
@@ -26,16 +27,9 @@ record RequestDigests(EncryptionKey key) {
 
   /** The table options that an error can ask for. A kept plan takes them over. */
   private static final Set<String> RECOVERY_OPTIONS =
-      Set.of(
-          "scan.on-data-loss",
-          "sink.on-data-loss",
-          "sink.last-applied-commit",
-          "sink.on-search-limit",
-          "sink.outside-changes",
-          "source.on-repeated-text",
-          "csv.date-order",
-          "csv.decimal-separator",
-          "csv.skip-lines");
+      Connectors.listConnectors().stream()
+          .flatMap(connector -> connector.getRecoveryKeys().stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   long computeRequestDigest(SubmitJobRequest request) {
     String text =

@@ -1,14 +1,13 @@
 package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Statement.ConflictPolicy;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.Connectors;
 import java.nio.file.Path;
 
 /** The rules that all CREATE statements share. */
@@ -35,11 +34,11 @@ final class Declarations {
   static TableDefinition resolvePaths(Statement.CreateTable declaration, ScriptRequest request) {
     Token name = declaration.subject();
     TableDefinition table = declaration.table();
-    if (table.getPartitionColumnsCount() > 0 && !table.containsOptions(TableOptions.PATH)) {
+    if (table.getPartitionColumnsCount() > 0 && !Connectors.hasPath(table)) {
       throw name.createError(
           ErrorCode.UNSUPPORTED, "PARTITIONED BY applies only to a table that has a 'path'");
     }
     return name.reportErrors(
-        () -> ConnectorRegistry.resolvePaths(table, Path.of(request.baseDirectory())));
+        () -> Connectors.resolvePaths(table, Path.of(request.baseDirectory())));
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.planner.analysis;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
@@ -8,6 +7,7 @@ import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.planner.sql.StreamFindings;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.spi.ConnectorRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

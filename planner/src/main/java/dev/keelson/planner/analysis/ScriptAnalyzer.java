@@ -1,12 +1,12 @@
 package dev.keelson.planner.analysis;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.option.JobOptions;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.HashSet;

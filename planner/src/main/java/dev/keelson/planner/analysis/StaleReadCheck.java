@@ -1,14 +1,16 @@
 package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +24,6 @@ import java.util.Set;
  * script commit together at its end, so that statement would silently get the old rows.
  */
 final class StaleReadCheck {
-  /** The options that address the stored table, which several declarations may name. */
-  private static final List<String> LOCATION_KEYS =
-      List.of("path", "url", "table-name", "properties.bootstrap.servers", "topic");
 
   private final TableScans scans;
   private final ConnectorRegistry connectors;
@@ -80,16 +79,13 @@ final class StaleReadCheck {
 
   /** Asks a server only about tables with different addresses of the same kind. */
   private boolean haveOverlap(TableDefinition table, TableDefinition otherTable) {
-    return getLocation(table).equals(getLocation(otherTable))
-        || (LOCATION_KEYS.stream()
-                .anyMatch(key -> table.containsOptions(key) && otherTable.containsOptions(key))
+    Map<String, String> location = Connectors.getLocation(table);
+    Map<String, String> otherLocation = Connectors.getLocation(otherTable);
+    return location.equals(otherLocation)
+        || (!Collections.disjoint(location.keySet(), otherLocation.keySet())
             && TableIdentities.haveOverlap(
                 readIdentitiesByTable.computeIfAbsent(table, connectors::resolveReadIdentities),
                 writtenIdentitiesByTable.computeIfAbsent(
                     otherTable, connectors::resolveWrittenIdentities)));
-  }
-
-  private static List<String> getLocation(TableDefinition table) {
-    return LOCATION_KEYS.stream().map(key -> table.getOptionsOrDefault(key, "")).toList();
   }
 }

@@ -3,7 +3,6 @@ package dev.keelson.planner.analysis;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.scan.TableDefinitions;
@@ -15,7 +14,9 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Set;
@@ -94,9 +95,7 @@ public final class Table implements Relation {
    * PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0.
    */
   private void validateDecimalScale() {
-    boolean isText =
-        hasConnector("kafka")
-            || Set.of("csv", "json").contains(definition.getOptionsOrDefault("format", ""));
+    boolean isText = hasCapability(TableCapability.HAS_TEXT_VALUES);
     if (decimalWithoutPrecision != null && isText) {
       throw decimalWithoutPrecision.createError(
           ErrorCode.UNSUPPORTED,
@@ -106,7 +105,8 @@ public final class Table implements Relation {
   }
 
   private void validateSourceKey() {
-    boolean isLog = getSource() instanceof TableSource.Unbounded || hasConnector("kafka");
+    boolean isLog =
+        getSource() instanceof TableSource.Unbounded || hasCapability(TableCapability.IS_LOG);
     if (isLog && definition.getPrimaryKeyCount() > 0) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
@@ -120,11 +120,11 @@ public final class Table implements Relation {
   public boolean isReadAsSnapshot(Set<TableSource> scannedSources) {
     return source instanceof TableSource.Bounded
         && scannedSources.contains(source)
-        && !hasConnector("range");
+        && !hasCapability(TableCapability.IS_IMMUTABLE);
   }
 
-  private boolean hasConnector(String connectorName) {
-    return connectorName.equals(definition.getOptionsMap().get(TableOptions.CONNECTOR));
+  private boolean hasCapability(TableCapability capability) {
+    return Connectors.hasCapability(definition, capability);
   }
 
   void markUsed() {
@@ -153,11 +153,13 @@ public final class Table implements Relation {
 
   /**
    * Returns the definition for an INSERT. Without declared columns it has those of the existing
-   * table, or none if the table does not exist yet or is a topic.
+   * table, or none if the table does not exist yet or cannot infer them.
    */
   public TableDefinition getSinkDefinition() {
     isUsed = true;
-    if (isReplaced || definition.getColumnsCount() > 0 || hasConnector("kafka")) {
+    if (isReplaced
+        || definition.getColumnsCount() > 0
+        || !hasCapability(TableCapability.INFERS_COLUMNS)) {
       return definition;
     }
     try {

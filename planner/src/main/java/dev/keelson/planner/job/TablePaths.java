@@ -1,8 +1,8 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +18,7 @@ public final class TablePaths {
             script, name -> Optional.ofNullable(variables.get(name)), false)
         .stream()
         .flatMap(statement -> statement.findDeclaration().stream())
-        .map(
-            declaration ->
-                ConnectorRegistry.resolvePaths(declaration.table(), Path.of(baseDirectory)))
+        .map(declaration -> Connectors.resolvePaths(declaration.table(), Path.of(baseDirectory)))
         .toList();
   }
 }

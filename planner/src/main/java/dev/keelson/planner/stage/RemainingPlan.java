@@ -73,13 +73,17 @@ public final class RemainingPlan {
     return plan;
   }
 
-  private static PlannerState parseState(ByteString stateBytes) {
-    PlannerState state;
+  /** Accepts a state of any version. */
+  static PlannerState decodeState(ByteString stateBytes) {
     try {
-      state = PlannerState.parseFrom(stateBytes);
+      return PlannerState.parseFrom(stateBytes);
     } catch (InvalidProtocolBufferException e) {
       throw new KeelsonException(ErrorCode.CORRUPT_DATA, "The planner state is malformed", e);
     }
+  }
+
+  private static PlannerState parseState(ByteString stateBytes) {
+    PlannerState state = decodeState(stateBytes);
     if (state.getVersion() != STATE_VERSION) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,

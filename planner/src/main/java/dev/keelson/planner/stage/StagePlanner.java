@@ -1,7 +1,6 @@
 package dev.keelson.planner.stage;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.PlanNode;
@@ -41,7 +40,7 @@ public final class StagePlanner {
     for (PlanStep step : steps) {
       PlanStep.Builder upgraded = step.toBuilder();
       if (!step.getMarksRecursionInputs()
-          && Messages.parseMessage(PlannerState.parser(), state).getPlan().getNodesList().stream()
+          && RemainingPlan.decodeState(state).getPlan().getNodesList().stream()
               .anyMatch(PlanNode::hasRecursion)) {
         upgraded.getStagesBuilderList().forEach(stage -> stage.setFeedsRecursion(true));
       }

@@ -2,7 +2,6 @@ package dev.keelson.planner.write;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -15,6 +14,7 @@ import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;

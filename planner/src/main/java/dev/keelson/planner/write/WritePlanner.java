@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
@@ -24,7 +23,10 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.SinkModes;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
@@ -297,8 +299,7 @@ public final class WritePlanner {
       TableDefinition table = sink.getDefinition().getTable();
       LogicalNode rows = sink.node().getInput(0);
       // These sinks reject a stream's row themselves, which makes it a dead letter.
-      String connector = table.getOptionsOrDefault("connector", "");
-      if (isStream && Set.of("jdbc", "delta", "kafka").contains(connector)) {
+      if (isStream && Connectors.hasCapability(table, TableCapability.REJECTS_ROWS)) {
         continue;
       }
       List<Expression> checks = new ArrayList<>();

@@ -1,11 +1,11 @@
 package dev.keelson.systemtests.history;
 
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;

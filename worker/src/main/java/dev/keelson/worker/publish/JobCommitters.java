@@ -1,7 +1,7 @@
 package dev.keelson.worker.publish;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.util.BitSet;

@@ -1,11 +1,11 @@
 package dev.keelson.worker.runtime;
 
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import java.nio.file.Path;
 
 /**

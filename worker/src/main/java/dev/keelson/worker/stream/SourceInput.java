@@ -1,7 +1,6 @@
 package dev.keelson.worker.stream;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StreamFragment;
 import dev.keelson.execution.stream.WatermarkTracker;
@@ -15,6 +14,7 @@ import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;

@@ -1,7 +1,6 @@
 package dev.keelson.worker.stream;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.connectors.ConnectorRegistry;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
@@ -13,6 +12,7 @@ import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.WriterNames;
 import dev.keelson.spi.write.SinkWriter;

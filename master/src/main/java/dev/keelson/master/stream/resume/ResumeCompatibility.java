@@ -8,7 +8,8 @@ import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +48,7 @@ public final class ResumeCompatibility {
     }
     int unpublishedCount = predecessor.job().getUnpublishedCommitsCount();
     TableDefinition oldTable = previous.getSinks(sinkIndex).getTable();
-    if (unpublishedCount > 0 && oldTable.containsOptions(TableOptions.PATH)) {
+    if (unpublishedCount > 0 && Connectors.hasPath(oldTable)) {
       // Unpublished commits name their staged files by the old spelling of the path.
       return false;
     }
@@ -66,7 +67,7 @@ public final class ResumeCompatibility {
   /** A staged row does not show which columns its INSERT statement has omitted. */
   public static boolean hasSameOmittedColumns(SinkDefinition sink, SinkDefinition previous) {
     return sink.getOmittedColumnsList().equals(previous.getOmittedColumnsList())
-        && (!sink.getTable().getOptionsOrDefault("connector", "").equals("jdbc")
+        && (!Connectors.hasCapability(sink.getTable(), TableCapability.APPLIES_DEFAULTS_AT_COMMIT)
             || sink.getDefaultedColumnsList().equals(previous.getDefaultedColumnsList()));
   }
 

@@ -12,6 +12,8 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import java.time.LocalDate;
@@ -129,10 +131,13 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
       JobPlan job, Predecessor predecessor) {
     Map<String, List<FieldDescriptor>> columnsByTable = new TreeMap<>();
     for (TableDefinition table : listUnmatchedTables(job, predecessor)) {
-      boolean isPostgres = table.getOptionsOrDefault("connector", "").equals("jdbc");
+      boolean hasChangedInference =
+          Connectors.hasCapability(table, TableCapability.HAS_CHANGED_TYPE_INFERENCE);
       columnsByTable.put(
           table.getName(),
-          isPostgres || hasColumnsOf(job.getStream(), table) ? table.getColumnsList() : List.of());
+          hasChangedInference || hasColumnsOf(job.getStream(), table)
+              ? table.getColumnsList()
+              : List.of());
     }
     return columnsByTable;
   }

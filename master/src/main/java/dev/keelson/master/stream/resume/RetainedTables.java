@@ -14,6 +14,8 @@ import dev.keelson.protocol.plan.StateDescription.Scan;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import java.util.HashSet;
@@ -68,17 +70,17 @@ final class RetainedTables {
         if (filtersSink
             && predecessor.plan().isPresent()
             && !oldSplits.get().equals(scan.getSplitsList())
-            && !getOption(
-                    predecessor.plan().get().getStream(),
-                    findScan(previous, scan).orElseThrow(),
-                    "path")
-                .equals(getOption(plan, scan, "path"))) {
+            && !Connectors.getPath(
+                    getTable(
+                        predecessor.plan().get().getStream(),
+                        findScan(previous, scan).orElseThrow()))
+                .equals(Connectors.getPath(getTable(plan, scan)))) {
           throw new IncompatibleResumeException(
               "table %s has another path, but the job retains the rows that it has read. To read the new path, set '%s' to 'true'"
                   .formatted(name, ResumeOptions.RELOAD_TABLES));
         }
         if (filtersSink
-            && getOption(plan, scan, "connector").equals("filesystem")
+            && Connectors.hasCapability(getTable(plan, scan), TableCapability.HAS_UNVERSIONED_FILES)
             && checkpoint.getScanCopiesCount() == 0
             && !listFiles(scan.getSplitsList()).containsAll(listFiles(oldSplits.get()))
             && findScan(previous, scan)
@@ -92,7 +94,7 @@ final class RetainedTables {
         setSplits(result, scan, oldSplits.get());
       } else if (filtersSink
           && reloadMode == ReloadMode.FALSE
-          && hasChangedRows(previous, scan, getOption(plan, scan, "connector"))
+          && hasChangedRows(previous, scan, getTable(plan, scan))
           && !predecessor.hasLostCopy(name)) {
         throw new IncompatibleResumeException(
             "the script reads table %s with other columns or filters, which needs its current rows, and a sink row that no longer matches them would keep its last value. To accept that, set '%s' to 'true'"
@@ -143,10 +145,6 @@ final class RetainedTables {
         .toList();
   }
 
-  private static String getOption(StreamPlan plan, Scan scan, String key) {
-    return getTable(plan, scan).getOptionsOrDefault(key, "");
-  }
-
   private static TableDefinition getTable(StreamPlan plan, Scan scan) {
     return plan.getStages(scan.getStageId())
         .getFragment()
@@ -156,10 +154,11 @@ final class RetainedTables {
   }
 
   /** Returns whether the table of {@code scan} has filtered a sink, and now has other splits. */
-  private static boolean hasChangedRows(StateDescription previous, Scan scan, String connector) {
+  private static boolean hasChangedRows(
+      StateDescription previous, Scan scan, TableDefinition table) {
     // File splits also differ between releases, and between scans with other filters.
     Function<List<ScanSplit>, Object> identifyRows =
-        Set.of("filesystem", "delta").contains(connector)
+        Connectors.hasCapability(table, TableCapability.HAS_FILE_SPLITS)
             ? RetainedTables::listFiles
             : splits -> splits;
     return previous.getFilteringTableNamesList().contains(scan.getTableName())

@@ -1,13 +1,7 @@
-package dev.keelson.connectors;
+package dev.keelson.spi;
 
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.spi.Connector;
-import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.Connectors;
-import dev.keelson.spi.TableSink;
-import dev.keelson.spi.TableSource;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Creates the source or sink that a table's {@code connector} option selects, without I/O. */
@@ -34,13 +28,5 @@ public final class ConnectorRegistry {
   /** See {@link Connector#resolveReadIdentities}. */
   public List<String> resolveReadIdentities(TableDefinition table) {
     return Connectors.getConnector(table).resolveReadIdentities(table, context);
-  }
-
-  public static boolean isPathOption(String key) {
-    return Connectors.isPathOption(key);
-  }
-
-  public static TableDefinition resolvePaths(TableDefinition table, Path workingDirectory) {
-    return Connectors.resolvePaths(table, workingDirectory);
   }
 }
