@@ -75,9 +75,11 @@ public final class Table implements Relation {
               .formatted(name.value()));
     }
     isRead = true;
+    // A scan's definition is part of the identity of stream state, which a comment must not change.
+    TableDefinition scanned = definition.toBuilder().clearComment().clearColumnComments().build();
     ScanNode.Builder scan =
         ScanNode.newBuilder()
-            .setTable(TableDefinitions.withColumns(definition, getColumns()))
+            .setTable(TableDefinitions.withColumns(scanned, getColumns()))
             .addAllColumns(Nodes.listRange(0, getColumns().size()));
     LogicalNode node =
         LogicalNode.create(

@@ -46,7 +46,7 @@ final class TableParser {
       } while (cursor.accept(","));
       cursor.expect(")");
     }
-    skipComment();
+    parseComment().ifPresent(table::setComment);
     if (cursor.accept("PARTITIONED", "BY")) {
       table.addAllPartitionColumns(resolveColumns(readColumnNames()));
     }
@@ -101,7 +101,7 @@ final class TableParser {
       if (cursor.accept("PRIMARY", "KEY")) {
         setPrimaryKey(List.of(name));
       }
-      skipComment();
+      parseComment().ifPresent(comment -> table.putColumnComments(name.value(), comment));
     }
   }
 
@@ -255,10 +255,8 @@ final class TableParser {
     return new DataType(TypeKind.ROW, 0, 0, fields);
   }
 
-  private void skipComment() {
-    if (cursor.accept("COMMENT")) {
-      cursor.readString();
-    }
+  private Optional<String> parseComment() {
+    return cursor.accept("COMMENT") ? Optional.of(cursor.readString().value()) : Optional.empty();
   }
 
   private List<Token> readColumnNames() {

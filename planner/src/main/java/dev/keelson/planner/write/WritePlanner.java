@@ -90,6 +90,7 @@ public final class WritePlanner {
     SinkDefinition declaration =
         SinkDefinition.newBuilder()
             .setMode(mode)
+            .setKeepsColumnProperties(mode == Mode.REPLACE && table.getColumnsCount() == 0)
             .setHasQueryColumnNames(
                 table.getColumnsCount() == 0
                     && columnNames.isEmpty()
