@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.StateDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,22 +79,20 @@ class RefusalTest {
   @ParameterizedTest
   @ValueSource(strings = {"1", "COALESCE(id, 0) > 1", "ABS(COALESCE(id, 0))"})
   void storesCountOfNonNullValueAsRowCount(String value) {
-    assertThat(listCountOperatorIds(value)).isNotEmpty().isEqualTo(listCountOperatorIds("*"));
+    assertThat(listCountStateDigests(value)).isNotEmpty().isEqualTo(listCountStateDigests("*"));
   }
 
-  private static List<String> listCountOperatorIds(String argument) {
+  private static List<String> listCountStateDigests(String argument) {
     String statement =
         """
         CREATE TABLE counts (id INT PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'counts');
         INSERT INTO counts SELECT id, COUNT(%s) FILTER (WHERE t IS NULL) FROM events GROUP BY id"""
             .formatted(argument);
-    return LocalJobRunner.planScript(DECLARATIONS + statement, Map.of(), directory)
-        .getStream()
-        .getStagesList()
+    return StateDescriber.describePlan(
+            LocalJobRunner.planScript(DECLARATIONS + statement, Map.of(), directory).getStream())
+        .getOperatorsList()
         .stream()
-        .flatMap(stage -> stage.getFragment().getNodesList().stream())
-        .map(node -> node.getStream().getOperatorId())
-        .filter(operatorId -> !operatorId.isEmpty())
+        .map(StateDescription.Operator::getDigest)
         .toList();
   }
 

@@ -2,7 +2,7 @@ package dev.keelson.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.StateDescription.Condition;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,11 +9,13 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.stream.state.InlineLimits;
-import dev.keelson.planner.stream.FirstReleaseFunctions;
+import dev.keelson.planner.migration.FirstReleaseFunctions;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -159,23 +161,23 @@ final class StreamPlanTest {
   }
 
   @Test
-  void keepsOperatorIdsAcrossCompatibleEditsOnly() {
-    List<String> ids = listOperatorIds("SELECT k, SUM(v) FROM a GROUP BY k");
+  void keepsStateIdentityAcrossCompatibleEditsOnly() {
+    List<String> digests = listStateDigests("SELECT k, SUM(v) FROM a GROUP BY k");
 
-    assertThat(listOperatorIds("SELECT k, 2 * SUM(v) FROM a WHERE s <> 'test' GROUP BY k"))
-        .isEqualTo(ids);
-    assertThat(listOperatorIds("SELECT k, SUM(v + 1) FROM a GROUP BY k"))
-        .doesNotContainAnyElementsOf(ids);
-    assertThat(listOperatorIds("SELECT k, MAX(v) FROM a GROUP BY k"))
-        .doesNotContainAnyElementsOf(ids);
-    assertThat(listOperatorIds("SELECT v, SUM(k) FROM a GROUP BY v"))
-        .doesNotContainAnyElementsOf(ids);
-    assertThat(listOperatorIds("SELECT k, SUM(v) FROM b GROUP BY k"))
-        .doesNotContainAnyElementsOf(ids);
+    assertThat(listStateDigests("SELECT k, 2 * SUM(v) FROM a WHERE s <> 'test' GROUP BY k"))
+        .isEqualTo(digests);
+    assertThat(listStateDigests("SELECT k, SUM(v + 1) FROM a GROUP BY k"))
+        .doesNotContainAnyElementsOf(digests);
+    assertThat(listStateDigests("SELECT k, MAX(v) FROM a GROUP BY k"))
+        .doesNotContainAnyElementsOf(digests);
+    assertThat(listStateDigests("SELECT v, SUM(k) FROM a GROUP BY v"))
+        .doesNotContainAnyElementsOf(digests);
+    assertThat(listStateDigests("SELECT k, SUM(v) FROM b GROUP BY k"))
+        .doesNotContainAnyElementsOf(digests);
     String twoLevels =
         "SELECT k, COUNT(*) FROM (SELECT k, s FROM a GROUP BY k, s HAVING SUM(v) > %d) GROUP BY k";
-    assertThat(listOperatorIds(twoLevels.formatted(1)).getLast())
-        .isNotEqualTo(listOperatorIds(twoLevels.formatted(2)).getLast());
+    assertThat(listStateDigests(twoLevels.formatted(1)).getLast())
+        .isNotEqualTo(listStateDigests(twoLevels.formatted(2)).getLast());
   }
 
   @Test
@@ -435,7 +437,9 @@ final class StreamPlanTest {
     String query =
         "SELECT 1, MAX(n) FROM (SELECT COUNT(*) AS n FROM TABLE(SESSION(TABLE a PARTITION BY k, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY k, window_end)";
 
-    assertThat(listOperatorIds(query)).hasSize(2).first().asString().startsWith("session-");
+    assertThat(describeOperators(query))
+        .map(StateDescription.Operator::getOperatorId)
+        .containsExactly("session", "aggregate");
   }
 
   @Test
@@ -471,15 +475,14 @@ final class StreamPlanTest {
     }
   }
 
-  private List<String> listOperatorIds(String query) {
-    return planScript(UPSERT_SINK + "INSERT INTO sink " + query)
-        .getStream()
-        .getStagesList()
-        .stream()
-        .flatMap(stage -> stage.getFragment().getNodesList().stream())
-        .map(node -> node.getStream().getOperatorId())
-        .filter(id -> !id.isEmpty())
-        .toList();
+  private List<StateDescription.Operator> describeOperators(String query) {
+    return StateDescriber.describePlan(
+            planScript(UPSERT_SINK + "INSERT INTO sink " + query).getStream())
+        .getOperatorsList();
+  }
+
+  private List<String> listStateDigests(String query) {
+    return describeOperators(query).stream().map(StateDescription.Operator::getDigest).toList();
   }
 
   private JobPlan planScript(String statements) {

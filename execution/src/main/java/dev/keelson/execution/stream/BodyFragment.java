@@ -8,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
@@ -15,17 +16,21 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The batch operators inside a stream operator, which run to completion on each evaluation. */
-final class BodyFragment {
+public final class BodyFragment {
   private final Fragment fragment;
   private final OperatorContext context;
 
   BodyFragment(ByteString body, OperatorContext context) {
+    this.fragment = decodeBody(body);
+    this.context = context;
+  }
+
+  public static Fragment decodeBody(ByteString body) {
     try {
-      this.fragment = Fragment.parseFrom(body);
+      return Fragment.parseFrom(body);
     } catch (InvalidProtocolBufferException e) {
       throw new KeelsonException(ErrorCode.CORRUPT_DATA, "A stream operator's body is invalid", e);
     }
-    this.context = context;
   }
 
   /** Starts an evaluation. In a body with one input, that input is node 0. */
@@ -43,6 +48,12 @@ final class BodyFragment {
             inputs.get(inputIndex).emitRows(batch -> RowBatches.emitInPieces(batch, leaf));
           });
     }
+  }
+
+  List<AggregateCall> listAggregateCalls() {
+    return fragment.getNodesList().stream()
+        .flatMap(node -> node.getAggregate().getCallsList().stream())
+        .toList();
   }
 
   boolean hasNode(Predicate<PlanNode> isSelected) {

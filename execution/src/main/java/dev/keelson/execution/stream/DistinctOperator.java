@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 
@@ -15,7 +16,7 @@ final class DistinctOperator implements Operator {
 
   DistinctOperator(OperatorSpecification specification, OperatorState state) {
     this.state = state;
-    this.store = state.openStore(specification.outputTypes());
+    this.store = state.openStore(StoreNames.SEEN_ROWS, specification.outputTypes());
     this.output = specification.output();
   }
 

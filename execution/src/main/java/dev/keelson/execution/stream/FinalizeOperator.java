@@ -16,6 +16,7 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.execution.stream.state.StateKeys;
@@ -60,7 +61,7 @@ final class FinalizeOperator implements Operator {
     this.types = specification.outputTypes();
     this.bound = specification.node().getStream().getKeyExpiry();
     this.state = state;
-    this.store = state.openStore(types);
+    this.store = state.openStore(StoreNames.ROW_COUNTS, types);
     this.context = specification.context();
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.output = specification.output();

@@ -12,6 +12,7 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
@@ -108,13 +109,15 @@ final class IncrementalOperator implements Operator {
       List<DataType> types = specification.inputTypes().get(inputs.size());
       StoredInput stored =
           new StoredInput(
+              StoreNames.getInputName(inputs.size()),
               definition.getIsChanging() ? Changes.removeWeightType(types) : types,
               definition.getKeyColumnsList().stream().mapToInt(Integer::intValue).toArray(),
+              reducer == null ? List.of() : reducer.listAggregateCalls(),
               state);
       inputs.add(new Input(definition, stored));
     }
     if (inputs.size() == 1 && node.getInputs(0).getKeyColumnsCount() == 0) {
-      startMarker = state.openStore(List.of(DataType.BIGINT));
+      startMarker = state.openStore(StoreNames.START_MARKER, List.of(DataType.BIGINT));
     }
     overflow =
         node.hasOverflow()

@@ -4,6 +4,8 @@ import com.google.common.math.LongMath;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.stream.schema.StateSchemas;
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
@@ -11,23 +13,28 @@ import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StateFile;
+import dev.keelson.protocol.control.StateSchema;
 import dev.keelson.protocol.control.StateTimes;
+import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/** The stores of one stateful operator in one task, named by the order in which it opens them. */
+/** The stores of one stateful operator in one task. */
 final class OperatorState implements AutoCloseable {
   private record NamedStore(
-      String id, List<DataType> keyTypes, List<DataType> rowTypes, KeyedStateStore store) {}
+      StateSchema schema,
+      List<DataType> keyTypes,
+      List<DataType> rowTypes,
+      KeyedStateStore store) {}
 
   private final StreamNode node;
   private final StateEnvironment environment;
   private final OperatorContext context;
+  private final List<OperatorSnapshot> restoredStores;
   private final StateTimes restoredTimes;
   private final StateTimeTracker times;
   private final List<NamedStore> stores = new ArrayList<>();
@@ -36,9 +43,12 @@ final class OperatorState implements AutoCloseable {
     this.node = node;
     this.environment = environment;
     this.context = context;
+    this.restoredStores =
+        environment.checkpoint().getOperatorsList().stream()
+            .filter(store -> StoreNames.getOperatorId(store).equals(node.getOperatorId()))
+            .toList();
     StateTimes.Builder restored = StateTimes.newBuilder();
-    findSnapshots(node.getOperatorId() + "/0")
-        .forEach(store -> restored.mergeFrom(store.getTimes()));
+    restoredStores.forEach(store -> restored.mergeFrom(store.getTimes()));
     this.restoredTimes = restored.build();
     this.times = new StateTimeTracker(node, restoredTimes);
   }
@@ -52,11 +62,6 @@ final class OperatorState implements AutoCloseable {
     times.addRows(inputIndex, batch);
   }
 
-  private Stream<OperatorSnapshot> findSnapshots(String storeId) {
-    return environment.checkpoint().getOperatorsList().stream()
-        .filter(store -> store.getOperatorId().equals(storeId));
-  }
-
   /**
    * Returns the effective watermark from which no change has {@code value} in the bound's column.
    */
@@ -65,19 +70,48 @@ final class OperatorState implements AutoCloseable {
         LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
   }
 
-  KeyedStateStore openStore(List<DataType> keyTypes) {
-    return openStore(keyTypes, List.of());
+  KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
+    return restoreStore(storeName, keyTypes, List.of(), List.of());
   }
 
-  /** The last of {@code rowTypes} is the weight. */
-  RowListState openLists(List<DataType> keyTypes, List<DataType> rowTypes) {
-    return new RowListState(openStore(keyTypes, rowTypes), rowTypes);
+  /**
+   * Opens a store whose values are lists of rows.
+   *
+   * @param rowTypes end with the weight
+   * @param mergeCalls the aggregate calls whose states the rows hold, if any
+   */
+  RowListState openLists(
+      String storeName,
+      List<DataType> keyTypes,
+      List<DataType> rowTypes,
+      List<AggregateCall> mergeCalls) {
+    return new RowListState(restoreStore(storeName, keyTypes, rowTypes, mergeCalls), rowTypes);
   }
 
-  private KeyedStateStore openStore(List<DataType> keyTypes, List<DataType> rowTypes) {
-    String id = node.getOperatorId() + "/" + stores.size();
-    List<StateFile> files =
-        findSnapshots(id).flatMap(operator -> operator.getFilesList().stream()).toList();
+  /** Throws unless the stores that the operator has opened are those of the checkpoint. */
+  void verifyStoreNames() {
+    StateSchemas.verifyStoreNames(
+        restoredStores, stores.stream().map(store -> store.schema().getStoreName()).toList());
+  }
+
+  private String formatStoreId(StateSchema schema) {
+    return StoreNames.formatStoreId(node.getOperatorId(), schema.getStoreName());
+  }
+
+  private KeyedStateStore restoreStore(
+      String storeName,
+      List<DataType> keyTypes,
+      List<DataType> rowTypes,
+      List<AggregateCall> mergeCalls) {
+    StateSchema schema = StateSchemas.createSchema(storeName, keyTypes, rowTypes, mergeCalls);
+    String id = formatStoreId(schema);
+    List<StateFile> files = new ArrayList<>();
+    for (OperatorSnapshot restored : restoredStores) {
+      if (restored.getOperatorId().equals(id)) {
+        StateSchemas.verifySchema(restored, schema);
+        files.addAll(restored.getFilesList());
+      }
+    }
     KeyedStateStore store =
         new KeyedStateStore(
             environment.files(),
@@ -86,7 +120,7 @@ final class OperatorState implements AutoCloseable {
             context.createReservation("The state of operator " + id),
             environment.executor(),
             environment.sizes());
-    stores.add(new NamedStore(id, keyTypes, rowTypes, store));
+    stores.add(new NamedStore(schema, keyTypes, rowTypes, store));
     return store;
   }
 
@@ -96,7 +130,10 @@ final class OperatorState implements AutoCloseable {
 
   private CompletableFuture<OperatorSnapshot> takeSnapshot(
       NamedStore named, long effectiveWatermarkMicros) {
-    OperatorSnapshot.Builder snapshot = OperatorSnapshot.newBuilder().setOperatorId(named.id());
+    OperatorSnapshot.Builder snapshot =
+        OperatorSnapshot.newBuilder()
+            .setOperatorId(formatStoreId(named.schema()))
+            .setSchema(named.schema());
     if (named.equals(stores.getFirst()) && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
       snapshot.setTimes(times.takeSnapshot(effectiveWatermarkMicros));
     }

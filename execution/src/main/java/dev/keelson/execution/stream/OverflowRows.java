@@ -7,6 +7,7 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.protocol.plan.OverflowPolicy;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,8 +59,8 @@ final class OverflowRows {
     this.candidateSelectors = parseBodies(policy.getCandidateSelectorsList(), context);
     this.boundSelectors = parseBodies(policy.getBoundSelectorsList(), context);
     this.candidates = candidates;
-    this.overflow = candidates.openSibling(state);
-    this.bounds = candidates.openSibling(state);
+    this.overflow = candidates.openSibling(StoreNames.OVERFLOW_ROWS, state);
+    this.bounds = candidates.openSibling(StoreNames.OVERFLOW_BOUNDS, state);
   }
 
   private static List<BodyFragment> parseBodies(List<ByteString> bodies, OperatorContext context) {

@@ -41,9 +41,14 @@ public final class RelationKinds {
       return getKind(exchange.getStageId(), exchange.getNodeIndex());
     }
     if (node.hasStream()) {
-      return node.getStream().getIncremental().getIsOutputChanging()
-          ? Kind.CHANGING
-          : Kind.APPEND_ONLY;
+      return switch (node.getStream().getKindCase()) {
+        case INCREMENTAL ->
+            node.getStream().getIncremental().getIsOutputChanging()
+                ? Kind.CHANGING
+                : Kind.APPEND_ONLY;
+        case SOURCE, DEAD_LETTER, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
+        case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
+      };
     }
     Kind kind =
         node.getInputNodesList().stream()

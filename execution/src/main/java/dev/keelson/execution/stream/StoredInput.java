@@ -12,6 +12,7 @@ import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.execution.stream.state.RowLists;
 import dev.keelson.execution.stream.state.StateKeys;
+import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,22 +28,30 @@ final class StoredInput {
   private final List<DataType> types;
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
+  private final List<AggregateCall> mergeCalls;
   private final RowListState state;
 
   /** Opens the input's state. {@code types} do not include the weight. */
-  StoredInput(List<DataType> types, int[] keyColumns, OperatorState operatorState) {
+  StoredInput(
+      String storeName,
+      List<DataType> types,
+      int[] keyColumns,
+      List<AggregateCall> mergeCalls,
+      OperatorState operatorState) {
     this.types = types;
+    this.mergeCalls = mergeCalls;
     this.keyColumns = keyColumns;
     this.keyTypes =
         keyColumns.length == 0
             ? List.of(DataType.BIGINT)
             : Arrays.stream(keyColumns).mapToObj(types::get).toList();
-    this.state = operatorState.openLists(keyTypes, Changes.addWeightType(types));
+    this.state =
+        operatorState.openLists(storeName, keyTypes, Changes.addWeightType(types), mergeCalls);
   }
 
   /** Opens another multiset with the same types and keys. */
-  StoredInput openSibling(OperatorState operatorState) {
-    return new StoredInput(types, keyColumns, operatorState);
+  StoredInput openSibling(String storeName, OperatorState operatorState) {
+    return new StoredInput(storeName, types, keyColumns, mergeCalls, operatorState);
   }
 
   List<DataType> getTypes() {

@@ -133,16 +133,20 @@ public final class StreamFragment implements AutoCloseable {
     StreamNode node = specification.node().getStream();
     OperatorState state = new OperatorState(node, environment, specification.context());
     states.add(state);
-    return switch (node.getKindCase()) {
-      case DISTINCT -> new DistinctOperator(specification, state);
-      case INCREMENTAL ->
-          new IncrementalOperator(specification, state, () -> effectiveWatermarkMicros);
-      case MINI_BATCH -> new MiniBatchOperator(specification);
-      case FINALIZE ->
-          new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
-      case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
-          throw new IllegalArgumentException("A %s node has inputs".formatted(node.getKindCase()));
-    };
+    Operator operator =
+        switch (node.getKindCase()) {
+          case DISTINCT -> new DistinctOperator(specification, state);
+          case INCREMENTAL ->
+              new IncrementalOperator(specification, state, () -> effectiveWatermarkMicros);
+          case MINI_BATCH -> new MiniBatchOperator(specification);
+          case FINALIZE ->
+              new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
+          case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
+              throw new IllegalArgumentException(
+                  "A %s node has inputs".formatted(node.getKindCase()));
+        };
+    state.verifyStoreNames();
+    return operator;
   }
 
   /** Reads the bounded tables that the stream is joined with. Precedes the first batch. */

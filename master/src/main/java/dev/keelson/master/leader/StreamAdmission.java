@@ -16,7 +16,7 @@ import dev.keelson.master.stream.resume.ResumeCompatibility;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StoredStreams;
 import dev.keelson.planner.SqlException;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;

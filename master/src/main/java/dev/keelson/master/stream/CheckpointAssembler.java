@@ -143,8 +143,10 @@ public final class CheckpointAssembler {
     Map<String, OperatorSnapshot.Builder> operators = new LinkedHashMap<>();
     for (TaskSnapshot snapshot : snapshots) {
       for (OperatorSnapshot part : snapshot.getOperatorsList()) {
+        // All tasks report the same schema, whose lists a merge would concatenate.
         operators
             .computeIfAbsent(part.getOperatorId(), _ -> OperatorSnapshot.newBuilder())
+            .clearSchema()
             .mergeFrom(part);
       }
     }

@@ -1,6 +1,6 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.stream.FirstReleaseFunctions;
+import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;

@@ -18,13 +18,13 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Folds constants with the kernels themselves, and normalizes disjunctions. */
-final class Simplifier {
+public final class Simplifier {
   /** A call whose value is this much larger than the call stays in the plan; each task folds it. */
   private static final int MAX_FOLDING_GROWTH_BYTES = 1 << 10;
 
   private Simplifier() {}
 
-  static Expression simplifyExpression(Expression original) {
+  public static Expression simplifyExpression(Expression original) {
     Expression expression = Expressions.mapArguments(original, Simplifier::simplifyExpression);
     if (!expression.hasCall()) {
       return expression;

@@ -37,7 +37,9 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
             optimized.splits(),
             job.getSettings().getOptionsMap(),
             addDeadLetterSink());
-    job.setStream(planner.planStream(request.resumedOperatorIds(), request.resumedSourceIds()));
+    job.setStream(
+        planner.planStream(
+            request.resumedOperatorIds(), request.resumedSourceIds(), request.sqlVersion()));
     job.getStreamBuilder()
         .getSettingsBuilder()
         .addAllUnprunedTableNames(request.columnsByTable().keySet())

@@ -6,7 +6,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;

@@ -1,14 +1,10 @@
 package dev.keelson.planner.stream;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeReadNode;
-import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ResultNode;
@@ -42,14 +38,6 @@ final class Bodies {
         LogicalNode.create(
             PlanNode.newBuilder().setResult(ResultNode.getDefaultInstance()), List.of(), output);
     return new LogicalPlan(List.of(result)).encodeFragment().toByteString();
-  }
-
-  static Fragment decodeBody(ByteString body) {
-    try {
-      return Fragment.parseFrom(body);
-    } catch (InvalidProtocolBufferException e) {
-      throw new KeelsonException(ErrorCode.CORRUPT_DATA, "A stored stream plan is invalid", e);
-    }
   }
 
   static IncrementalNode.Input describeInput(

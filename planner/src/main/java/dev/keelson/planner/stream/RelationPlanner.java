@@ -6,7 +6,10 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.migration.OperatorDigests;
+import dev.keelson.planner.migration.StoredLayout;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FinalizeNode;
 import dev.keelson.protocol.plan.IncrementalNode;
@@ -21,12 +24,14 @@ import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,38 +45,29 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private final Sources sources;
   private final Map<String, LogicalNode> sourceNodes;
   private final boolean usesEffectiveWatermark;
-
-  /**
-   * False only resumes a checkpoint that has the sessions' rows; see journal/stream-operators.md.
-   */
-  private final boolean aggregatesSessions;
-
-  /** True only resumes a checkpoint whose final rows are buffered after their projection. */
-  private final boolean buffersProjectedRows;
-
+  private final StoredLayout layout;
   private final TimeBounds timeBounds;
-  private final OperatorIds operatorIds;
+  private final OperatorDigests digests;
+  private final JoinedTables joinedTables;
+  private final Map<String, Integer> operatorCountsByName = new HashMap<>();
+  private final Set<String> retainedTableNames = new TreeSet<>();
 
   RelationPlanner(
       Sources sources,
       Map<String, LogicalNode> sourceNodes,
       boolean usesEffectiveWatermark,
-      List<String> resumedOperatorIds) {
-    // The release f316c2a stored both kinds of state in another form, which a checkpoint keeps.
-    this.aggregatesSessions =
-        resumedOperatorIds.isEmpty()
-            || resumedOperatorIds.stream().anyMatch(id -> id.startsWith("session-"));
-    this.buffersProjectedRows =
-        resumedOperatorIds.stream().anyMatch(id -> id.startsWith("finalize-"));
+      StoredLayout layout) {
+    this.layout = layout;
     this.sources = sources;
     this.sourceNodes = sourceNodes;
     this.usesEffectiveWatermark = usesEffectiveWatermark;
     this.timeBounds = new TimeBounds(sources);
-    this.operatorIds = new OperatorIds(sources);
+    this.digests = new OperatorDigests(sources::isUnbounded);
+    this.joinedTables = new JoinedTables(sources);
   }
 
   @Override
-  StreamRelation computeResult(LogicalNode node) {
+  protected StreamRelation computeResult(LogicalNode node) {
     StreamRelation relation =
         switch (node.getKind()) {
           case SCAN -> planScan(node.getOperator().getScan());
@@ -99,7 +95,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
    */
   Optional<StreamRelation> finalizeRows(LogicalNode node) {
     // After the buffer, an expression sees no intermediate row, and a resumed job can correct it.
-    return buffersProjectedRows
+    return layout.buffersProjectedRows()
         ? bufferRows(node).or(() -> projectFinalRows(node))
         : projectFinalRows(node).or(() -> bufferRows(node));
   }
@@ -111,7 +107,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
       return Optional.empty();
     }
     StreamNode.Builder operator =
-        createOperator(buffersProjectedRows ? "finalize" : "buffer", node, bound)
+        createOperator(layout.buffersProjectedRows() ? "finalize" : "buffer", node, bound)
             .setFinalize(FinalizeNode.getDefaultInstance());
     return Optional.of(
         StreamRelation.createOutput(
@@ -132,7 +128,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   }
 
   Set<String> getRetainedTableNames() {
-    return operatorIds.getRetainedTableNames();
+    return retainedTableNames;
   }
 
   private StreamRelation planScan(ScanNode scan) {
@@ -218,7 +214,8 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         SessionPlanner.matchAggregate(node)
             .filter(
                 match ->
-                    aggregatesSessions && !getResult(match.getWindow().getInput(0)).isChanging());
+                    !layout.storesSessionRows()
+                        && !getResult(match.getWindow().getInput(0)).isChanging());
     if (sessions.isPresent()) {
       return planSessions(node, sessions.get());
     }
@@ -394,8 +391,13 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private StreamNode.Builder createOperator(
       String kind, LogicalNode node, Optional<TimeBound> keyExpiry) {
     requireDeterminism(node);
+    retainedTableNames.addAll(joinedTables.getResult(node).tableNames());
+    // An id is only a name within one plan. StateDescriber identifies an operator across plans.
+    String name =
+        layout.hasOperatorDigests() ? kind + "-" + digests.computeOperatorDigest(node) : kind;
+    int count = operatorCountsByName.merge(name, 1, Integer::sum);
     StreamNode.Builder operator =
-        StreamNode.newBuilder().setOperatorId(operatorIds.createId(kind, node));
+        StreamNode.newBuilder().setOperatorId(count == 1 ? name : name + "-" + count);
     keyExpiry.filter(_ -> usesEffectiveWatermark).ifPresent(operator::setKeyExpiry);
     return operator;
   }

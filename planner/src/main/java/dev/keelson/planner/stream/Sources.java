@@ -8,6 +8,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -50,7 +51,7 @@ final class Sources {
   private final NodeAnalysis<Boolean> unboundedness =
       new NodeAnalysis<>() {
         @Override
-        Boolean computeResult(LogicalNode node) {
+        protected Boolean computeResult(LogicalNode node) {
           return node.getKind() == PlanNode.KindCase.SCAN
               ? tables.getSource(node) instanceof TableSource.Unbounded
               : node.getInputs().stream().anyMatch(this::getResult);

@@ -6,6 +6,8 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.migration.MergedCounts;
+import dev.keelson.planner.migration.StoredLayout;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.DeadLetterNode;
@@ -64,14 +66,16 @@ public final class StreamPlanner {
    *
    * @param resumedOperatorIds the operators in the checkpoint that the job resumes, if any
    */
-  public StreamPlan planStream(List<String> resumedOperatorIds, List<String> resumedSourceIds) {
+  public StreamPlan planStream(
+      List<String> resumedOperatorIds, List<String> resumedSourceIds, int sqlVersion) {
+    StoredLayout layout = StoredLayout.findLayout(resumedOperatorIds, sqlVersion);
     // Rows that become final need the effective watermark at the watermark. Otherwise a late event
     // corrects the
     // result, unless a retention has expired the state that it belongs to.
-    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0), resumedOperatorIds);
+    SinkPlanner sinks = createSinkPlanner(OptionalLong.of(0), layout);
     List<LogicalNode> roots = plan.roots().stream().map(sinks::planSink).toList();
     if (!sinks.hasFinalizedRows()) {
-      sinks = createSinkPlanner(findRetentionMicros(), resumedOperatorIds);
+      sinks = createSinkPlanner(findRetentionMicros(), layout);
       roots = plan.roots().stream().map(sinks::planSink).toList();
     }
     StageBuilder stages = new StageBuilder(sources);
@@ -94,8 +98,7 @@ public final class StreamPlanner {
     return result;
   }
 
-  private SinkPlanner createSinkPlanner(
-      OptionalLong retentionMicros, List<String> resumedOperatorIds) {
+  private SinkPlanner createSinkPlanner(OptionalLong retentionMicros, StoredLayout layout) {
     Map<String, LogicalNode> sourceNodes =
         sources.createSourceNodes(
             retentionMicros,
@@ -103,8 +106,7 @@ public final class StreamPlanner {
             StreamOptions.IDLE_TIMEOUT.getValue(options).orElse(Duration.ZERO),
             StreamOptions.MAX_CLOCK_SKEW.getValue(options));
     return new SinkPlanner(
-        sources,
-        new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), resumedOperatorIds));
+        sources, new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), layout));
   }
 
   private OptionalLong findRetentionMicros() {

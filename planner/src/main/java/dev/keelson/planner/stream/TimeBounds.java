@@ -5,6 +5,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.TimeShift;
 import dev.keelson.protocol.plan.Expression;
@@ -89,7 +90,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   }
 
   @Override
-  Map<Integer, TimeBound> computeResult(LogicalNode node) {
+  protected Map<Integer, TimeBound> computeResult(LogicalNode node) {
     PlanNode operator = node.getOperator();
     return switch (node.getKind()) {
       case SCAN -> {

@@ -2,6 +2,7 @@ package dev.keelson.systemtests.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -21,7 +22,8 @@ final class InterruptedJobs {
   /** A partial merge has dropped the tombstones of this job's first window. */
   static final String UNCOVERED_ROWS = "uncovered_rows";
 
-  // These jobs have published a commit to their Delta table, but not to their PostgreSQL table.
+  // These jobs have decided a commit, but not published it to their PostgreSQL table. Releases
+  // before 6661d097 have already published it to their Delta table.
   static final String PARTIAL_STREAM = "partial_stream";
   static final String PARTIAL_BATCH = "partial_batch";
   static final List<String> PARTIAL_JOBS = List.of(PARTIAL_STREAM, PARTIAL_BATCH);
@@ -107,7 +109,7 @@ final class InterruptedJobs {
     jobIds.put(PARTIAL_BATCH, batchJobId);
     for (int insertNumber = 1; ; insertNumber++) {
       waitForBlockedInsert(services, 2, insertNumber);
-      if (services.hasDeltaLog(PARTIAL_BATCH)) {
+      if (client.getJob(batchJobId).state() == JobState.COMMITTING) {
         return jobIds;
       }
       // That insert only verifies the rows before the decision.

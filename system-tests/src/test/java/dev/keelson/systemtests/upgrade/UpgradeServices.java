@@ -99,12 +99,6 @@ final class UpgradeServices implements AutoCloseable {
     return postgres.openConnection();
   }
 
-  boolean hasDeltaLog(String tableName) {
-    return !store
-        .listObjects("%s/tables/%s/_delta_log".formatted(UpgradeJob.ROOT_URI, tableName))
-        .isEmpty();
-  }
-
   Map<String, String> getNodeEnvironment() {
     return minio.getClientEnvironment();
   }

@@ -139,7 +139,7 @@ final class FinalRowRepairTest {
                   _ -> {})) {
         checkpoint
             .addOperatorsBuilder()
-            .setOperatorId("buffer/0")
+            .setOperatorId("buffer/row-counts")
             .addFiles(runs.getFirst())
             .addFiles(merged.describeFile())
             .getTimesBuilder()

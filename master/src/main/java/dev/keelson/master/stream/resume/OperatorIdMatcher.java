@@ -1,5 +1,6 @@
 package dev.keelson.master.stream.resume;
 
+import dev.keelson.planner.migration.OperatorDigests;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;
@@ -22,6 +23,10 @@ final class OperatorIdMatcher {
     }
     List<String> storedIds = StatefulOperator.listIds(predecessor.checkpoint());
     List<String> newIds = StatefulOperator.listIds(plan);
+    if (!newIds.stream().allMatch(OperatorDigests::hasDigest)) {
+      throw new IncompatibleResumeException(
+          "its plan is stored under another encryption.key; add that key to the masters' previous-encryption.keys");
+    }
     Optional<StateDescription.Operator> unknown =
         current.getOperatorsList().stream()
             .filter(operator -> !storedIds.contains(operator.getOperatorId()))

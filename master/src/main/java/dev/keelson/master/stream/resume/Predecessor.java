@@ -1,11 +1,12 @@
 package dev.keelson.master.stream.resume;
 
 import dev.keelson.master.state.JobRecords;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;
@@ -32,8 +33,14 @@ public record Predecessor(
         .or(
             () ->
                 Optional.of(job.getSubmission())
-                    .filter(Submission::hasStateDescription)
-                    .map(Submission::getStateDescription));
+                    .map(Submission::getStateDescription)
+                    .filter(stored -> stored.getDigestVersion() == StateDescriber.DIGEST_VERSION));
+  }
+
+  Optional<List<SourcePositions>> findStartPositions() {
+    return job.getSubmission().hasStateDescription()
+        ? Optional.of(job.getSubmission().getStateDescription().getStartPositionsList())
+        : plan.map(stored -> stored.getStream().getSettings().getStartPositionsList());
   }
 
   /** Only an edit can cast a retyped column. An unchanged script keeps its plan instead. */

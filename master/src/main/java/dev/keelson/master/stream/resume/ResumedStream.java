@@ -1,7 +1,8 @@
 package dev.keelson.master.stream.resume;
 
-import dev.keelson.planner.stream.FirstReleaseFunctions;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.planner.migration.FirstReleaseFunctions;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -45,12 +46,11 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
       // A position such as the latest offset must not move to the time of this submission.
       checkpoint.addAllSources(
           predecessor
-              .findDescription()
+              .findStartPositions()
               .orElseThrow(
                   () ->
                       new IncompatibleResumeException(
-                          "that job has neither a checkpoint nor a readable plan"))
-              .getStartPositionsList());
+                          "that job has neither a checkpoint nor a readable plan")));
     }
     if (predecessor.hasOwnCheckpoint()
         && predecessor
@@ -62,11 +62,12 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     convertDayWatermark(plan, checkpoint);
     Map<String, String> newIdsByOldId = ResumeCompatibility.matchState(plan, predecessor);
     for (OperatorSnapshot store : predecessor.checkpoint().getOperatorsList()) {
-      String oldId = StatefulOperator.getOperatorId(store.getOperatorId());
+      String oldId = StoreNames.getOperatorId(store);
       // An unused store stays until the next checkpoint, which makes its files garbage.
       String newId = newIdsByOldId.getOrDefault(oldId, "unused");
       checkpoint.addOperators(
-          store.toBuilder().setOperatorId(newId + store.getOperatorId().substring(oldId.length())));
+          store.toBuilder()
+              .setOperatorId(StoreNames.formatStoreId(newId, StoreNames.getStoreName(store))));
     }
     if (!predecessor.isScriptUnchanged()
         && !ResumeOptions.ALLOW_STALE_ROWS.getValue(job.getSettings())) {

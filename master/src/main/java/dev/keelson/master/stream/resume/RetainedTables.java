@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.BoundedScans;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.StreamCheckpoint;

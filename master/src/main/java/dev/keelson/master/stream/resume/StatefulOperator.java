@@ -1,5 +1,6 @@
 package dev.keelson.master.stream.resume;
 
+import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.PlanNode;
@@ -36,19 +37,16 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
 
   public static List<String> listIds(StreamCheckpoint checkpoint) {
     return checkpoint.getOperatorsList().stream()
-        .map(store -> getOperatorId(store.getOperatorId()))
+        .map(StoreNames::getOperatorId)
         .distinct()
         .toList();
   }
 
-  /** An operator's stores have the ids {@code OPERATOR_ID/INDEX}. */
-  static String getOperatorId(String storeId) {
-    return storeId.substring(0, storeId.indexOf('/'));
-  }
-
-  /** An id is the operator's kind, a digest and, for a repeated operator, a counter. */
+  /**
+   * An id is the operator's kind, a digest if an earlier release chose it, and an optional counter.
+   */
   static String getKind(String operatorId) {
-    return operatorId.replaceFirst("-\\p{XDigit}{16}(-\\d+)?$", "");
+    return operatorId.replaceFirst("(-\\p{XDigit}{16})?(-\\d+)?$", "");
   }
 
   String getId() {

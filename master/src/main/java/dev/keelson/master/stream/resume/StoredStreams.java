@@ -1,17 +1,22 @@
 package dev.keelson.master.stream.resume;
 
+import com.google.common.primitives.Ints;
 import dev.keelson.execution.stream.StateTimeTracker;
-import dev.keelson.planner.stream.FirstReleaseFunctions;
+import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.option.StreamOptions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Prepares the plans and checkpoints of earlier releases for this one. */
@@ -47,11 +52,9 @@ public final class StoredStreams {
   /** Adds what earlier releases did not record. It must precede a reset of the watermark. */
   public static StreamCheckpoint upgradeCheckpoint(
       Submission submission, JobPlan plan, StreamCheckpoint checkpoint, Instant now) {
-    Map<String, StreamNode> nodesByStoreId = new HashMap<>();
+    Map<String, StreamNode> nodesById = new HashMap<>();
     StatefulOperator.listOperators(plan.getStream())
-        .forEach(
-            operator ->
-                nodesByStoreId.put(operator.getId() + "/0", operator.getNode().getStream()));
+        .forEach(operator -> nodesById.put(operator.getId(), operator.getNode().getStream()));
     long clockMicros =
         ChronoUnit.MICROS.between(
             Instant.EPOCH, now.plus(StreamOptions.MAX_CLOCK_SKEW.getValue(plan.getSettings())));
@@ -63,8 +66,14 @@ public final class StoredStreams {
         checkpoint.toBuilder()
             .setUsesFirstReleaseFunctions(usesFirstReleaseFunctions(submission, checkpoint));
     for (OperatorSnapshot.Builder store : result.getOperatorsBuilderList()) {
-      StreamNode node = nodesByStoreId.get(store.getOperatorId());
-      if (node != null && !store.hasTimes() && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
+      StreamNode node = nodesById.get(StoreNames.getOperatorId(store.build()));
+      Integer storeIndex = Ints.tryParse(StoreNames.getStoreName(store.build()));
+      if (node == null || storeIndex == null) {
+        continue;
+      }
+      store.setOperatorId(
+          StoreNames.formatStoreId(node.getOperatorId(), listStoreNames(node).get(storeIndex)));
+      if (storeIndex == 0 && !store.hasTimes() && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
         store.setTimes(StateTimeTracker.estimateTimes(node, checkpoint, clockMicros));
         if (mayFollowReset) {
           // The watermark before the reset is unknown, and has emitted rows beyond the stored one.
@@ -73,5 +82,24 @@ public final class StoredStreams {
       }
     }
     return result.build();
+  }
+
+  /** Lists the stores of {@code node} in the order in which 6661d097 and earlier numbered them. */
+  private static List<String> listStoreNames(StreamNode node) {
+    if (!node.hasIncremental()) {
+      return List.of(node.hasDistinct() ? StoreNames.SEEN_ROWS : StoreNames.ROW_COUNTS);
+    }
+    IncrementalNode incremental = node.getIncremental();
+    List<String> names = new ArrayList<>();
+    for (int inputIndex = 0; inputIndex < incremental.getInputsCount(); inputIndex++) {
+      names.add(StoreNames.getInputName(inputIndex));
+    }
+    if (incremental.getInputsCount() == 1 && incremental.getInputs(0).getKeyColumnsCount() == 0) {
+      names.add(StoreNames.START_MARKER);
+    }
+    if (incremental.hasOverflow()) {
+      names.addAll(List.of(StoreNames.OVERFLOW_ROWS, StoreNames.OVERFLOW_BOUNDS));
+    }
+    return names;
   }
 }

@@ -11,7 +11,7 @@ import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
-import dev.keelson.planner.stream.StateDescriber;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.SinkWrites;

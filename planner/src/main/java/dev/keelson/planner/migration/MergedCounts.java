@@ -1,4 +1,4 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.migration;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
@@ -13,10 +13,10 @@ import java.util.Set;
  * Finds a COUNT that f316c2a may have merged with COUNT(*). That release took the result of nearly
  * any function of values that are never NULL as never NULL.
  */
-final class MergedCounts {
+public final class MergedCounts {
   private MergedCounts() {}
 
-  static boolean mayAffectNode(LogicalNode node) {
+  public static boolean mayAffectNode(LogicalNode node) {
     List<AggregateCall> counts =
         node.getOperator().getAggregate().getCallsList().stream()
             .filter(

@@ -1,13 +1,14 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.state;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import dev.keelson.execution.stream.BodyFragment;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.stream.Derivation.Term;
+import dev.keelson.planner.state.Derivation.Term;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -32,8 +33,15 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
-/** Derives the {@link StateDescription} of a physical stream plan of any release. */
+/**
+ * Derives the {@link StateDescription} of a physical stream plan of any release. An operator is
+ * identified by its stores and by how each stored column derives from the tables. Its id, its
+ * stage, the exchanges, and the order and form of the stateless nodes before it do not count.
+ */
 public final class StateDescriber {
+  /** Increase this when the digests of an unchanged plan change. */
+  public static final int DIGEST_VERSION = 1;
+
   private final StreamPlan plan;
   private final RelationKinds kinds;
   private final Map<String, List<FieldDescriptor>> formerColumnsByTable = new HashMap<>();
@@ -50,7 +58,7 @@ public final class StateDescriber {
   private final StateDescription.Builder description = StateDescription.newBuilder();
 
   private StateDescriber(StreamPlan plan) {
-    this.plan = plan;
+    this.plan = ExpressionNormalizer.normalizePlan(plan);
     this.kinds = new RelationKinds(plan);
   }
 
@@ -101,6 +109,7 @@ public final class StateDescriber {
       }
     }
     return description
+        .setDigestVersion(DIGEST_VERSION)
         .addAllRetractionTableNames(retractionTableNames)
         .addAllFilteringTableNames(filteringTableNames)
         .addAllVerifiedTableNames(plan.getSettings().getVerifiedTableNamesList())
@@ -153,7 +162,8 @@ public final class StateDescriber {
       }
       case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(node.getStream(), inputs);
       case MINI_BATCH -> inputs.getFirst();
-      case DEAD_LETTER, KIND_NOT_SET -> Derivation.describeWholeNode(node, inputs);
+      case DEAD_LETTER -> Derivation.describeOperation("dead letters", node, inputs);
+      case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
     };
   }
 
@@ -243,14 +253,14 @@ public final class StateDescriber {
     terms.forEach(term -> digests.add(term.strictDigest()));
     for (int index = 0; index < build.origins().size(); index++) {
       for (String filter : build.origins().get(index).getFiltersList()) {
-        digests.add(OperatorIds.computeDigest(index + " " + filter));
+        digests.add(CanonicalText.computeDigest(index + " " + filter));
       }
     }
     // Without one of its conjuncts, an anti join passes fewer rows.
     return StateDescription.Condition.newBuilder()
         .addAllDigests(
             join.getType() == JoinNode.Type.ANTI
-                ? Set.of(OperatorIds.computeDigest(digests.toString()))
+                ? Set.of(CanonicalText.computeDigest(digests.toString()))
                 : digests)
         .build();
   }
@@ -261,20 +271,7 @@ public final class StateDescriber {
     Derivation output = describeBody(incremental.getBody(), inputs);
     operands.add(output.rows());
     operands.add(describeBody(incremental.getReducer(), inputs).combineTerms());
-    IncrementalNode layout =
-        IncrementalNode.newBuilder()
-            .addAllInputs(incremental.getInputsList())
-            .setIsBodyReducing(incremental.getIsBodyReducing())
-            .build();
-    String digest =
-        Term.createTerm(
-                "%s %s %s"
-                    .formatted(
-                        node.getKindCase(),
-                        OperatorIds.formatMessage(layout),
-                        incremental.hasOverflow()),
-                operands)
-            .digest();
+    String digest = Term.createTerm(formatLayout(node), operands).digest();
     StateDescription.Operator.Builder operator =
         description.addOperatorsBuilder().setOperatorId(node.getOperatorId()).setDigest(digest);
     Set<String> filters = new TreeSet<>();
@@ -311,6 +308,19 @@ public final class StateDescriber {
         Set.of());
   }
 
+  /** Formats the properties of {@code node} that decide which stores it has, and their keys. */
+  private static String formatLayout(StreamNode node) {
+    IncrementalNode incremental = node.getIncremental();
+    return "%s %s %s %s"
+        .formatted(
+            node.getKindCase(),
+            incremental.getInputsList().stream()
+                .map(input -> input.getKeyColumnsList() + " " + input.getIsChanging())
+                .toList(),
+            incremental.getIsBodyReducing(),
+            incremental.hasOverflow());
+  }
+
   /** The key conditions of a DISTINCT count only for a join that updates its rows, as in EXCEPT. */
   private void addKeyConditions(
       StreamNode node, Derivation input, StateDescription.Operator.Builder operator) {
@@ -337,7 +347,7 @@ public final class StateDescriber {
   /** An absent body emits its input. */
   private Derivation describeBody(ByteString body, List<Derivation> inputs) {
     List<Derivation> derivations = new ArrayList<>();
-    for (PlanNode node : Bodies.decodeBody(body).getNodesList()) {
+    for (PlanNode node : BodyFragment.decodeBody(body).getNodesList()) {
       if (node.hasExchangeRead()) {
         Derivation input = inputs.get(node.getExchangeRead().getExchange().getNodeIndex());
         derivations.add(
@@ -433,7 +443,7 @@ public final class StateDescriber {
   public static Expression nameColumns(Expression conjunct, TableDefinition table) {
     return Expressions.substituteColumns(
         conjunct,
-        column -> Expressions.createString(OperatorIds.formatMessage(table.getColumns(column))));
+        column -> Expressions.createString(CanonicalText.formatMessage(table.getColumns(column))));
   }
 
   /** Returns the splits of a scan, without their node index. */

@@ -1,7 +1,7 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.state;
 
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.stream.Derivation.Term;
+import dev.keelson.planner.state.Derivation.Term;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -48,7 +48,7 @@ final class StatelessDerivations {
               inputs,
               node.getValues().getRowsList(),
               (ValuesNode.Row row, Integer column) ->
-                  Term.createTerm(OperatorIds.formatMessage(row.getValues(column)), List.of()));
+                  Term.createTerm(CanonicalText.formatMessage(row.getValues(column)), List.of()));
       default -> Derivation.describeWholeNode(node, inputs);
     };
   }
@@ -63,7 +63,7 @@ final class StatelessDerivations {
     for (int column : Nodes.listRange(0, node.getOutputTypesCount())) {
       columns.add(
           Term.createCopy(
-              node.getKindCase() + OperatorIds.formatMessage(node.getOutputTypes(column)),
+              node.getKindCase() + CanonicalText.formatMessage(node.getOutputTypes(column)),
               branches.stream().map(branch -> describeColumn.apply(branch, column)).toList()));
     }
     Term rows =
@@ -87,15 +87,27 @@ final class StatelessDerivations {
     AggregateNode aggregate = node.getAggregate();
     List<Term> keys = input.selectColumns(aggregate.getKeyColumnsList());
     Term rows = Term.createTerm("groups", Nodes.concatenate(List.of(input.rows()), keys));
+    List<Term> calls =
+        aggregate.getCallsList().stream().map(call -> describeCall(call, rows, input)).toList();
     List<Term> results =
-        aggregate.getStep() == AggregateNode.Step.SINGLE
-            ? aggregate.getCallsList().stream()
-                .map(call -> describeCall(call, rows, input))
-                .toList()
-            : Derivation.describeWholeNode(node, List.of(input))
-                .columns()
-                .subList(keys.size(), node.getOutputTypesCount());
+        switch (aggregate.getStep()) {
+          case SINGLE, FINAL -> calls;
+          case PARTIAL, INTERMEDIATE, PARTIAL_MERGE, UNRECOGNIZED -> describeStates(node, calls);
+        };
     return Derivation.combineInputs(rows, Nodes.concatenate(keys, results), List.of(input));
+  }
+
+  /** Describes the intermediate state columns that {@code node} emits for {@code calls}. */
+  private static List<Term> describeStates(PlanNode node, List<Term> calls) {
+    Term states = Term.createTerm("states", calls);
+    return Nodes.listRange(node.getAggregate().getKeyColumnsCount(), node.getOutputTypesCount())
+        .stream()
+        .map(
+            column ->
+                Term.createTerm(
+                    column + CanonicalText.formatMessage(node.getOutputTypes(column)),
+                    List.of(states)))
+        .toList();
   }
 
   /** Describes {@code call} over the rows of {@code input} that {@code group} selects. */
@@ -108,13 +120,13 @@ final class StatelessDerivations {
               operands.add(input.columns().get(column));
               return 0;
             });
-    return Term.createTerm(OperatorIds.formatMessage(function), operands);
+    return Term.createTerm(CanonicalText.formatMessage(function), operands);
   }
 
   private static Derivation describeSort(SortNode sort, Derivation input) {
     Term rows =
         Term.createTerm(
-            "sort " + OperatorIds.formatMessage(sort.toBuilder().clearKeys().build()),
+            "sort " + CanonicalText.formatMessage(sort.toBuilder().clearKeys().build()),
             List.of(input.describeFilteredRows()));
     return Derivation.combineInputs(
         rows, describeSortedColumns(rows, sort.getKeysList(), input), List.of(input));
@@ -150,7 +162,8 @@ final class StatelessDerivations {
     for (WindowCall call : window.getCallsList()) {
       Term frame =
           Term.createTerm(
-              OperatorIds.formatMessage(call.toBuilder().clearFunction().build()), List.of(peers));
+              CanonicalText.formatMessage(call.toBuilder().clearFunction().build()),
+              List.of(peers));
       columns.add(describeCall(call.getFunction(), frame, sorted));
     }
     return Derivation.combineInputs(input.rows(), columns, List.of(input));
@@ -195,7 +208,7 @@ final class StatelessDerivations {
 
   private static Term appendSortKey(Term prefix, SortKey key, Derivation input) {
     return Term.createTerm(
-        "order " + OperatorIds.formatMessage(key.toBuilder().clearColumnIndex().build()),
+        "order " + CanonicalText.formatMessage(key.toBuilder().clearColumnIndex().build()),
         List.of(prefix, input.columns().get(key.getColumnIndex())));
   }
 }

@@ -1,8 +1,8 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.state;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.stream.Derivation.Term;
+import dev.keelson.planner.state.Derivation.Term;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StateDescription;

@@ -1,13 +1,10 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.migration;
 
 import dev.keelson.execution.expression.function.FirstReleaseKernels;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.Fragment;
-import dev.keelson.protocol.plan.IncrementalNode;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;
@@ -27,17 +24,13 @@ public final class FirstReleaseFunctions {
   private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?i)(?<!Y)YY(?!Y)");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:[a-z]+:]");
 
-  private final UnaryOperator<Expression> callRewriter;
-
-  private FirstReleaseFunctions(UnaryOperator<Expression> callRewriter) {
-    this.callRewriter = callRewriter;
-  }
+  private FirstReleaseFunctions() {}
 
   /**
    * {@code plan} may come from any release. Calls whose results have not changed stay as they are.
    */
   public static StreamPlan rewritePlan(StreamPlan plan) {
-    return new FirstReleaseFunctions(FirstReleaseFunctions::rewriteCall).rewriteStages(plan);
+    return rewriteCalls(plan, FirstReleaseFunctions::rewriteCall);
   }
 
   /**
@@ -45,61 +38,14 @@ public final class FirstReleaseFunctions {
    * calls do not prevent an edit of the script.
    */
   public static StreamPlan selectKernels(StreamPlan plan) {
-    return new FirstReleaseFunctions(FirstReleaseFunctions::selectKernel).rewriteStages(plan);
+    return rewriteCalls(plan, FirstReleaseFunctions::selectKernel);
   }
 
-  private StreamPlan rewriteStages(StreamPlan plan) {
-    StreamPlan.Builder result = plan.toBuilder();
-    result
-        .getStagesBuilderList()
-        .forEach(stage -> stage.setFragment(rewriteFragment(stage.getFragment())));
-    return result.build();
-  }
-
-  private Fragment rewriteFragment(Fragment fragment) {
-    Fragment.Builder result = fragment.toBuilder();
-    for (PlanNode.Builder node : result.getNodesBuilderList()) {
-      if (node.hasProject()) {
-        rewriteProjection(node.getProjectBuilder());
-      } else if (node.hasExpand()) {
-        node.getExpandBuilder().getProjectionsBuilderList().forEach(this::rewriteProjection);
-      } else if (node.getJoin().hasResidualCondition()) {
-        node.getJoinBuilder()
-            .setResidualCondition(rewriteExpression(node.getJoin().getResidualCondition()));
-      } else if (node.getStream().hasIncremental()) {
-        IncrementalNode.Builder incremental = node.getStreamBuilder().getIncrementalBuilder();
-        incremental.setBody(
-            rewriteFragment(Bodies.decodeBody(incremental.getBody())).toByteString());
-        if (node.getStream().hasKeyConditions()) {
-          node.getStreamBuilder()
-              .getKeyConditionsBuilder()
-              .getConjunctsBuilderList()
-              .forEach(
-                  conjunct -> {
-                    Expression rewritten = rewriteExpression(conjunct.build());
-                    conjunct.clear().mergeFrom(rewritten);
-                  });
-        }
-      }
-    }
-    return result.build();
-  }
-
-  private void rewriteProjection(ProjectNode.Builder project) {
-    if (project.hasCondition()) {
-      project.setCondition(rewriteExpression(project.getCondition()));
-    }
-    for (int index = 0; index < project.getProjectionsCount(); index++) {
-      project.setProjections(index, rewriteExpression(project.getProjections(index)));
-    }
-  }
-
-  private Expression rewriteExpression(Expression expression) {
-    if (!expression.hasCall()) {
-      return expression;
-    }
-    Expression call = Expressions.mapArguments(expression, this::rewriteExpression);
-    return call.getCall().getClassName().isEmpty() ? callRewriter.apply(call) : call;
+  private static StreamPlan rewriteCalls(StreamPlan plan, UnaryOperator<Expression> callRewriter) {
+    return PlanRewriter.createForCalls(
+            call -> call.getCall().getClassName().isEmpty() ? callRewriter.apply(call) : call,
+            UnaryOperator.identity())
+        .rewritePlan(plan);
   }
 
   private static Expression selectKernel(Expression call) {

@@ -1,14 +1,13 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.logical;
 
-import dev.keelson.planner.logical.LogicalNode;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A property of logical nodes that is derived from their inputs, once per node. */
-abstract class NodeAnalysis<T> {
+public abstract class NodeAnalysis<T> {
   private final Map<LogicalNode, T> results = new HashMap<>();
 
-  final T getResult(LogicalNode node) {
+  public final T getResult(LogicalNode node) {
     T result = results.get(node);
     if (result == null) {
       result = computeResult(node);
@@ -17,5 +16,5 @@ abstract class NodeAnalysis<T> {
     return result;
   }
 
-  abstract T computeResult(LogicalNode node);
+  protected abstract T computeResult(LogicalNode node);
 }

@@ -1,4 +1,4 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,35 +7,30 @@ import com.google.protobuf.MessageLite;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanNode;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Names stateful operators by the operator and the derivation of its input columns, without input
- * filters and table options. A resume relies on these names only if it has no {@code
- * StateDescription} of its predecessor, so the digests must stay as the earlier releases computed
- * them.
+ * Computes the digests in the operator ids of 6661d097 and earlier, which cover the serialized
+ * operator and the derivation of its input columns. They are the only description of the state of a
+ * job whose plan is lost, so they must stay as those releases computed them.
  */
-final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
+public final class OperatorDigests extends NodeAnalysis<OperatorDigests.Signature> {
   private static final int DIGEST_LENGTH = 16;
 
   /**
    * Digests of a relation's rows and of each of its columns.
    *
    * @param isDerivedFromState whether the rows may be retracted by an upstream operator
-   * @param joinedTableNames the bounded tables that such rows were joined with
    */
-  record Signature(
-      String rows, List<String> columns, boolean isDerivedFromState, Set<String> joinedTableNames) {
+  record Signature(String rows, List<String> columns, boolean isDerivedFromState) {
     /** Returns the text that the digests of consumers cover. Stored operator ids depend on it. */
     String formatForDigest() {
       return "Signature[rows=%s, columns=%s, isDerivedFromState=%s]"
@@ -43,31 +38,24 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
     }
   }
 
-  private final Sources sources;
-  private final Map<String, Integer> useCounts = new HashMap<>();
+  private final Predicate<LogicalNode> isUnbounded;
 
-  private final Set<String> retainedTableNames = new TreeSet<>();
-
-  OperatorIds(Sources sources) {
-    this.sources = sources;
+  public OperatorDigests(Predicate<LogicalNode> isUnbounded) {
+    this.isUnbounded = isUnbounded;
   }
 
-  /** Returns an id, unique in the plan, for an operator that maintains or holds {@code node}. */
-  String createId(String kind, LogicalNode node) {
+  public static boolean hasDigest(String operatorId) {
+    return operatorId.matches(".*-\\p{XDigit}{16}(-\\d+)?");
+  }
+
+  /** Returns the digest of an operator that maintains or holds {@code node}. */
+  public String computeOperatorDigest(LogicalNode node) {
     Signature signature = getResult(node);
-    retainedTableNames.addAll(signature.joinedTableNames());
-    String id = kind + "-" + computeDigest(signature.rows() + signature.columns());
-    int useCount = useCounts.merge(id, 1, Integer::sum);
-    return useCount == 1 ? id : id + "-" + useCount;
-  }
-
-  /** Returns the bounded tables whose rows the state of the operators depends on. */
-  Set<String> getRetainedTableNames() {
-    return retainedTableNames;
+    return computeDigest(signature.rows() + signature.columns());
   }
 
   @Override
-  Signature computeResult(LogicalNode node) {
+  protected Signature computeResult(LogicalNode node) {
     List<Signature> inputs = node.getInputs().stream().map(this::getResult).toList();
     if (node.getKind() == PlanNode.KindCase.SCAN) {
       ScanNode scan = node.getOperator().getScan();
@@ -79,8 +67,7 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
                   column ->
                       computeDigest(table + formatMessage(scan.getTable().getColumns(column))))
               .toList(),
-          false,
-          Set.of());
+          false);
     }
     if (node.getKind() == PlanNode.KindCase.PROJECT) {
       ProjectNode project = node.getOperator().getProject();
@@ -92,27 +79,23 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
           project.getProjectionsList().stream()
               .map(output -> describeExpression(output, input))
               .toList(),
-          input.isDerivedFromState(),
-          input.joinedTableNames());
+          input.isDerivedFromState());
     }
     List<LogicalNode> boundedInputs =
-        node.getInputs().stream().filter(input -> !sources.isUnbounded(input)).toList();
+        node.getInputs().stream().filter(input -> !isUnbounded.test(input)).toList();
     boolean hasStatefulInput =
         node.getInputs().stream()
-            .anyMatch(input -> sources.isUnbounded(input) && getResult(input).isDerivedFromState());
+            .anyMatch(input -> isUnbounded.test(input) && getResult(input).isDerivedFromState());
     StringBuilder description =
         new StringBuilder(formatMessage(node.getOperator()))
             .append(inputs.stream().map(Signature::formatForDigest).toList());
-    Set<String> joinedTableNames = new TreeSet<>();
-    inputs.forEach(input -> joinedTableNames.addAll(input.joinedTableNames()));
+
     if (hasStatefulInput) {
       // A deletion must meet the same bounded rows as its insertion did, so their filters must
       // stay.
       for (LogicalNode bounded : new LogicalPlan(boundedInputs).listNodes()) {
         PlanNode operator = bounded.getOperator();
-        if (operator.hasScan()) {
-          joinedTableNames.add(operator.getScan().getTable().getName());
-        } else if (operator.getProject().hasCondition()) {
+        if (operator.getProject().hasCondition()) {
           description.append(
               describeExpression(
                   operator.getProject().getCondition(), getResult(bounded.getInput(0))));
@@ -128,8 +111,7 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
     return new Signature(
         rows,
         Nodes.listRange(0, node.getColumnCount()).stream().map(column -> rows + column).toList(),
-        hasStatefulInput || !isStateless,
-        joinedTableNames);
+        hasStatefulInput || !isStateless);
   }
 
   private static String describeExpression(Expression expression, Signature input) {
@@ -141,11 +123,11 @@ final class OperatorIds extends NodeAnalysis<OperatorIds.Signature> {
                     expression, column -> Expressions.createString(input.columns().get(column)))));
   }
 
-  static String formatMessage(MessageLite message) {
+  private static String formatMessage(MessageLite message) {
     return HexFormat.of().formatHex(message.toByteArray());
   }
 
-  static String computeDigest(String text) {
+  private static String computeDigest(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_LENGTH);
   }
 }

@@ -1,4 +1,4 @@
-package dev.keelson.planner.stream;
+package dev.keelson.planner.state;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -62,22 +63,30 @@ record Derivation(
 
     private static Term combineOperands(String operation, List<Term> operands) {
       String digest =
-          OperatorIds.computeDigest(operation + operands.stream().map(Term::digest).toList());
+          CanonicalText.computeDigest(operation + operands.stream().map(Term::digest).toList());
       return new Term(digest, Set.of(), digest, Set.of(digest), Optional.empty())
           .withDependencies(operands);
     }
 
     /** Returns a scalar call, which repeats the same call on the sources of its arguments. */
-    static Term createCall(String operation, List<Term> arguments) {
-      Term term = createTerm(operation, arguments);
+    static Term createCall(String operation, List<Term> arguments, boolean isCommutative) {
+      Term term =
+          createTerm(
+              operation,
+              isCommutative
+                  ? arguments.stream()
+                      .sorted(Comparator.comparing(Term::digest).thenComparing(Term::strictDigest))
+                      .toList()
+                  : arguments);
       List<Set<String>> sources = arguments.stream().map(Term::sourceDigests).toList();
       if (sources.stream().mapToDouble(Set::size).reduce(1, (left, right) -> left * right)
           > MAX_SOURCE_COUNT) {
         return term;
       }
       Set<String> digests = new TreeSet<>(term.sourceDigests);
-      Sets.cartesianProduct(sources)
-          .forEach(operands -> digests.add(OperatorIds.computeDigest(operation + operands)));
+      Sets.cartesianProduct(sources).stream()
+          .map(operands -> isCommutative ? operands.stream().sorted().toList() : operands)
+          .forEach(operands -> digests.add(CanonicalText.computeDigest(operation + operands)));
       return new Term(term.digest, term.tableNames, term.strictDigest, digests, term.formerType);
     }
 
@@ -97,9 +106,29 @@ record Derivation(
       return new Term(
           digest,
           uniteSets(terms, Term::tableNames),
-          OperatorIds.computeDigest(digest + terms.stream().map(Term::strictDigest).toList()),
+          CanonicalText.computeDigest(digest + terms.stream().map(Term::strictDigest).toList()),
           sourceDigests,
           formerType);
+    }
+
+    /**
+     * Returns the rows of this term that pass {@code conjunct}. The digests are sums, so they do
+     * not depend on the order of the conjuncts or on their division among filters.
+     */
+    Term addConjunct(Term conjunct) {
+      Term filter = createTerm("filter", List.of(conjunct));
+      String sum = addDigests(digest, filter.digest);
+      return new Term(
+          sum,
+          uniteSets(List.of(this, filter), Term::tableNames),
+          addDigests(strictDigest, filter.strictDigest),
+          Set.of(sum),
+          Optional.empty());
+    }
+
+    private static String addDigests(String left, String right) {
+      return HexFormat.of()
+          .toHexDigits(HexFormat.fromHexDigitsToLong(left) + HexFormat.fromHexDigitsToLong(right));
     }
 
     /** Returns a term whose digest covers {@code strictDigest}. */
@@ -144,7 +173,7 @@ record Derivation(
             .filter(other -> other.getName().equals(column.getName()))
             .findFirst()
             .orElse(column);
-    return Term.createTerm(OperatorIds.formatMessage(former), List.of(rows))
+    return Term.createTerm(CanonicalText.formatMessage(former), List.of(rows))
         .withFormerType(
             Optional.of(former.getType()).filter(type -> !type.equals(column.getType())));
   }
@@ -172,10 +201,12 @@ record Derivation(
     if (node.hasProject()) {
       return inputs.getFirst().applyProjection(node.getProject());
     }
-    Term rows =
-        Term.createTerm(
-            OperatorIds.formatMessage(node.toBuilder().clearInputNodes().build()),
-            inputs.stream().map(Derivation::combineTerms).toList());
+    return describeOperation(CanonicalText.formatOperator(node), node, inputs);
+  }
+
+  /** Describes {@code node} as an {@code operation} whose columns each depend on all inputs. */
+  static Derivation describeOperation(String operation, PlanNode node, List<Derivation> inputs) {
+    Term rows = Term.createTerm(operation, inputs.stream().map(Derivation::combineTerms).toList());
     return combineInputs(
         rows,
         Nodes.listRange(0, node.getOutputTypesCount()).stream()
@@ -211,7 +242,7 @@ record Derivation(
   /** Returns {@link #rows} as the input of an operation that is not monotonic, such as a limit. */
   Term describeFilteredRows() {
     String strictDigest =
-        OperatorIds.computeDigest(
+        CanonicalText.computeDigest(
             rows.strictDigest()
                 + origins.stream().map(StateDescription.Origin::getFiltersList).toList());
     return new Term(
@@ -238,13 +269,11 @@ record Derivation(
           rows, outputs, origins, isDerivedFromState, joinedTableNames, conditions);
     }
     if (isDerivedFromState) {
-      return new Derivation(
-              Term.createTerm("filter", Nodes.concatenate(List.of(rows), conjuncts)),
-              outputs,
-              origins,
-              true,
-              joinedTableNames,
-              conditions)
+      Term filteredRows = rows;
+      for (Term conjunct : conjuncts) {
+        filteredRows = filteredRows.addConjunct(conjunct);
+      }
+      return new Derivation(filteredRows, outputs, origins, true, joinedTableNames, conditions)
           .addConditions(
               conjuncts.stream()
                   .map(
@@ -276,7 +305,7 @@ record Derivation(
       return columns.get(expression.getColumnIndex());
     }
     if (!expression.hasCall()) {
-      return Term.createTerm(OperatorIds.formatMessage(expression), List.of());
+      return Term.createTerm(CanonicalText.formatMessage(expression), List.of());
     }
     // An exact cast fails or equals the plain one, which f316c2a planned in its place.
     String name =
@@ -294,7 +323,8 @@ record Derivation(
     return Term.createCall(
         name
             + expression.getCall().getClassName()
-            + OperatorIds.formatMessage(expression.getType()),
-        arguments);
+            + CanonicalText.formatMessage(expression.getType()),
+        arguments,
+        ExpressionNormalizer.isCommutative(expression));
   }
 }

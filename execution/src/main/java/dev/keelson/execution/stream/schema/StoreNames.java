@@ -1,0 +1,42 @@
+package dev.keelson.execution.stream.schema;
+
+import dev.keelson.protocol.control.OperatorSnapshot;
+
+/**
+ * The names of the stores of stateful operators. Checkpoints contain them, so they never change.
+ */
+public final class StoreNames {
+  /** The rows that a DISTINCT has emitted. */
+  public static final String SEEN_ROWS = "seen-rows";
+
+  /** The count of each row that is not yet final. */
+  public static final String ROW_COUNTS = "row-counts";
+
+  /** Has a key once an operator without keys has emitted its result for an empty input. */
+  public static final String START_MARKER = "start-marker";
+
+  /** The rows that an {@code OverflowPolicy} has set aside, and the first of them in each order. */
+  public static final String OVERFLOW_ROWS = "overflow-rows";
+
+  public static final String OVERFLOW_BOUNDS = "overflow-bounds";
+
+  private StoreNames() {}
+
+  /** Returns the name of the store with the rows of input {@code inputIndex}. */
+  public static String getInputName(int inputIndex) {
+    return "input-" + inputIndex;
+  }
+
+  /** Returns the id of a store in a checkpoint. */
+  public static String formatStoreId(String operatorId, String storeName) {
+    return operatorId + "/" + storeName;
+  }
+
+  public static String getOperatorId(OperatorSnapshot store) {
+    return store.getOperatorId().substring(0, store.getOperatorId().indexOf('/'));
+  }
+
+  public static String getStoreName(OperatorSnapshot store) {
+    return store.getOperatorId().substring(store.getOperatorId().indexOf('/') + 1);
+  }
+}
