@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.client.ApiError;
+import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
@@ -84,6 +86,37 @@ class MasterNodeTest {
                 client.submitJob(
                     SubmitJobRequest.forScript("SELECT 2").withRequestId(request.requestId())))
         .hasMessageContaining("belongs to job " + jobId);
+  }
+
+  @Test
+  void refusalIsFinalForADelayedAttemptAfterARestartButNotForALaterOne() throws Exception {
+    List<String> jobIds = Stream.generate(this::submitJob).limit(3).toList();
+    SubmitJobRequest request = SubmitJobRequest.forScript("SELECT 1");
+    assertThatThrownBy(() -> client.submitJob(request)).hasMessageContaining("jobs.max-unfinished");
+    client.cancelJob(jobIds.getFirst());
+    stopMaster();
+    startMaster();
+
+    HttpRequest delayedAttempt =
+        HttpRequest.newBuilder(createUri("/api/v1/jobs"))
+            .header("Authorization", "Bearer node-token")
+            .header(SubmitJobRequest.GENERATION_HEADER, "0")
+            .POST(HttpRequest.BodyPublishers.ofString(ApiJson.format(request)))
+            .build();
+
+    assertThat(httpClient.send(delayedAttempt, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(ApiError.STALE_GENERATION_STATUS);
+    assertThat(client.listJobs()).hasSize(3);
+    assertThat(client.submitJob(request)).isNotIn(jobIds);
+  }
+
+  @Test
+  void refusesRequestIdThatTheLogCannotStore() {
+    assertThatThrownBy(
+            () ->
+                client.submitJob(SubmitJobRequest.forScript("SELECT 1").withRequestId("id-\uD800")))
+        .hasMessageContaining("unpaired surrogate");
+    assertThat(client.listJobs()).isEmpty();
   }
 
   @Test

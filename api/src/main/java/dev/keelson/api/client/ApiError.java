@@ -12,6 +12,9 @@ public record ApiError(String code, String message, @Nullable String leaderUrl) 
   /** The request or its SQL is invalid. */
   public static final int INVALID_REQUEST_STATUS = 400;
 
+  /** The request had no effect; see {@link SubmitJobRequest#GENERATION_HEADER}. */
+  public static final int STALE_GENERATION_STATUS = 412;
+
   /** This master is not the leader. The request had no effect. */
   public static final int NOT_LEADER_STATUS = 421;
 

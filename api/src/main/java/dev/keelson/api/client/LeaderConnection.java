@@ -38,6 +38,9 @@ final class LeaderConnection implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** How often a request is repeated with a new generation whatever the retry timeout is. */
+  private static final int MAX_GENERATION_UPDATE_COUNT = 3;
+
   /** How often a master that has not yet answered is probed. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
@@ -70,6 +73,8 @@ final class LeaderConnection implements AutoCloseable {
   private final HttpClient httpClient;
   private volatile URI lastLeader;
   private volatile boolean hasConnected;
+  // See SubmitJobRequest.GENERATION_HEADER. An outdated value costs one more attempt.
+  private volatile String generation = "0";
 
   LeaderConnection(
       List<URI> servers, String token, Duration retryTimeout, @Nullable SSLContext sslContext) {
@@ -109,8 +114,7 @@ final class LeaderConnection implements AutoCloseable {
     for (int attemptCount = 1; ; attemptCount++) {
       URI nextServer = servers.get((servers.indexOf(server) + 1) % servers.size());
       try {
-        HttpResponse<byte[]> response =
-            sendWhileAlive(server, buildRequest(server, path, body, responseTimeout));
+        HttpResponse<byte[]> response = sendWithGeneration(server, path, body, responseTimeout);
         hasConnected = true;
         int status = response.statusCode();
         if (status / 100 == 2) {
@@ -134,11 +138,19 @@ final class LeaderConnection implements AutoCloseable {
               nextServer = hintedLeader;
             }
           }
+          case ApiError.STALE_GENERATION_STATUS -> nextServer = server;
           case ApiError.NO_QUORUM_STATUS -> hintedLeader = null;
           case ApiError.OUTCOME_UNKNOWN_STATUS -> mayHaveTakenEffect = true;
           default -> {
-            // Only a leader that has processed the request knows about an earlier attempt.
-            boolean isConclusive = isFromMaster && status != 401 && status != 403 && status < 500;
+            // Only a leader that has processed the request knows about an earlier attempt. For a
+            // submission it must also have fenced that attempt, which the header shows.
+            boolean isConclusive =
+                isFromMaster
+                    && status != 401
+                    && status != 403
+                    && status < 500
+                    && (!(body instanceof SubmitJobRequest)
+                        || findGeneration(response).isPresent());
             throw addUnknownOutcome(
                 new ClientException(
                     isInvalidRequest(status) ? Kind.INVALID_REQUEST : Kind.FAILED,
@@ -205,6 +217,24 @@ final class LeaderConnection implements AutoCloseable {
       }
       server = nextServer;
     }
+  }
+
+  private HttpResponse<byte[]> sendWithGeneration(
+      URI server, String path, @Nullable Object body, Duration responseTimeout)
+      throws IOException, InterruptedException {
+    for (int updateCount = 0; ; updateCount++) {
+      HttpResponse<byte[]> response =
+          sendWhileAlive(server, buildRequest(server, path, body, responseTimeout));
+      findGeneration(response).ifPresent(value -> generation = value);
+      if (response.statusCode() != ApiError.STALE_GENERATION_STATUS
+          || updateCount == MAX_GENERATION_UPDATE_COUNT) {
+        return response;
+      }
+    }
+  }
+
+  private static Optional<String> findGeneration(HttpResponse<?> response) {
+    return response.headers().firstValue(SubmitJobRequest.GENERATION_HEADER);
   }
 
   private static boolean isCertificateError(@Nullable Throwable error) {
@@ -322,6 +352,9 @@ final class LeaderConnection implements AutoCloseable {
       request
           .header("Content-Type", "application/json")
           .POST(HttpRequest.BodyPublishers.ofByteArray(ApiJson.encode(body)));
+    }
+    if (body instanceof SubmitJobRequest) {
+      request.header(SubmitJobRequest.GENERATION_HEADER, generation);
     }
     return request.build();
   }

@@ -21,6 +21,12 @@ public record SubmitJobRequest(
     Map<String, String> options,
     @Nullable String baseDirectory,
     @Nullable String resumeJobId) {
+  /**
+   * The HTTP header that makes a refusal final for the earlier attempts of a request. An attempt
+   * carries the value of the client's last response, or 0. {@link KeelsonClient} handles it.
+   */
+  public static final String GENERATION_HEADER = "Keelson-Generation";
+
   /** Returns a request with a random id, no options and the current directory as its base. */
   public static SubmitJobRequest forScript(String script) {
     return new SubmitJobRequest(

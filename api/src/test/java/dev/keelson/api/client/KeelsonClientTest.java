@@ -116,6 +116,14 @@ class KeelsonClientTest {
   }
 
   @Test
+  void reportsUnknownOutcomeIfARefusalHasNotFencedTheEarlierAttempt() throws IOException {
+    URI refusing = startMaster(429, new ApiError("TOO_MANY_JOBS", "no memory for the body"));
+
+    assertFailure(76, "--request-id request-7", startMaster(200, null), refusing);
+    assertFailure(1, "no memory for the body", refusing);
+  }
+
+  @Test
   void reportsSqlErrorWithoutRetry() throws IOException {
     assertFailure(
         2,

@@ -36,7 +36,7 @@ public final class JobIds {
     this.clusterId = clusterId;
   }
 
-  public String getClusterId() {
+  String getClusterId() {
     return clusterId;
   }
 

@@ -4,6 +4,7 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.master.commit.CommitContent;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PublishRequests;
+import dev.keelson.master.request.RequestArchive;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.Blob;
@@ -47,6 +48,9 @@ public final class GarbageCollector {
   // Bounds the record that a pass appends.
   private static final int MAX_JOBS_PER_PASS = 200;
 
+  // A parsed job record takes up to four times its serialized size.
+  private static final int HEAP_BYTES_PER_QUERY_HISTORY_BYTE = 32;
+
   private static final long FIRST_SCAN_DELAY_MILLIS = 20_000;
   private static final long SCAN_INTERVAL_MILLIS = 300_000;
   // Where sources store what their splits refer to: copies of tables, and long lists of files.
@@ -56,6 +60,8 @@ public final class GarbageCollector {
   private final LeaderContext context;
   private final ObjectStore objectStore;
   private final int maxHistoryJobCount;
+  private final QueryHistory queryHistory;
+  private final RequestArchive requestArchive;
   private final Consumer<JobRecord> stagedDataDeleter;
   private final LongPredicate deletionGate;
   private final SweepSchedule garbageSweeps;
@@ -92,6 +98,11 @@ public final class GarbageCollector {
     this.context = context;
     this.objectStore = context.connectorContext().objectStore();
     this.maxHistoryJobCount = maxHistoryJobCount;
+    this.queryHistory =
+        new QueryHistory(
+            maxHistoryJobCount,
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_QUERY_HISTORY_BYTE);
+    this.requestArchive = new RequestArchive(context);
   }
 
   /** Sweeps ended jobs again, because a worker that still ran them has returned. Thread-safe. */
@@ -101,6 +112,7 @@ public final class GarbageCollector {
 
   /** Starts the sweeps that are due at {@code nowMillis}, and logs those that are complete. */
   public void collectGarbage(long nowMillis) {
+    expireQueries(nowMillis);
     boolean canArchive = archiving.isDone();
     List<Garbage> garbageEntries = context.state().getGarbage().listGarbage();
     List<JobRecord> finishedJobs =
@@ -109,7 +121,11 @@ public final class GarbageCollector {
       // The next pass repeats what an outage has interrupted.
       archiving =
           CompletableFuture.runAsync(
-              () -> finishedJobs.forEach(this::archiveLargeCommits), garbageExecutor);
+              () -> {
+                finishedJobs.forEach(this::archiveLargeCommits);
+                requestArchive.archiveRequests();
+              },
+              garbageExecutor);
     }
     if (!deletionGate.test(nowMillis)) {
       return;
@@ -159,10 +175,26 @@ public final class GarbageCollector {
         sweep,
         nowMillis,
         finishedJobs.stream()
-            .filter(job -> !JobRecords.isResumable(job))
+            .filter(job -> !JobRecords.isResumable(job) && !JobRecords.isQuery(job))
             .filter(job -> !describesPartialCheckpoint(job))
             .toList());
     if (!sweep.build().equals(Sweep.getDefaultInstance())) {
+      context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
+    }
+  }
+
+  /** Deletes nothing, so the masters' memory stays bounded while deletions are not allowed. */
+  private void expireQueries(long nowMillis) {
+    List<JobRecord> queries =
+        context.state().getJobs().listJobs().stream()
+            .filter(job -> JobRecords.isFinished(job) && JobRecords.isQuery(job))
+            .toList();
+    Sweep.Builder sweep = Sweep.newBuilder();
+    for (JobRecord job : queryHistory.listExpiredJobs(queries, nowMillis)) {
+      sweep.addExpiredJobIds(job.getJobId());
+      jobSweeps.cancelSweeps("job " + job.getJobId());
+    }
+    if (sweep.getExpiredJobIdsCount() > 0) {
       context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
     }
   }

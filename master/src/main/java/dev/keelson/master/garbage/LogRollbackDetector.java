@@ -9,7 +9,6 @@ import dev.keelson.protocol.log.EpochProgress;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
-import dev.keelson.storage.StorageMarker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +44,7 @@ public final class LogRollbackDetector {
   public LogRollbackDetector(LeaderContext context) {
     this.context = context;
     this.store = context.connectorContext().objectStore();
-    this.directoryUri =
-        StorageMarker.getClusterDirectory(
-                context.connectorContext().storageUri(), context.jobIds().getClusterId())
-            + "/log-positions";
+    this.directoryUri = context.getClusterDirectory() + "/log-positions";
   }
 
   /** Returns whether the leader may delete the garbage of the records that precede this call. */

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * Finds the directories in storage that belong to no job: those of failed submissions, and those
- * that a worker wrote to after their job had left the history.
+ * that a worker wrote to after their job had left the history or had succeeded without any file.
  *
  * <p>Invariant: the result is logged before anything is deleted. That append fails if a later
  * leader existed during the scan, so the scan cannot name a job of a later epoch.
@@ -30,7 +30,9 @@ final class OrphanScan {
                     context.blobs().getDirectory("")));
     Set<String> ownerIds = new HashSet<>();
     for (JobRecord job : context.state().getJobs().listJobs()) {
-      ownerIds.add(job.getJobId());
+      if (!job.getHasNoFiles()) {
+        ownerIds.add(job.getJobId());
+      }
       ownerIds.addAll(job.getPredecessorJobIdsList());
     }
     return releasedIds.stream()

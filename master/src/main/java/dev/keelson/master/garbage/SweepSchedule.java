@@ -71,6 +71,10 @@ final class SweepSchedule {
     return nextSweepMillis.isEmpty();
   }
 
+  void cancelSweeps(String name) {
+    progressByName.remove(name);
+  }
+
   /** Returns the time of the retry, if there is one. */
   private OptionalLong recordFailure(
       String name, SweepProgress progress, Throwable error, long nowMillis) {

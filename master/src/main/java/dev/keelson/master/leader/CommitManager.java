@@ -20,6 +20,7 @@ import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.PublishCommand;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
+import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -115,6 +116,7 @@ final class CommitManager {
         CommitDecision.newBuilder()
             .setCommit(Commit.newBuilder().setCheckpointId(1).setContent(content))
             .setSummaryJson(summary.encode())
+            .setHasNoFiles(hasNoFiles(job, content, completion))
             .build();
     if (job.getSubmission().getSinksCount() == 0) {
       context
@@ -129,6 +131,15 @@ final class CommitManager {
                 new SinkOperation.Verification(jobId, job.getSubmission(), decision));
           }
         });
+  }
+
+  private static boolean hasNoFiles(
+      JobRecord job, Blob commit, SchedulerCommand.CompleteJob completion) {
+    return job.getSubmission().getHasNoFiles()
+        && job.getSchedulerDecisionsCount() == 0
+        && job.getPlanStepsList().stream().allMatch(step -> step.getUri().isEmpty())
+        && commit.getUri().isEmpty()
+        && completion.resultOutputs().stream().noneMatch(ResultOutput::hasUri);
   }
 
   private BatchCommit createBatchCommit(JobRecord job, SchedulerCommand.CompleteJob completion) {

@@ -5,6 +5,7 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.planner.job.TablePaths;
@@ -15,14 +16,12 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates at most one job per request id, on the caller's thread. Thread-safe. */
+/** Logs and starts the job of a submission, on the caller's thread. Thread-safe. */
 public final class JobSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
 
@@ -31,8 +30,7 @@ public final class JobSubmitter {
   private final JobManager jobs;
   private final int maxUnfinishedJobCount;
   private final RequestDigests digests;
-  private final Map<String, CompletableFuture<Void>> submissionsByRequestId =
-      new ConcurrentHashMap<>();
+  private final RequestGate gate;
   private final StreamAdmission streamAdmission;
   private final SubmissionPlanner planner;
 
@@ -46,6 +44,7 @@ public final class JobSubmitter {
       int maxUnfinishedJobCount) {
     this.digests = new RequestDigests(context.blobs().getKey());
     this.context = context;
+    this.gate = new RequestGate(context);
     this.loop = loop;
     this.jobs = jobs;
     this.streamAdmission = new StreamAdmission(context);
@@ -58,62 +57,21 @@ public final class JobSubmitter {
   /**
    * Returns the id of the request's job once its submission is durable.
    *
+   * @param generation see {@link RequestGate#runAttempt}
    * @param isClientDisconnected cancels the planning when it returns true
    * @throws LeadershipLostException if it is unknown whether the job exists
    */
-  public String submitJob(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
+  public String submitJob(
+      SubmitJobRequest request, OptionalLong generation, BooleanSupplier isClientDisconnected)
       throws InterruptedException {
-    CompletableFuture<Void> submission = new CompletableFuture<>();
-    CompletableFuture<Void> concurrentSubmission;
-    while ((concurrentSubmission =
-            submissionsByRequestId.putIfAbsent(request.requestId(), submission))
-        != null) {
-      concurrentSubmission.join();
-    }
-    try {
-      if (context.state().getJobs().findJobByRequestId(request.requestId()).isEmpty()) {
-        refuseExpiredRequest(request.requestId());
-        SubmissionRequester requester =
-            new SubmissionRequester(
-                context,
-                request.requestId(),
-                digests.computeRequestDigest(request),
-                isClientDisconnected);
-        requester.refuseRetryAfterLeaderFailure();
-        createJob(request, requester);
-      }
-      return getSubmittedJobId(request);
-    } finally {
-      var _ = submissionsByRequestId.remove(request.requestId());
-      submission.complete(null);
-    }
-  }
-
-  private void refuseExpiredRequest(String requestId) {
-    context
-        .state()
-        .getRequests()
-        .findExpiredRequest(requestId)
-        .ifPresent(
-            expired -> {
-              throw new RequestRefusedException(
-                  Reason.INVALID_STATE,
-                  "Request id '%s' belongs to job %s, which ended as %s and has left the history"
-                      .formatted(requestId, expired.getJobId(), expired.getOutcome()));
-            });
-  }
-
-  private String getSubmittedJobId(SubmitJobRequest request) {
     JobRecord job =
-        context
-            .state()
-            .getJobs()
-            .findJobByRequestId(request.requestId())
-            .orElseThrow(
-                () ->
-                    new RequestRefusedException(
-                        Reason.NOT_FOUND,
-                        "Job %s has left the history".formatted(request.resumeJobId())));
+        gate.runAttempt(
+            request.requestId(), generation, () -> createJob(request, isClientDisconnected));
+    checkSameRequest(request, job);
+    return job.getJobId();
+  }
+
+  private void checkSameRequest(SubmitJobRequest request, JobRecord job) {
     if (!digests.isSameRequest(request, job.getSubmission())) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
@@ -131,7 +89,6 @@ public final class JobSubmitter {
                   jobDirectory,
                   SubmissionPlanner.getBaseDirectory(request)));
     }
-    return job.getJobId();
   }
 
   private static boolean hasSameTables(SubmitJobRequest request, String jobDirectory) {
@@ -141,10 +98,17 @@ public final class JobSubmitter {
             .equals(TablePaths.resolveTables(request.script(), request.options(), jobDirectory));
   }
 
-  private void createJob(SubmitJobRequest request, PlanningSupervisor.Requester requester)
+  private void createJob(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
       throws InterruptedException {
+    SubmissionRequester requester =
+        new SubmissionRequester(
+            context,
+            request.requestId(),
+            digests.computeRequestDigest(request),
+            isClientDisconnected);
+    requester.refuseRetryAfterLeaderFailure();
     int unfinishedJobCount =
-        context.state().getJobs().listUnfinishedJobs().size() + submissionsByRequestId.size() - 1;
+        context.state().getJobs().listUnfinishedJobs().size() + gate.countRunningAttempts() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
       throw new RequestRefusedException(
           Reason.TOO_MANY_JOBS,
@@ -172,9 +136,17 @@ public final class JobSubmitter {
     } else {
       context.log().appendRecord(record);
     }
-    plan.getWarningsList().forEach(warning -> appendEvent(jobId, "WARN", warning));
-    CreatedColumns.formatMessages(plan).forEach(message -> appendEvent(jobId, "INFO", message));
-    loop.execute(() -> jobs.startJob(jobId, plan, planned.steps(), planned.resumedCheckpoint()));
+    if (context.state().getJobs().findJob(jobId).isEmpty()) {
+      throw new RequestRefusedException(
+          Reason.NOT_FOUND,
+          "Job %s has left the history".formatted(planned.submission().getResumedJobId()));
+    }
+    try {
+      plan.getWarningsList().forEach(warning -> appendEvent(jobId, "WARN", warning));
+      CreatedColumns.formatMessages(plan).forEach(message -> appendEvent(jobId, "INFO", message));
+    } finally {
+      loop.execute(() -> jobs.startJob(jobId, plan, planned.steps(), planned.resumedCheckpoint()));
+    }
   }
 
   /** Blocks, so that the client finds {@code message} as soon as it has the job's id. */

@@ -8,7 +8,7 @@ import dev.keelson.master.planning.PlanningLimits;
  *
  * @param maxRunningJobCount further batch jobs are queued
  * @param maxUnfinishedJobCount further submissions are refused
- * @param maxHistoryJobCount older finished jobs are forgotten, with their results and request ids
+ * @param maxHistoryJobCount older finished jobs of each kind leave the history, with their results
  */
 public record LeaderSettings(
     MembershipSettings membership,

@@ -1,5 +1,8 @@
 package dev.keelson.master.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.master.commit.LeaderContext;
@@ -147,8 +150,18 @@ final class SubmissionPlanner {
     }
     commits.verifySinks(jobId, submission.build(), checkpoint);
     storePlan(jobId, plan, steps, submission);
+    submission.setHasNoFiles(
+        plan.getSinksCount() == 0
+            && submission.getPlan().getUri().isEmpty()
+            && !refersToJobDirectory(plan, jobId));
     return new PlannedSubmission(
         jobId, submission.build(), plan, steps, checkpoint, () -> releaseReservations(jobId, pins));
+  }
+
+  /** Returns whether {@code plan} names a file that planning has stored, such as a table copy. */
+  private boolean refersToJobDirectory(JobPlan plan, String jobId) {
+    byte[] directory = context.connectorContext().getJobDirectory(jobId).getBytes(UTF_8);
+    return Bytes.indexOf(plan.toByteArray(), directory) >= 0;
   }
 
   private void releaseReservations(String jobId, PinnedTables.Session pins) {

@@ -11,6 +11,8 @@ public final class RequestRefusedException extends RuntimeException {
     FORBIDDEN(403),
     NOT_FOUND(404),
     INVALID_STATE(409),
+    /** See {@link RequestGate}. The client repeats the request with the current generation. */
+    STALE_GENERATION(412),
     REQUEST_TOO_LARGE(413),
     NOT_LEADER(421),
     TOO_MANY_JOBS(429),

@@ -1,11 +1,14 @@
 package dev.keelson.master.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.JobList;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
+import dev.keelson.master.leader.JobSubmitter;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** The operations under {@code /api/v1}, all of which the leader serves; see openapi.yaml. */
 final class ApiRoutes {
@@ -82,6 +86,10 @@ final class ApiRoutes {
         !requestId.isBlank() && requestId.length() <= MAX_REQUEST_ID_LENGTH,
         "requestId has %d characters; expected 1 to %d"
             .formatted(requestId.length(), MAX_REQUEST_ID_LENGTH));
+    // The log would store another id than the one that the client's retry has.
+    checkRequest(
+        UTF_8.newEncoder().canEncode(requestId),
+        "requestId has an unpaired surrogate; expected Unicode text");
     checkRequest(Objects.nonNull(body.script()), "script is missing");
     checkRequest(
         options.values().stream().allMatch(Objects::nonNull),
@@ -90,11 +98,31 @@ final class ApiRoutes {
         new DisconnectDetector(
             request.exchange().getLocalAddress().getPort(),
             request.exchange().getRemoteAddress().getPort());
-    return new SubmitJobResponse(
-        masters
-            .getLeader()
-            .getSubmitter()
-            .submitJob(body.withOptions(options), detector::isDisconnected));
+    OptionalLong generation = parseGeneration(request);
+    JobSubmitter submitter = masters.getLeader().getSubmitter();
+    try {
+      return new SubmitJobResponse(
+          submitter.submitJob(body.withOptions(options), generation, detector::isDisconnected));
+    } finally {
+      request
+          .exchange()
+          .getResponseHeaders()
+          .set(
+              SubmitJobRequest.GENERATION_HEADER,
+              Long.toString(masters.state().getRequests().getGeneration()));
+    }
+  }
+
+  private static OptionalLong parseGeneration(Request request) {
+    String header =
+        request.exchange().getRequestHeaders().getFirst(SubmitJobRequest.GENERATION_HEADER);
+    if (header == null) {
+      return OptionalLong.empty();
+    }
+    checkRequest(
+        header.matches("\\d{1,18}"),
+        SubmitJobRequest.GENERATION_HEADER + " is malformed; expected a non-negative integer");
+    return OptionalLong.of(Long.parseLong(header));
   }
 
   private JobStatus getJobStatus(Request request) throws InterruptedException {

@@ -47,6 +47,11 @@ public final class JobRecords {
         .toList();
   }
 
+  /** Returns whether the job writes no table. */
+  public static boolean isQuery(JobRecord job) {
+    return !isStream(job) && job.getSubmission().getSinksCount() == 0;
+  }
+
   public static boolean isStream(JobRecord job) {
     return job.getSubmission().getIsStream();
   }

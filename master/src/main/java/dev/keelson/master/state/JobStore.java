@@ -102,7 +102,7 @@ public final class JobStore implements StateComponent {
   public synchronized void applyRecord(LogRecord record) {
     switch (record.getKindCase()) {
       case SUBMISSION -> addJob(record);
-      case SWEEP -> applySweep(record.getSweep(), record.getTimeMillis());
+      case SWEEP -> applySweep(record.getSweep());
       case ARCHIVED_COMMIT ->
           findJob(record.getJobId())
               .ifPresent(job -> archiveCommit(job, record.getArchivedCommit()));
@@ -173,7 +173,7 @@ public final class JobStore implements StateComponent {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private void applySweep(Sweep sweep, long timeMillis) {
+  private void applySweep(Sweep sweep) {
     for (String jobId : sweep.getSweptJobIdsList()) {
       findJob(jobId).ifPresent(job -> putJob(job.toBuilder().setIsSwept(true).build()));
     }
@@ -185,7 +185,9 @@ public final class JobStore implements StateComponent {
       JobRecord job = jobs.remove(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
-        requests.addExpiredJob(job, timeMillis);
+        requests.addExpiredJob(job);
+      }
+      if (job != null && !job.getHasNoFiles()) {
         expiredFiles.addBlobJobIds(jobId);
         // A successor owns the directories of its chain.
         if (job.getSuccessorJobId().isEmpty()) {

@@ -166,6 +166,7 @@ final class JobTransitions {
     }
     if (!isStream) {
       setOutcome(job, JobOutcome.SUCCEEDED, decision.getSummaryJson());
+      job.setHasNoFiles(decision.getHasNoFiles()).setIsSwept(decision.getHasNoFiles());
       addEvent(job, record, "INFO", "All tasks have finished and the commit is decided");
     }
   }

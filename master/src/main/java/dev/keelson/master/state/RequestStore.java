@@ -1,55 +1,117 @@
 package dev.keelson.master.state;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LargePlanning;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 
 /**
  * What the log knows about the request ids that have no job in the {@link JobStore}. Thread-safe.
+ *
+ * <p>Invariant: the id of a job with sinks is never forgotten. It moves from the job store to this
+ * one, and from here to the storage, and each holds it before the previous one drops it.
  */
 public final class RequestStore implements StateComponent {
+  static final int MAX_QUERY_COUNT = 100_000;
+
   private static final int MAX_LARGE_PLANNING_COUNT = 100;
 
   private final Queue<LargePlanning> largePlannings =
       EvictingQueue.create(MAX_LARGE_PLANNING_COUNT);
-  private final ExpiredRequests expiredRequests = new ExpiredRequests();
+  private final LinkedHashMap<String, ExpiredRequest> expiredQueriesById = new LinkedHashMap<>();
+  private final Map<String, ExpiredRequest> unarchivedRequestsById = new LinkedHashMap<>();
+  private final Refusals refusals = new Refusals();
+  private RequestIdFilter archivedIds = new RequestIdFilter(ByteString.EMPTY);
 
+  /** Finds the id of a job that has left the history, unless the id is archived. */
   public synchronized Optional<ExpiredRequest> findExpiredRequest(String requestId) {
-    return expiredRequests.findRequest(requestId);
+    return Optional.ofNullable(unarchivedRequestsById.get(requestId))
+        .or(() -> Optional.ofNullable(expiredQueriesById.get(requestId)));
+  }
+
+  /** Returns the oldest of the requests that are to move to the storage. */
+  public synchronized List<ExpiredRequest> listUnarchivedRequests(int maxCount) {
+    return unarchivedRequestsById.values().stream().limit(maxCount).toList();
+  }
+
+  /** Returns true for every archived id, and for few others. */
+  public synchronized boolean mayBeArchived(String requestId) {
+    return archivedIds.mayContainId(requestId);
+  }
+
+  /** Returns the number of submissions that the cluster has refused. */
+  public synchronized long getGeneration() {
+    return refusals.getGeneration();
+  }
+
+  /** Returns whether an attempt with {@code generation} may precede a refusal of its request. */
+  public synchronized boolean isStale(String requestId, long generation) {
+    return refusals.isStale(requestId, generation);
   }
 
   public synchronized List<LargePlanning> listLargePlannings() {
     return List.copyOf(largePlannings);
   }
 
-  synchronized void addExpiredJob(JobRecord job, long timeMillis) {
-    expiredRequests.addJob(job, timeMillis);
+  synchronized void addExpiredJob(JobRecord job) {
+    addExpiredRequest(
+        ExpiredRequest.newBuilder()
+            .setRequestId(job.getSubmission().getRequestId())
+            .setJobId(job.getJobId())
+            .setOutcome(job.getOutcome())
+            .setIsQuery(JobRecords.isQuery(job))
+            .build());
+  }
+
+  private void addExpiredRequest(ExpiredRequest request) {
+    (request.getIsQuery() ? expiredQueriesById : unarchivedRequestsById)
+        .put(request.getRequestId(), request);
+    if (expiredQueriesById.size() > MAX_QUERY_COUNT) {
+      expiredQueriesById.pollFirstEntry();
+    }
   }
 
   @Override
   public synchronized void applyRecord(LogRecord record) {
-    if (record.hasLargePlanning()) {
-      largePlannings.add(record.getLargePlanning());
+    switch (record.getKindCase()) {
+      case LARGE_PLANNING -> largePlannings.add(record.getLargePlanning());
+      case REFUSED_REQUEST_ID -> refusals.addRefusal(record.getRefusedRequestId());
+      case ARCHIVED_REQUESTS -> {
+        for (String requestId : record.getArchivedRequests().getRequestIdsList()) {
+          archivedIds.addId(requestId);
+          unarchivedRequestsById.remove(requestId);
+        }
+      }
+      default -> {}
     }
   }
 
   @Override
   public synchronized void writeSnapshot(StateSnapshot.Builder snapshot) {
     snapshot
-        .addAllExpiredRequests(expiredRequests.getRequests())
+        .addAllExpiredRequests(unarchivedRequestsById.values())
+        .addAllExpiredRequests(expiredQueriesById.values())
+        .setArchivedRequestFilter(archivedIds.encodeBits())
+        .setRefusals(refusals.createSnapshot())
         .addAllLargePlannings(largePlannings);
   }
 
   @Override
   public synchronized void restoreSnapshot(StateSnapshot snapshot) {
+    unarchivedRequestsById.clear();
+    expiredQueriesById.clear();
+    snapshot.getExpiredRequestsList().forEach(this::addExpiredRequest);
+    archivedIds = new RequestIdFilter(snapshot.getArchivedRequestFilter());
+    refusals.restoreSnapshot(snapshot.getRefusals());
     largePlannings.clear();
     largePlannings.addAll(snapshot.getLargePlanningsList());
-    expiredRequests.restoreRequests(snapshot.getExpiredRequestsList());
   }
 }

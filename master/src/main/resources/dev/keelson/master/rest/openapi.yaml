@@ -12,6 +12,14 @@ paths:
     post:
       summary: Plan a script and start its job. The response follows the job's durable log entry.
       x-role: SUBMITTER
+      parameters:
+        - name: Keelson-Generation
+          in: header
+          description: |
+            0, or the value of this header in the last response. Repeat a request that gets status 412
+            with that response's value. Any other 4xx response that has the header is final for all
+            earlier attempts with the same requestId, provided that they had the header too.
+          schema: { type: integer, minimum: 0 }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/SubmitJobRequest" } } }
@@ -163,7 +171,7 @@ components:
     Error:
       description: |
         400 invalid request or SQL; 401 unknown token; 403 insufficient token; 404 no such job or
-        node; 409 wrong state; 413 body above 8 MiB; 421 not the leader; 422 unusable input or sink;
+        node; 409 wrong state; 412 stale generation; 413 body above 8 MiB; 421 not the leader; 422 unusable input or sink;
         429 too many jobs; 503 no quorum. None of these had an effect. 504: the outcome is unknown,
         so repeat the request.
       content: { application/json: { schema: { $ref: "#/components/schemas/ApiError" } } }

@@ -10,6 +10,7 @@ import dev.keelson.master.commit.CommitFixture;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.PublishRequest;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -101,16 +103,53 @@ class GarbageCollectorTest {
     assertThat(listJobIds()).containsExactly("new");
     assertThat(fixture.context.state().getJobs().findJobByRequestId("old")).isEmpty();
     fixture.failOver();
-    assertThat(
-            fixture
-                .context
-                .state()
-                .getRequests()
-                .findExpiredRequest("old")
-                .orElseThrow()
-                .getOutcome())
-        .isEqualTo(JobOutcome.SUCCEEDED);
+    assertThat(fixture.context.state().getRequests().findExpiredRequest("old")).isEmpty();
+    assertThatThrownBy(
+            () ->
+                new RequestGate(fixture.context).runAttempt("old", OptionalLong.empty(), () -> {}))
+        .hasMessageContaining("belongs to job old, which ended as SUCCEEDED");
     assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
+  }
+
+  @Test
+  void queriesExpireOnlyOtherQueriesAndNotBeforeTwoMinutes() {
+    runBatchJobs("nightly");
+    runQueriesWithoutFiles("query-1", "query-2", "query-3");
+    nowMillis = fixture.getJob("query-3").getEndTimeMillis();
+
+    collector.collectGarbage(nowMillis + 60_000);
+    assertThat(listJobIds()).hasSize(4);
+    sweep(5);
+
+    assertThat(listJobIds()).containsExactly("nightly", "query-3");
+    assertThat(fixture.context.state().getRequests().findExpiredRequest("query-1")).isPresent();
+    assertThat(listFiles("clusters")).isEmpty();
+  }
+
+  @Test
+  void queryWithoutFilesExpiresWithoutAnyDeletion() {
+    deletionGate = _ -> false;
+    collector = createCollector(Runnable::run, nowMillis);
+    runQueriesWithoutFiles("query-1", "query-2");
+    nowMillis = fixture.getJob("query-2").getEndTimeMillis();
+
+    sweep(1);
+
+    assertThat(listJobIds()).containsExactly("query-2");
+    assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
+  }
+
+  @Test
+  void orphanScanDeletesTheLateWriteOfAQueryWithoutFiles() {
+    String jobId = fixture.context.jobIds().reserveId(Instant.EPOCH);
+    runQueriesWithoutFiles(jobId);
+    fixture.context.jobIds().releaseId(jobId);
+    writeFile(jobId, "results/discarded-attempt");
+
+    sweep(2);
+
+    assertThat(listFiles("jobs")).isEmpty();
+    assertThat(listJobIds()).containsExactly(jobId);
   }
 
   @Test
@@ -506,9 +545,21 @@ class GarbageCollectorTest {
     fixture.runCoordinator();
   }
 
-  private void runBatchJobs(String... jobIds) {
+  private void runQueriesWithoutFiles(String... jobIds) {
     for (String jobId : jobIds) {
       fixture.submitJob(jobId, false);
+      CommitDecision.Builder decision = CommitDecision.newBuilder().setHasNoFiles(true);
+      decision.getCommitBuilder().setCheckpointId(1);
+      fixture
+          .context
+          .log()
+          .appendRecord(LogRecord.newBuilder().setJobId(jobId).setCommitDecision(decision));
+    }
+  }
+
+  private void runBatchJobs(String... jobIds) {
+    for (String jobId : jobIds) {
+      fixture.submitJob(jobId, false, jobId);
       fixture.commitBatchJob(jobId);
     }
   }

@@ -1,5 +1,7 @@
 package dev.keelson.master.simulator;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
@@ -7,11 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The durable storage of a simulation, in which the leader writes and reads its large blobs. */
 final class InMemoryStore implements ObjectStore {
-  private final Map<String, byte[]> objects = new TreeMap<>();
+  volatile boolean isUnavailable;
+  private final Map<String, byte[]> objects = new ConcurrentHashMap<>();
 
   @Override
   public Optional<ObjectMetadata> getMetadata(String uri) {
@@ -25,6 +28,7 @@ final class InMemoryStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> readObject(String uri) {
+    checkAvailability();
     return Optional.ofNullable(objects.get(uri));
   }
 
@@ -35,7 +39,14 @@ final class InMemoryStore implements ObjectStore {
 
   @Override
   public void writeObject(String uri, byte[] content) {
+    checkAvailability();
     objects.put(uri, content);
+  }
+
+  private void checkAvailability() {
+    if (isUnavailable) {
+      throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "The storage is unavailable");
+    }
   }
 
   @Override

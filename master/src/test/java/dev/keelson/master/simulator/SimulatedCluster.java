@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +29,7 @@ final class SimulatedCluster {
   final List<SimulatedHost> hosts = new ArrayList<>();
   final SplittableRandom random;
   final int slotsPerWorker;
-  final ObjectStore store = new InMemoryStore();
+  final InMemoryStore store = new InMemoryStore();
   boolean jobsShareTable;
   long tableWriteMillis = 1;
   long planReadMillis;

@@ -60,7 +60,7 @@ final class SimulatedLeader extends SimulatedProcess {
   final ReplicatedState state = new ReplicatedState();
   private final long clockOffsetMillis;
   private final double clockRate;
-  private final LeaderContext context;
+  final LeaderContext context;
   private final LoopThread mainThread;
   private final LoopThread streamThread;
   private final LeaderCore core;

@@ -1,0 +1,37 @@
+package dev.keelson.master.garbage;
+
+import dev.keelson.protocol.log.JobRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Bounds the finished jobs without sinks, separately from all other jobs.
+ *
+ * @param maxJobCount older queries expire once their clients have had time to read the results
+ * @param maxBytes the limit on the serialized records, beyond which older queries expire at once
+ */
+record QueryHistory(int maxJobCount, long maxBytes) {
+  private static final long MIN_RETENTION_MILLIS = 120_000;
+  // Bounds the record that a pass appends.
+  private static final int MAX_JOBS_PER_PASS = 10_000;
+
+  /** Returns those of {@code queries} that leave the history at {@code nowMillis}, oldest first. */
+  List<JobRecord> listExpiredJobs(List<JobRecord> queries, long nowMillis) {
+    List<JobRecord> expiredJobs = new ArrayList<>();
+    long remainingBytes = queries.stream().mapToLong(JobRecord::getSerializedSize).sum();
+    List<JobRecord> sortedQueries =
+        queries.stream().sorted(Comparator.comparingLong(JobRecord::getEndTimeMillis)).toList();
+    for (int index = 0; index < queries.size() && expiredJobs.size() < MAX_JOBS_PER_PASS; index++) {
+      JobRecord job = sortedQueries.get(index);
+      if (remainingBytes > maxBytes
+          || (queries.size() - index > maxJobCount
+              && job.getIsSwept()
+              && nowMillis - job.getEndTimeMillis() >= MIN_RETENTION_MILLIS)) {
+        expiredJobs.add(job);
+        remainingBytes -= job.getSerializedSize();
+      }
+    }
+    return expiredJobs;
+  }
+}

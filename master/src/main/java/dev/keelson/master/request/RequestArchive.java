@@ -1,0 +1,87 @@
+package dev.keelson.master.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.state.RequestStore;
+import dev.keelson.protocol.log.ArchivedRequests;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.ExpiredRequest;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.storage.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps the request id of every job with sinks that has left the history, as one object in storage.
+ * The objects are never deleted. Thread-safe; blocks on storage.
+ */
+public final class RequestArchive {
+  // Bounds the record of one call.
+  private static final int MAX_BATCH_SIZE = 1000;
+
+  private final LeaderContext context;
+
+  public RequestArchive(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Moves the oldest expired requests from the replicated state to the storage. Idempotent. */
+  public void archiveRequests() {
+    List<ExpiredRequest> requests =
+        context.state().getRequests().listUnarchivedRequests(MAX_BATCH_SIZE);
+    if (requests.isEmpty()) {
+      return;
+    }
+    ObjectStore store = context.connectorContext().objectStore();
+    ParallelRequests.runInParallel(
+        requests,
+        request -> store.writeObject(getUri(request.getRequestId()), request.toByteArray()));
+    context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setArchivedRequests(
+                    ArchivedRequests.newBuilder()
+                        .addAllRequestIds(
+                            Lists.transform(requests, ExpiredRequest::getRequestId))));
+  }
+
+  /**
+   * Finds an expired request, archived or not. For nearly all new ids it does not call the storage.
+   */
+  Optional<ExpiredRequest> findRequest(String requestId) {
+    RequestStore requests = context.state().getRequests();
+    // Archiving moves an id in the order of these checks, so they cannot both miss it.
+    return requests
+        .findExpiredRequest(requestId)
+        .or(() -> requests.mayBeArchived(requestId) ? readRequest(requestId) : Optional.empty());
+  }
+
+  private Optional<ExpiredRequest> readRequest(String requestId) {
+    try {
+      return context
+          .connectorContext()
+          .objectStore()
+          .readObject(getUri(requestId))
+          .map(content -> Blob.newBuilder().setContent(ByteString.copyFrom(content)).build())
+          .map(blob -> context.blobs().readBlob(blob, ExpiredRequest.parser()));
+    } catch (KeelsonException e) {
+      throw new RequestRefusedException(
+          RequestRefusedException.Reason.OUTCOME_UNKNOWN,
+          "Cannot read whether request id '%s' belongs to a job that has left the history: %s"
+              .formatted(requestId, e.getMessage()));
+    }
+  }
+
+  private String getUri(String requestId) {
+    String digest = Hashing.sha256().hashString(requestId, UTF_8).toString();
+    return "%s/requests/%s/%s"
+        .formatted(context.getClusterDirectory(), digest.substring(0, 2), digest.substring(2));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keelson.master.request;
+
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.protocol.log.ExpiredRequest;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * Decides which attempt of a submission may create its job. The attempts of one request id can
+ * arrive late, repeatedly, in any order and at different leaders. Thread-safe; blocks.
+ *
+ * <p>Invariant: a request id creates at most one job with sinks.
+ *
+ * <p>Invariant: after an attempt is refused, no attempt with a generation from before that refusal
+ * creates a job. The refusal is in the log before the client learns of it.
+ */
+public final class RequestGate {
+  /** Plans a job and appends its submission to the log, or throws. */
+  public interface JobCreator {
+    void createJob() throws InterruptedException;
+  }
+
+  private final LeaderContext context;
+  private final RequestArchive archive;
+  private final Map<String, CountDownLatch> attemptsByRequestId = new ConcurrentHashMap<>();
+
+  public RequestGate(LeaderContext context) {
+    this.context = context;
+    this.archive = new RequestArchive(context);
+  }
+
+  /** Returns the number of request ids that have an attempt in progress. */
+  public int countRunningAttempts() {
+    return attemptsByRequestId.size();
+  }
+
+  /**
+   * Returns the job of {@code requestId}, after calling {@code creator} if there is none. Attempts
+   * with the same id run one at a time.
+   *
+   * @param generation the last one that the client saw. An attempt without one is never stale.
+   * @throws LeadershipLostException if it is unknown whether the job exists
+   */
+  public JobRecord runAttempt(String requestId, OptionalLong generation, JobCreator creator)
+      throws InterruptedException {
+    CountDownLatch attempt = new CountDownLatch(1);
+    CountDownLatch concurrentAttempt;
+    while ((concurrentAttempt = attemptsByRequestId.putIfAbsent(requestId, attempt)) != null) {
+      concurrentAttempt.await();
+    }
+    try {
+      Optional<JobRecord> job = findJob(requestId);
+      if (job.isPresent()) {
+        return job.get();
+      }
+      refuseExpiredRequest(requestId);
+      generation.ifPresent(value -> refuseStaleAttempt(requestId, value));
+      return createJob(requestId, creator);
+    } finally {
+      attemptsByRequestId.remove(requestId);
+      attempt.countDown();
+    }
+  }
+
+  private Optional<JobRecord> findJob(String requestId) {
+    return context.state().getJobs().findJobByRequestId(requestId);
+  }
+
+  private void refuseExpiredRequest(String requestId) {
+    Optional<ExpiredRequest> expired = archive.findRequest(requestId);
+    if (expired.isPresent()) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "Request id '%s' belongs to job %s, which ended as %s and has left the history"
+              .formatted(requestId, expired.get().getJobId(), expired.get().getOutcome()));
+    }
+  }
+
+  private void refuseStaleAttempt(String requestId, long generation) {
+    if (context.state().getRequests().isStale(requestId, generation)) {
+      throw new RequestRefusedException(
+          Reason.STALE_GENERATION,
+          "Generation %d may precede a refusal of request id '%s'; repeat the request with the %s header of this response"
+              .formatted(generation, requestId, SubmitJobRequest.GENERATION_HEADER));
+    }
+  }
+
+  private JobRecord createJob(String requestId, JobCreator creator) throws InterruptedException {
+    try {
+      creator.createJob();
+    } catch (LeadershipLostException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      if (findJob(requestId).isPresent()) {
+        throw new RequestRefusedException(
+            Reason.OUTCOME_UNKNOWN, "The submission failed after it was logged: " + e.getMessage());
+      }
+      // A sink that has seen a later epoch refuses this leader, and the client tries the next one.
+      if (!(e instanceof KeelsonException known && known.getErrorCode() == ErrorCode.STALE_EPOCH)) {
+        logRefusal(requestId);
+      }
+      throw e;
+    }
+    return findJob(requestId).orElseThrow();
+  }
+
+  private void logRefusal(String requestId) {
+    try {
+      context.log().appendRecord(LogRecord.newBuilder().setRefusedRequestId(requestId));
+    } catch (LeadershipLostException e) {
+      // This attempt has created no job, but earlier ones may not be fenced.
+      throw new RequestRefusedException(Reason.NO_QUORUM, String.valueOf(e.getMessage()));
+    }
+  }
+}
