@@ -117,7 +117,9 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private synchronized ObjectStore getS3Store() {
     if (s3Store == null) {
-      s3Store = new S3ObjectStore(S3Clients.createClient(environment, credentialMonitor));
+      s3Store =
+          new S3ObjectStore(
+              S3Clients.createClient(environment, credentialMonitor, S3Clients.THROTTLING_TIMEOUT));
     }
     return s3Store;
   }

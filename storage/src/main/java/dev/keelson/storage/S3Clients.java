@@ -2,6 +2,8 @@ package dev.keelson.storage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.storage.throttling.BackpressureClient;
+import dev.keelson.storage.throttling.ThrottlingDetector;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
@@ -40,10 +42,15 @@ final class S3Clients {
   private static final long MIN_WRITE_BYTES_PER_SECOND = 200_000;
   private static final int MAX_ATTEMPT_COUNT = 6;
 
+  /** Throttling counts as an outage once no request to its bucket has succeeded for this long. */
+  static final Duration THROTTLING_TIMEOUT = Duration.ofSeconds(60);
+
   private S3Clients() {}
 
   static S3Client createClient(
-      Map<String, String> environment, S3CredentialMonitor credentialMonitor) {
+      Map<String, String> environment,
+      S3CredentialMonitor credentialMonitor,
+      Duration throttlingTimeout) {
     // The JDK keeps only 5 idle connections per server, so parallel requests would keep
     // reconnecting.
     System.getProperties().putIfAbsent("http.maxConnections", "64");
@@ -66,6 +73,7 @@ final class S3Clients {
                 configuration ->
                     configuration
                         .addExecutionInterceptor(new S3ResponseVerifier())
+                        .addExecutionInterceptor(new ThrottlingDetector())
                         .addExecutionInterceptor(credentialMonitor)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -79,7 +87,7 @@ final class S3Clients {
         .ifPresentOrElse(
             endpoint -> builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true),
             () -> builder.crossRegionAccessEnabled(true));
-    return builder.build();
+    return new BackpressureClient(builder.build(), throttlingTimeout);
   }
 
   static Duration getWriteTimeout(long bodyLength) {

@@ -1,8 +1,12 @@
 package dev.keelson.storage;
 
+import dev.keelson.columnar.Backoff;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -16,6 +20,9 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 record S3Deletions(S3Client client) {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Deletions.class);
   private static final int MAX_KEYS_PER_REQUEST = 1000;
+  private static final Set<String> TRANSIENT_ERROR_NAMES =
+      Set.of("SlowDown", "InternalError", "ServiceUnavailable");
+  private static final Backoff BACKOFF = new Backoff(50, 2_000);
 
   void deleteObjects(List<String> uris) {
     for (List<S3Location> locations :
@@ -57,32 +64,58 @@ record S3Deletions(S3Client client) {
         .toList();
   }
 
+  /** Repeats the deletion of the keys with a transient error for as long as their number falls. */
   private void deleteBatch(List<S3Location> locations) {
+    String bucket = locations.getFirst().bucket();
+    List<S3Error> errors = requestDeletion(locations);
+    long lastProgressNanos = System.nanoTime();
+    int retryIndex = 0;
+    while (!errors.isEmpty()) {
+      boolean hasTimedOut =
+          System.nanoTime() - lastProgressNanos >= S3Clients.THROTTLING_TIMEOUT.toNanos();
+      for (S3Error error : errors) {
+        if (hasTimedOut || !TRANSIENT_ERROR_NAMES.contains(String.valueOf(error.code()))) {
+          throw createDeletionError(bucket, error);
+        }
+      }
+      // After an interrupt, the next request fails as cancelled.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BACKOFF.getDelayMillis(retryIndex++)));
+      int keyCount = errors.size();
+      errors =
+          requestDeletion(
+              errors.stream().map(error -> new S3Location(bucket, error.key())).toList());
+      if (errors.size() < keyCount) {
+        lastProgressNanos = System.nanoTime();
+        retryIndex = 0;
+      }
+    }
+  }
+
+  private List<S3Error> requestDeletion(List<S3Location> locations) {
     S3Location first = locations.getFirst();
     List<ObjectIdentifier> keys =
         locations.stream()
             .map(location -> ObjectIdentifier.builder().key(location.key()).build())
             .toList();
     // The status is 200 even if no key was deleted.
-    List<S3Error> errors =
-        first.executeRequest(
-            "delete",
-            () ->
-                client
-                    .deleteObjects(
-                        request ->
-                            request
-                                .bucket(first.bucket())
-                                .delete(delete -> delete.objects(keys).quiet(true)))
-                    .errors());
-    if (!errors.isEmpty()) {
-      S3Error error = errors.getFirst();
-      throw new KeelsonException(
-          "AccessDenied".equals(error.code())
-              ? ErrorCode.ACCESS_DENIED
-              : ErrorCode.SERVICE_UNAVAILABLE,
-          "Cannot delete %s: %s"
-              .formatted(new S3Location(first.bucket(), error.key()).getUri(), error.message()));
-    }
+    return first.executeRequest(
+        "delete",
+        () ->
+            client
+                .deleteObjects(
+                    request ->
+                        request
+                            .bucket(first.bucket())
+                            .delete(delete -> delete.objects(keys).quiet(true)))
+                .errors());
+  }
+
+  private static KeelsonException createDeletionError(String bucket, S3Error error) {
+    return new KeelsonException(
+        "AccessDenied".equals(error.code())
+            ? ErrorCode.ACCESS_DENIED
+            : ErrorCode.SERVICE_UNAVAILABLE,
+        "Cannot delete %s: %s"
+            .formatted(new S3Location(bucket, error.key()).getUri(), error.message()));
   }
 }

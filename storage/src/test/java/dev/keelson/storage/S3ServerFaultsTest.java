@@ -4,13 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
 import dev.keelson.columnar.ErrorCode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,17 +25,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Uses a fake server on the loopback interface for faults that MinIO does not have. */
-class S3ServerFaultsTest {
-  private HttpServer server;
-  private Map<String, String> environment;
-  private ObjectStores store;
-
-  @AfterEach
-  void stopServer() {
-    store.close();
-    server.stop(0);
-  }
-
+class S3ServerFaultsTest extends FakeS3Fixture {
   @Test
   void refusesServerThatIgnoresConditions() throws IOException {
     startServer(exchange -> sendResponse(exchange, 200, ""));
@@ -294,7 +278,9 @@ class S3ServerFaultsTest {
     // Larger than the socket buffers, so that the first attempt blocks in a write.
     RequestBody body = RequestBody.fromBytes(new byte[32 << 20]);
 
-    try (S3Client client = S3Clients.createClient(environment, new S3CredentialMonitor())) {
+    try (S3Client client =
+        S3Clients.createClient(
+            environment, new S3CredentialMonitor(), S3Clients.THROTTLING_TIMEOUT)) {
       new S3Writes(client, _ -> Duration.ofSeconds(5))
           .sendBody(
               new S3Location("bucket", "key"),
@@ -381,39 +367,6 @@ class S3ServerFaultsTest {
     assertThat(uris)
         .succeedsWithin(Duration.ofSeconds(25))
         .isEqualTo(List.of("s3://bucket/table/a", "s3://bucket/table/b"));
-  }
-
-  private static void sendError(HttpExchange exchange, int status, String errorName)
-      throws IOException {
-    sendResponse(exchange, status, "<Error><Code>%s</Code></Error>".formatted(errorName));
-  }
-
-  private static void sendResponse(HttpExchange exchange, int status, String body)
-      throws IOException {
-    try (exchange) {
-      exchange.getRequestBody().readAllBytes();
-      exchange.getResponseHeaders().add("Connection", "close");
-      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
-      exchange.getResponseBody().write(body.getBytes(UTF_8));
-    }
-  }
-
-  private void startServer(HttpHandler handler) throws IOException {
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
-    // A cancelled upload leaves its request unfinished, which must not block the next one.
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
-    environment =
-        Map.of(
-            "AWS_ENDPOINT_URL",
-            "http://127.0.0.1:" + server.getAddress().getPort(),
-            "AWS_ACCESS_KEY_ID",
-            "key",
-            "AWS_SECRET_ACCESS_KEY",
-            "secret");
-    store = new ObjectStores(environment);
   }
 
   @ParameterizedTest

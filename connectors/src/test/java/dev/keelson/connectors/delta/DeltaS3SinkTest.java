@@ -4,19 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.ForwardingStore;
 import dev.keelson.connectors.SinkContract;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,5 +84,36 @@ class DeltaS3SinkTest extends SinkContract {
     assertThat(tables.readRows(table).equals(rows)).isTrue();
     assertThat(tables.readRows(table, TestTables.compareColumn(0, "less", 20)))
         .isEqualTo(rows.subList(0, 20));
+  }
+
+  @Test
+  void verifiesFilesOfManyPartitionsByListing() {
+    List<String> requestedUris = new CopyOnWriteArrayList<>();
+    tables =
+        new TestTables(
+            new ForwardingStore(store) {
+              @Override
+              public Optional<ObjectMetadata> getMetadata(String uri) {
+                requestedUris.add(uri);
+                return super.getMetadata(uri);
+              }
+            },
+            "s3://" + MinioServer.BUCKET + "/storage");
+    table = table.toBuilder().addPartitionColumns(COLUMNS.getFirst().name()).build();
+    List<List<Object>> rows =
+        LongStream.range(0, 40).mapToObj(id -> TestTables.createRow(id, "name")).toList();
+    SinkCommit commit =
+        new SinkCommit(
+            "job", 1, false, tables.stageRows(table, SinkDefinition.Mode.APPEND, "job", rows));
+
+    createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN).verifyCommit(commit);
+    assertThat(requestedUris).isNotEmpty().noneMatch(uri -> uri.endsWith(".parquet"));
+
+    String truncatedUri = StagedFiles.parseFiles(commit.pendingWrites()).iterator().next().getUri();
+    store.writeObject(truncatedUri, new byte[1]);
+    TestTables.assertFailure(
+        ErrorCode.PATH_NOT_FOUND,
+        () -> createCommitter(SinkDefinition.Mode.APPEND, TestTables.TOKEN).verifyCommit(commit),
+        truncatedUri);
   }
 }

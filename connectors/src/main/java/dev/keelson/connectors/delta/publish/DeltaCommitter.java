@@ -57,7 +57,8 @@ public final class DeltaCommitter implements SinkCommitter {
     maintenance = new DeltaMaintenance(target, log, logWriter, rewrittenFiles);
     rollbacks = new RollbackDetector(target, log);
     lateFiles = new LateFileCleaner(target, InstantSource.system());
-    fileVerifier = new StagedFileVerifier(target.getStore(), Ticker.systemTicker());
+    fileVerifier =
+        new StagedFileVerifier(target.context(), target::getStagingUri, Ticker.systemTicker());
     tableName = target.getDisplayName();
   }
 

@@ -111,7 +111,7 @@ final class DeltaMaintenance implements AutoCloseable {
       } else {
         // An idle stream may have left the result uncommitted for longer than another engine's
         // VACUUM allows.
-        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles(), false);
+        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles());
         if (!logWriter.tryCommit("OPTIMIZE", false, compaction.createEntries(snapshot)::forEach)) {
           reportFailedCommit();
           return false;

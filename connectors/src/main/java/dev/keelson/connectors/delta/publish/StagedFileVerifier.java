@@ -2,13 +2,16 @@ package dev.keelson.connectors.delta.publish;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.SinkCommit;
-import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +22,20 @@ final class StagedFileVerifier {
   /** About as long as a large commit takes from the check of its first file to its log entry. */
   private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(3);
 
-  /** Fewer files take only one round of parallel requests, so they are always checked again. */
-  private static final int MIN_REMEMBERED_FILE_COUNT = 32;
+  /** This many files take only one round of parallel requests, so they are always checked again. */
+  private static final int MAX_SMALL_COMMIT_FILE_COUNT = 32;
 
   private record Result(String ownerId, CommitMarker marker, long endNanos) {}
 
-  private final ObjectStore store;
+  private final ConnectorContext context;
+  private final UnaryOperator<String> stagingUriOfJob;
   private final Ticker ticker;
   private @Nullable Result lastResult;
 
-  StagedFileVerifier(ObjectStore store, Ticker ticker) {
-    this.store = store;
+  StagedFileVerifier(
+      ConnectorContext context, UnaryOperator<String> stagingUriOfJob, Ticker ticker) {
+    this.context = context;
+    this.stagingUriOfJob = stagingUriOfJob;
     this.ticker = ticker;
   }
 
@@ -41,18 +47,31 @@ final class StagedFileVerifier {
         && ticker.read() - lastResult.endNanos() <= MAX_RESULT_AGE.toNanos()) {
       return;
     }
-    AtomicLong fileCount = new AtomicLong();
-    Iterable<StagedFile> files =
-        Iterables.transform(
-            StagedFiles.parseFiles(commit.pendingWrites()),
-            file -> {
-              fileCount.incrementAndGet();
-              return file;
-            });
-    StagedFiles.verifyFiles(store, files, !commit.isStream());
-    if (!commit.isStream() && fileCount.get() > MIN_REMEMBERED_FILE_COUNT) {
-      long endNanos = ticker.read();
-      lastResult = new Result(commit.ownerId(), CommitMarker.ofCommit(commit), endNanos);
+    Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
+    // The staging directory of a stream job also has the files of all its earlier commits.
+    if (commit.isStream()
+        || Iterables.isEmpty(Iterables.skip(files, MAX_SMALL_COMMIT_FILE_COUNT))) {
+      StagedFiles.verifyFiles(context.objectStore(), files);
+      return;
     }
+    try (FingerprintMap listedFiles = new FingerprintMap(context.createMemoryReservation(), 0)) {
+      String stagingUri = stagingUriOfJob.apply(commit.ownerId());
+      if (!ObjectUris.isFileUri(stagingUri)) {
+        // One request lists 1,000 files, whatever their partitions.
+        context
+            .objectStore()
+            .visitObjects(
+                stagingUri, object -> listedFiles.addKey(hashFile(object.uri(), object.length())));
+      }
+      StagedFiles.verifyFiles(
+          context.objectStore(),
+          Iterables.filter(
+              files, file -> !listedFiles.containsKey(hashFile(file.getUri(), file.getLength()))));
+    }
+    lastResult = new Result(commit.ownerId(), CommitMarker.ofCommit(commit), ticker.read());
+  }
+
+  private static HashCode hashFile(String uri, long length) {
+    return FingerprintMap.hashText(length + " " + uri);
   }
 }

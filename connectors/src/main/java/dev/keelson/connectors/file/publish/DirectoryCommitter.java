@@ -96,7 +96,7 @@ public final class DirectoryCommitter implements SinkCommitter {
     if (!isPublished(commit.ownerId())) {
       checkOutputIsAbsent();
       StagedFiles.verifyWriteAccess(store, ObjectUris.getParentUri(target.uri()));
-      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
+      StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
     }
   }
 
@@ -115,7 +115,7 @@ public final class DirectoryCommitter implements SinkCommitter {
       commit.writeTracker().reportAbsent();
       checkOutputIsAbsent();
       if (!hasMarker(getCommitUri(commit.ownerId()), commit.ownerId())) {
-        StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()), true);
+        StagedFiles.verifyFiles(store, StagedFiles.parseFiles(commit.pendingWrites()));
         LocalFiles.createDirectories(requireNonNull(commitDirectory.getParent()));
         Path assembled = assembleDirectory(commit);
         fence.checkToken();

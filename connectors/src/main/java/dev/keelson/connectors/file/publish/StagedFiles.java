@@ -15,7 +15,6 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -34,36 +33,14 @@ public final class StagedFiles {
         write -> Messages.parseMessage(StagedFile.parser(), write));
   }
 
-  /**
-   * Throws unless each of {@code files} exists with its recorded length.
-   *
-   * @param allowsListing false if their directories can have far more other files, as that of a
-   *     stream job does
-   */
-  public static void verifyFiles(
-      ObjectStore store, Iterable<StagedFile> files, boolean allowsListing) {
-    Map<String, Long> lengthsByUri = new HashMap<>();
-    boolean isListed = allowsListing;
-    for (StagedFile file : files) {
-      lengthsByUri.put(file.getUri(), file.getLength());
-      if (lengthsByUri.size() == VERIFICATION_CHUNK_SIZE) {
-        // A listing would hold the files of all chunks in memory.
-        isListed = false;
-        verifyEachFile(store, lengthsByUri);
-        lengthsByUri.clear();
-      }
+  /** Throws unless each of {@code files} exists with its recorded length, by one request each. */
+  public static void verifyFiles(ObjectStore store, Iterable<StagedFile> files) {
+    for (List<StagedFile> chunk : Iterables.partition(files, VERIFICATION_CHUNK_SIZE)) {
+      ParallelRequests.runInParallel(
+          chunk,
+          file ->
+              ObjectLookup.getObjects(store, Map.of(file.getUri(), file.getLength()), DESCRIPTION));
     }
-    if (isListed) {
-      ObjectLookup.getObjects(store, lengthsByUri, DESCRIPTION);
-    } else {
-      verifyEachFile(store, lengthsByUri);
-    }
-  }
-
-  private static void verifyEachFile(ObjectStore store, Map<String, Long> lengthsByUri) {
-    ParallelRequests.runInParallel(
-        List.copyOf(lengthsByUri.entrySet()),
-        entry -> ObjectLookup.getObjects(store, Map.ofEntries(entry), DESCRIPTION));
   }
 
   /** Throws unless this node may create files below {@code directoryUri}. Leaves nothing behind. */

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.storage.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +22,8 @@ final class StagedFileVerifierTest {
   private Duration elapsedTime = Duration.ZERO;
   private final StagedFileVerifier verifier =
       new StagedFileVerifier(
-          store,
+          new ConnectorContext(store, "file:///storage", Map.of()),
+          _ -> "file:///staging",
           new Ticker() {
             @Override
             public long read() {
