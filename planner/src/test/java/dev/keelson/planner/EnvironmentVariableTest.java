@@ -56,16 +56,10 @@ class EnvironmentVariableTest {
     String options = "WITH ('connector' = 'delta', 'path' = 'tables/${env:DIRECTORY}')";
     try (ObjectStores store = new ObjectStores(Map.of())) {
       return ScriptPlanner.planScript(
-          new ScriptRequest(
-              "job",
-              script.formatted(options),
-              definitions,
-              directory.toString(),
-              0,
-              List.of(),
-              List.of(),
-              resumesUnchangedScript,
-              SqlVersions.CURRENT),
+          new ScriptRequest("job", script.formatted(options), definitions, directory.toString(), 0)
+              .withResume(
+                  new ResumeContext(
+                      List.of(), List.of(), resumesUnchangedScript, SqlVersions.CURRENT)),
           new ConnectorContext(store, "file://" + directory, Map.of("DIRECTORY", VALUE)));
     }
   }

@@ -128,16 +128,8 @@ public final class LocalJobRunner {
   /** Plans {@code script} as the resume of a job that an earlier release started. */
   static JobPlan planInitialVersion(String script, Path directory) {
     return ScriptPlanner.planScript(
-        new ScriptRequest(
-            "job",
-            script,
-            Map.of(),
-            directory.toString(),
-            0,
-            List.of(),
-            List.of(),
-            false,
-            SqlVersions.INITIAL),
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
+            .withResume(new ResumeContext(List.of(), List.of(), false, SqlVersions.INITIAL)),
         createContext(directory));
   }
 

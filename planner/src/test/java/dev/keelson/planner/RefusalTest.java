@@ -112,8 +112,8 @@ class RefusalTest {
         DECLARATIONS.replace("t TIMESTAMP)", "t TIMESTAMP, PRIMARY KEY (id) NOT ENFORCED)")
             + "INSERT INTO output SELECT id FROM events JOIN rates USING (id) WHERE t <= CURRENT_TIMESTAMP";
     ScriptRequest request =
-        new ScriptRequest(
-            "job", script, Map.of(), directory.toString(), 0, List.of(), List.of(), true, 0);
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
+            .withResume(new ResumeContext(List.of(), List.of(), true, 0));
 
     assertThat(
             ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory))
@@ -155,16 +155,8 @@ class RefusalTest {
    INSERT INTO times SELECT TO_TIMESTAMP(id) AS instant, window_start
    FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' HOUR))""";
     ScriptRequest request =
-        new ScriptRequest(
-            "job",
-            script,
-            Map.of(),
-            directory.toString(),
-            0,
-            List.of(),
-            List.of(),
-            false,
-            sqlVersion);
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
+            .withResume(new ResumeContext(List.of(), List.of(), false, sqlVersion));
 
     assertThat(
             ScriptPlanner.planScript(request, LocalJobRunner.createContext(directory))

@@ -16,21 +16,26 @@ import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
 import dev.keelson.master.stream.resume.StoredStreams;
 import dev.keelson.planner.ClusterShape;
+import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.Session;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
-import dev.keelson.spi.function.SqlVersions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -94,13 +99,9 @@ final class SubmissionPlanner {
         new ScriptRequest(
             jobId,
             request.script(),
-            request.options(),
-            getBaseDirectory(request),
+            new Session(request.options(), getBaseDirectory(request)),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
-            StatefulOperator.listIds(checkpoint),
-            checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
-            streamAdmission.resumesUnchangedScript(request),
-            getSqlVersion(request));
+            createResumeContext(request, checkpoint));
     JobPlan plan =
         streamAdmission.planJob(
             request,
@@ -108,8 +109,7 @@ final class SubmissionPlanner {
             (columns, conditions) ->
                 inputPinner.pinInputs(
                     session ->
-                        planJob(
-                            script.withKeptTables(columns, conditions), session, pins, requester),
+                        planJob(keepTables(script, columns, conditions), session, pins, requester),
                     requester));
     if (!plan.hasStream()) {
       plan = addRandomSeed(plan);
@@ -131,7 +131,7 @@ final class SubmissionPlanner {
             .setRequestDigest(digests.computeRequestDigest(request))
             .setBaseDirectory(getBaseDirectory(request))
             .setIsStream(plan.hasStream())
-            .setSqlVersion(script.sqlVersion())
+            .setSqlVersion(script.getSqlVersion())
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
@@ -174,11 +174,27 @@ final class SubmissionPlanner {
     return Objects.requireNonNullElse(request.baseDirectory(), "/");
   }
 
-  private int getSqlVersion(SubmitJobRequest request) {
-    String resumedJobId = request.resumeJobId();
-    return resumedJobId == null
-        ? SqlVersions.CURRENT
-        : StoredStreams.getSqlVersion(StatusReporter.getJob(context, resumedJobId).getSubmission());
+  private Optional<ResumeContext> createResumeContext(
+      SubmitJobRequest request, StreamCheckpoint checkpoint) {
+    return Optional.ofNullable(request.resumeJobId())
+        .map(
+            jobId ->
+                new ResumeContext(
+                    StatefulOperator.listIds(checkpoint),
+                    checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
+                    streamAdmission.resumesUnchangedScript(request),
+                    StoredStreams.getSqlVersion(
+                        StatusReporter.getJob(context, jobId).getSubmission())));
+  }
+
+  private static ScriptRequest keepTables(
+      ScriptRequest script,
+      Map<String, List<FieldDescriptor>> columns,
+      Map<String, Set<Expression>> conditions) {
+    return script
+        .resume()
+        .map(resume -> script.withResume(resume.withKeptTables(columns, conditions)))
+        .orElse(script);
   }
 
   private static JobPlan addRandomSeed(JobPlan plan) {

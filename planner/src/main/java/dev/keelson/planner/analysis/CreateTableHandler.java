@@ -33,8 +33,7 @@ record CreateTableHandler(ScriptAnalysis analysis)
     return table.getColumnsCount() > 0
         ? table
         : table.toBuilder()
-            .addAllColumns(
-                analysis.getRequest().columnsByTable().getOrDefault(table.getName(), List.of()))
+            .addAllColumns(analysis.getRequest().findKeptColumns(table.getName()).orElse(List.of()))
             .build();
   }
 }

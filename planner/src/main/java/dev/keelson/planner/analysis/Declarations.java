@@ -39,6 +39,6 @@ final class Declarations {
           ErrorCode.UNSUPPORTED, "PARTITIONED BY applies only to a table that has a 'path'");
     }
     return name.reportErrors(
-        () -> Connectors.resolvePaths(table, Path.of(request.baseDirectory())));
+        () -> Connectors.resolvePaths(table, Path.of(request.session().baseDirectory())));
   }
 }

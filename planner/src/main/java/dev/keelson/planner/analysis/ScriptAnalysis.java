@@ -33,7 +33,7 @@ public final class ScriptAnalysis {
   ScriptAnalysis(ScriptRequest request, ConnectorRegistry connectors) {
     this.request = request;
     this.connectors = connectors;
-    this.scope = new ScriptScope(scans::readsUnboundedTable, request.sqlVersion());
+    this.scope = new ScriptScope(scans::readsUnboundedTable, request.getSqlVersion());
     this.writes = new WritePlanner(connectors);
   }
 

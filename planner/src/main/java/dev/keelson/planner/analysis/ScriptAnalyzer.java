@@ -50,10 +50,10 @@ public final class ScriptAnalyzer implements AutoCloseable {
             request.script(),
             key -> {
               variableKeys.add(key);
-              return Optional.ofNullable(request.definitions().get(key));
+              return Optional.ofNullable(request.session().options().get(key));
             },
             !request.resumesUnchangedScript());
-    Map<String, String> overrides = new TreeMap<>(request.definitions());
+    Map<String, String> overrides = new TreeMap<>(request.session().options());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
     overrides.forEach(analysis.getOptions()::addOverride);
     // The resumed job has already stored the locations of an unchanged script.

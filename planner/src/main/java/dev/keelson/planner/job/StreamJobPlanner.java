@@ -3,6 +3,7 @@ package dev.keelson.planner.job;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.stream.SourceFilter;
+import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.Table;
@@ -37,12 +38,12 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
             optimized.splits(),
             job.getSettings().getOptionsMap(),
             addDeadLetterSink());
+    ResumeContext resume = request.resume().orElse(ResumeContext.EMPTY);
     job.setStream(
-        planner.planStream(
-            request.resumedOperatorIds(), request.resumedSourceIds(), request.sqlVersion()));
+        planner.planStream(resume.operatorIds(), resume.sourceIds(), resume.sqlVersion()));
     job.getStreamBuilder()
         .getSettingsBuilder()
-        .addAllUnprunedTableNames(request.columnsByTable().keySet())
+        .addAllUnprunedTableNames(resume.columnsByTable().keySet())
         .setMixesTextWithNumbers(analysis.getStreamFindings().mixesTextWithNumbers());
     return job.addAllSinks(analysis.getWrites().getSinks()).build();
   }

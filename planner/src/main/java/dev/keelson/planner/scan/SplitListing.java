@@ -65,8 +65,10 @@ public final class SplitListing {
           listConditions(node, consumers).stream()
               .filter(
                   conjunct ->
-                      !request.columnsByTable().containsKey(scan.getTable().getName())
+                      request.findKeptColumns(scan.getTable().getName()).isEmpty()
                           || request
+                              .resume()
+                              .orElseThrow()
                               .conditionsByTable()
                               .getOrDefault(scan.getTable().getName(), Set.of())
                               .contains(StateDescriber.nameColumns(conjunct, scan.getTable())))

@@ -9,6 +9,7 @@ import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.stream.StreamJobDefinition;
+import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.state.StateDescriber;
@@ -996,17 +997,10 @@ final class ResumedStreamTest {
       Map<String, List<FieldDescriptor>> columnsByTable,
       StreamPlan keptPlan) {
     return ScriptPlanner.planScript(
-        new ScriptRequest(
-                "job",
-                script,
-                Map.of(),
-                directory.toString(),
-                0,
-                List.of(),
-                List.of(),
-                false,
-                sqlVersion)
-            .withKeptTables(columnsByTable, StateDescriber.findCommonConditions(keptPlan)),
+        new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
+            .withResume(
+                new ResumeContext(List.of(), List.of(), false, sqlVersion)
+                    .withKeptTables(columnsByTable, StateDescriber.findCommonConditions(keptPlan))),
         new ConnectorContext(
             objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }

@@ -1,0 +1,43 @@
+package dev.keelson.planner;
+
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.spi.function.SqlVersions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the planner needs to know about the stream job that a script resumes.
+ *
+ * @param operatorIds the operators in the resumed checkpoint
+ * @param sourceIds the sources that have positions in that checkpoint
+ * @param sqlVersion the resumed job's, one of {@link SqlVersions}
+ * @param columnsByTable the tables whose splits another plan reads. A table without a column list
+ *     gets these columns, unless there are none.
+ * @param conditionsByTable the only conjuncts that may prune those tables, as of {@code
+ *     StateDescriber.nameColumns}
+ */
+public record ResumeContext(
+    List<String> operatorIds,
+    List<String> sourceIds,
+    boolean isScriptUnchanged,
+    int sqlVersion,
+    Map<String, List<FieldDescriptor>> columnsByTable,
+    Map<String, Set<Expression>> conditionsByTable) {
+  /** Has the same effect on a plan as resuming no job. */
+  public static final ResumeContext EMPTY =
+      new ResumeContext(List.of(), List.of(), false, SqlVersions.CURRENT);
+
+  /** Creates a context whose tables have their declared or current columns. */
+  public ResumeContext(
+      List<String> operatorIds, List<String> sourceIds, boolean isScriptUnchanged, int sqlVersion) {
+    this(operatorIds, sourceIds, isScriptUnchanged, sqlVersion, Map.of(), Map.of());
+  }
+
+  public ResumeContext withKeptTables(
+      Map<String, List<FieldDescriptor>> columns, Map<String, Set<Expression>> conditions) {
+    return new ResumeContext(
+        operatorIds, sourceIds, isScriptUnchanged, sqlVersion, columns, conditions);
+  }
+}
