@@ -2,7 +2,6 @@ package dev.keelson.testservices;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.Resources;
@@ -58,8 +57,13 @@ final class EngineProcess {
       if (response.has("error")) {
         throw new EngineException(response.path("error").asText());
       }
-      return MAPPER.convertValue(
-          response.path("rows"), new TypeReference<List<List<@Nullable String>>>() {});
+      List<List<@Nullable String>> rows = new ArrayList<>();
+      for (JsonNode row : response.path("rows")) {
+        List<@Nullable String> values = new ArrayList<>();
+        row.forEach(value -> values.add(value.textValue()));
+        rows.add(values);
+      }
+      return rows;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
