@@ -76,6 +76,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Delta: a million files in bounded memory](delta-large-tables.md)
 - [Monitored directories: identifying files by their text](monitored-file-identity.md)
 - [Kafka source: fetching without KafkaConsumer](kafka-source.md)
+- [One version of a bounded topic](bounded-topics.md)
 - [PostgreSQL reads on workers, and writes that change nothing else](postgresql-connector.md)
 
 ## Streams

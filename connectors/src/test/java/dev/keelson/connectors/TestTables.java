@@ -131,7 +131,7 @@ public final class TestTables {
     List<List<Object>> rows = new ArrayList<>();
     planningSource.recordStar();
     List<Split> splits = planningSource.listSplits(indexes, List.of(conditions));
-    if (planningSource instanceof TableSource.Copied copied) {
+    if (planningSource instanceof TableSource.Copied copied && copied.needsCopy()) {
       try (TableCopier copier =
           ((TableSource.Copied) workerSource)
               .createCopier(

@@ -37,7 +37,7 @@ class CompactedTopicPlanTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
-  void referencesShareOneScanThatContinuesAfterACompaction(String secondName) throws Exception {
+  void referencesShareOneCopyThatContinuesAfterACompaction(String secondName) throws Exception {
     String topic = "topic-" + secondName;
     server.createTopic(
         new NewTopic(topic, 1, (short) 1)
@@ -55,7 +55,11 @@ class CompactedTopicPlanTest {
           'properties.bootstrap.servers' = '%s', 'scan.bounded.mode' = 'latest-offset');
         """
             .formatted(topic, server.getBootstrapServers());
-    String declarations = "CREATE TABLE a " + definition + "CREATE TABLE b " + definition;
+    String declarations =
+        "CREATE TABLE a "
+            + definition
+            + "CREATE TABLE b "
+            + definition.replace("BIGINT", "BIGINT, note VARCHAR");
     sendRecord(topic, 1);
     JobPlan plan =
         LocalJobRunner.planScript(
@@ -72,6 +76,7 @@ class CompactedTopicPlanTest {
       Thread.sleep(100);
     }
 
+    assertThat(plan.getTableCopiesList()).hasSize(1);
     assertThat(LocalJobRunner.runPlan(plan, directory).getRows()).containsExactly(List.of(2L, 2L));
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.OperatorFactory;
@@ -30,11 +31,13 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
@@ -165,7 +168,16 @@ public final class LocalJobRunner {
         plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);
   }
 
+  private void copyTable(TableCopy copy) {
+    var source = (TableSource.Copied) new ConnectorRegistry(context).createSource(copy.getTable());
+    try (TableCopier copier = source.createCopier(copy)) {
+      copier.openSnapshot();
+      copier.copyRows(new FixedReservation());
+    }
+  }
+
   private JobResult runJob(JobPlan plan, UnaryOperator<ExchangeStatistics> reportStatistics) {
+    plan.getTableCopiesList().forEach(this::copyTable);
     List<Stage> pendingStages = new ArrayList<>();
     List<ExchangeStatistics> statistics = new ArrayList<>();
     ByteString state = plan.getBatchPlannerState();

@@ -2,8 +2,6 @@ package dev.keelson.spi;
 
 /** A property of a table on which the engine's behavior depends. Its connector declares it. */
 public enum TableCapability {
-  /** Each record is read as a new row, even if it repeats the primary key of an earlier record. */
-  IS_LOG,
 
   /** The definition alone determines the rows, so they never change. */
   IS_IMMUTABLE,

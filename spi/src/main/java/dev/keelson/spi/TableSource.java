@@ -76,15 +76,10 @@ public sealed interface TableSource {
       return false;
     }
 
-    /**
-     * Returns false if two reads of a split may give different rows, each of them a valid result.
-     */
-    default boolean isDeterministic() {
-      return true;
+    /** Returns, after the splits are listed, what the user must know about the pinned version. */
+    default List<String> listWarnings() {
+      return List.of();
     }
-
-    /** The planner calls this for each scan of a job, before it lists the splits of any. */
-    default void registerScan() {}
 
     /** Opens a reader of {@code splits}, which accounts for its buffers in {@code memory}. */
     default SplitReader openSplits(
@@ -93,10 +88,7 @@ public sealed interface TableSource {
       return output -> readSplit(remainingSplits.next(), columns, output);
     }
 
-    /**
-     * Reads one split on a worker. If {@link #isDeterministic}, the split determines the rows, or
-     * the read fails.
-     */
+    /** Reads one split on a worker. The split determines the rows, or the read fails. */
     void readSplit(ByteString split, int[] columns, BatchConsumer output);
   }
 
@@ -105,6 +97,16 @@ public sealed interface TableSource {
    * in storage, which a worker makes after planning and before the submission is logged.
    */
   interface Copied extends Bounded {
+    /** Returns, without I/O, whether every job reads a copy of the table. */
+    default boolean isAlwaysCopied() {
+      return true;
+    }
+
+    /** Returns, after planning, whether the listed splits refer to a copy. */
+    default boolean needsCopy() {
+      return true;
+    }
+
     /**
      * Returns, after planning, the connector's fields of the copy. Its URI is unique to this
      * instance.

@@ -45,9 +45,6 @@ public final class FileSystemConnector implements Connector {
             TableCapability.INFERS_COLUMNS,
             TableCapability.HAS_FILE_SPLITS,
             TableCapability.HAS_UNVERSIONED_FILES);
-    if (table.containsOptions("source.monitor-interval")) {
-      capabilities.add(TableCapability.IS_LOG);
-    }
     if (Set.of("csv", "json").contains(table.getOptionsOrDefault("format", ""))) {
       capabilities.add(TableCapability.HAS_TEXT_VALUES);
     } else if (table.getPartitionColumnsCount() == 0) {

@@ -1,107 +1,161 @@
 package dev.keelson.connectors.kafka;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.StableOffsets;
+import dev.keelson.connectors.kafka.migration.StoredSplits;
 import dev.keelson.connectors.kafka.publish.CommitBoundary;
 import dev.keelson.connectors.kafka.read.RangeReader;
+import dev.keelson.connectors.kafka.read.RecordScanner;
+import dev.keelson.connectors.kafka.read.TopicCopier;
+import dev.keelson.connectors.kafka.read.TopicCopy;
+import dev.keelson.protocol.connector.KafkaCopy;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TableCopy;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.InputVersions;
 import dev.keelson.spi.Split;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.TableCopier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.UUID;
 import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
-/** A fixed range of offsets in each partition of a topic. */
-final class KafkaBoundedSource implements TableSource.Bounded {
+/**
+ * A fixed range of offsets in each partition of a topic. Tasks read a copy if compaction can change
+ * those records or a primary key selects among them, and otherwise the topic itself.
+ */
+final class KafkaBoundedSource implements TableSource.Copied {
   private static final long SPLIT_OFFSET_COUNT = 1 << 20;
+  private static final long COPY_SPLIT_OFFSET_COUNT = 1 << 17;
+  private static final int MAX_COPY_SPLIT_COUNT = 1000;
+
+  /** How long the search for a transaction boundary lasts before the job gets a warning. */
+  private static final Duration BOUNDARY_SEARCH_TIMEOUT = Duration.ofSeconds(1);
 
   private final KafkaTable table;
+  private final TableDefinition definition;
   private final ConnectorContext context;
+  private final BoundedScanOptions options;
   private final List<Field> columns;
-  private final boolean endsAtLatestOffset;
-  private final Supplier<Boolean> isCompacted;
-  private final Supplier<String> identity;
-  // The job's scans of the topic to its latest offset, under any declaration.
-  private final Supplier<AtomicInteger> scanCount;
-  private final Supplier<Offsets> startOffsets;
-  private final Supplier<Offsets> endOffsets;
+  private final Supplier<SharedTopic> topic = Suppliers.memoize(this::resolveTopic);
+  private final Supplier<StableOffsets> end = Suppliers.memoize(this::resolveEndOffsets);
+  private final Supplier<KafkaCopy.View> view = Suppliers.memoize(this::resolveView);
 
-  private record Offsets(Uuid topicId, Map<TopicPartition, Long> byPartition) {}
+  /** What all declarations of a topic in one job have in common. */
+  private record SharedTopic(
+      String identity,
+      Uuid id,
+      boolean mayBeCompacted,
+      String copyName,
+      List<KafkaBoundedSource> copiedSources) {}
 
   KafkaBoundedSource(
       KafkaTable table,
+      TableDefinition definition,
       ConnectorContext context,
-      List<Field> columns,
-      OffsetSelector start,
-      OffsetSelector end,
-      boolean endsAtLatestOffset) {
+      BoundedScanOptions options) {
     this.table = table;
+    this.definition = definition;
     this.context = context;
-    this.columns = columns;
-    this.endsAtLatestOffset = endsAtLatestOffset;
-    this.isCompacted = Suppliers.memoize(table::mayBeCompacted);
-    this.identity =
-        Suppliers.memoize(
-            () -> {
-              context.pins().beginRead(table.toString());
-              String canonicalIdentity = table.readCanonicalIdentity();
-              context.pins().beginRead(canonicalIdentity);
-              return canonicalIdentity;
-            });
-    InputVersions versions = context.inputVersions();
-    this.scanCount =
-        Suppliers.memoize(
-            () -> versions.resolveOnce(AtomicInteger.class, identity.get(), AtomicInteger::new));
-    this.startOffsets =
-        Suppliers.memoize(
-            () -> new Offsets(table.readLayout().topicId(), start.resolveOffsets(table)));
-    this.endOffsets =
-        Suppliers.memoize(
+    this.options = options;
+    columns = TableColumns.getDeclaredColumns(definition);
+  }
+
+  private SharedTopic resolveTopic() {
+    context.pins().beginRead(table.toString());
+    String identity = table.readCanonicalIdentity();
+    context.pins().beginRead(identity);
+    return context
+        .inputVersions()
+        .resolveOnce(
+            SharedTopic.class,
+            identity,
             () ->
-                versions.resolveOnce(
-                    Offsets.class,
-                    endsAtLatestOffset ? identity.get() : List.of(identity.get(), end),
-                    () -> resolveEndOffsets(end)));
+                new SharedTopic(
+                    identity,
+                    table.readLayout().topicId(),
+                    table.mayBeCompacted(),
+                    UUID.randomUUID().toString(),
+                    new ArrayList<>()));
   }
 
-  private Offsets resolveEndOffsets(OffsetSelector end) {
-    Uuid topicId = startOffsets.get().topicId();
-    return new Offsets(
-        topicId,
-        endsAtLatestOffset
-            ? new CommitBoundary(context, table, topicId).resolveEndOffsets()
-            : end.resolveOffsets(table));
+  private StableOffsets resolveEndOffsets() {
+    String identity = topic.get().identity();
+    if (!options.endsAtLatestOffset()) {
+      return context
+          .inputVersions()
+          .resolveOnce(
+              StableOffsets.class,
+              List.of(identity, options.end()),
+              () -> new StableOffsets(options.end().resolveOffsets(table), false));
+    }
+    CommitBoundary boundary = new CommitBoundary(context, table, topic.get().id());
+    return context
+        .inputVersions()
+        .resolveOnce(StableOffsets.class, identity, () -> resolveLatestOffsets(boundary));
   }
 
-  private List<KafkaRange> listRanges() {
-    Uuid topicId = endOffsets.get().topicId();
-    Map<TopicPartition, Long> starts = startOffsets.get().byPartition();
-    Map<TopicPartition, Long> ends = endOffsets.get().byPartition();
-    List<KafkaRange> partitionRanges = divideOffsets(topicId, starts, ends);
-    if (!endsAtLatestOffset || !isCompacted.get()) {
-      return partitionRanges;
+  private StableOffsets resolveLatestOffsets(CommitBoundary boundary) {
+    return boundary.resolveEndOffsets(
+        options.transactionTimeout(),
+        options.allowsPartialTransaction()
+            ? BOUNDARY_SEARCH_TIMEOUT
+            : options.transactionTimeout());
+  }
+
+  private KafkaCopy.View resolveView() {
+    // The topic is pinned before any of its offsets is read.
+    var _ = topic.get();
+    Map<Integer, Long> startOffsets =
+        OffsetSelector.indexOffsets(options.start().resolveOffsets(table));
+    if (maySplitTransaction() && !options.allowsPartialTransaction()) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "%s. Pause its producers, or raise '%s'"
+              .formatted(describePartialTransaction(), BoundedScanOptions.TRANSACTION_TIMEOUT));
     }
-    boolean hasCommits = new CommitBoundary(context, table, topicId).hasCommits();
-    if (scanCount.get().get() > 1
-        || (hasCommits && context.pins().sharesWriterWithOtherInput(identity.get()))) {
-      return partitionRanges.stream()
-          .map(range -> range.toBuilder().setHasFixedEnd(true).build())
-          .toList();
-    }
-    return hasCommits ? List.of(combinePartitions(topicId, starts, ends)) : partitionRanges;
+    return KafkaCopy.View.newBuilder()
+        .setTable(definition.toBuilder().clearOptions())
+        .putAllStartOffsets(startOffsets)
+        .putAllEndOffsets(OffsetSelector.indexOffsets(end.get().offsets()))
+        .setEndsAtLatestOffset(options.endsAtLatestOffset())
+        .setSkipsTombstones(options.skipsTombstones())
+        .build();
+  }
+
+  private boolean maySplitTransaction() {
+    return options.endsAtLatestOffset() && !end.get().isTransactionBoundary();
+  }
+
+  private String describePartialTransaction() {
+    return "Table %s may have only a part of another producer's transaction, because %s had no moment without an open transaction or a new record"
+        .formatted(definition.getName(), table);
+  }
+
+  @Override
+  public List<String> listWarnings() {
+    return maySplitTransaction()
+        ? List.of(
+            "%s. Set '%s' = 'fail' to wait for such a moment"
+                .formatted(describePartialTransaction(), BoundedScanOptions.ON_PARTIAL_TRANSACTION))
+        : List.of();
   }
 
   @Override
@@ -110,90 +164,118 @@ final class KafkaBoundedSource implements TableSource.Bounded {
   }
 
   @Override
+  public boolean isAlwaysCopied() {
+    return false;
+  }
+
+  @Override
+  public boolean needsCopy() {
+    return definition.getPrimaryKeyCount() > 0 || topic.get().mayBeCompacted();
+  }
+
+  @Override
   public List<Split> listSplits(int[] columnIndexes, List<Expression> conditions) {
+    List<KafkaRange> ranges =
+        RecordScanner.listRanges(
+            topic.get().id().toString(),
+            view.get().getStartOffsetsMap(),
+            view.get().getEndOffsetsMap());
+    return needsCopy()
+        ? listCopySplits(ranges, columnIndexes)
+        : listTopicSplits(ranges, columnIndexes);
+  }
+
+  private static List<Split> listTopicSplits(List<KafkaRange> ranges, int[] columnIndexes) {
     List<Split> splits = new ArrayList<>();
-    for (KafkaRange range : listRanges()) {
-      long rowCount = countOffsets(range);
-      splits.add(
-          new Split(
-              range.toByteString(),
-              rowCount,
-              rowCount * Long.BYTES * Math.max(1, columnIndexes.length)));
+    for (KafkaRange range : ranges) {
+      KafkaRange.Builder split = range.toBuilder();
+      for (long offset = range.getStartOffset();
+          offset < range.getEndOffset();
+          offset += SPLIT_OFFSET_COUNT) {
+        split
+            .setStartOffset(offset)
+            .setEndOffset(Math.min(range.getEndOffset(), offset + SPLIT_OFFSET_COUNT));
+        splits.add(createSplit(split, split.getEndOffset() - offset, columnIndexes));
+        split.setTableStartOffset(range.getStartOffset());
+      }
     }
     return splits;
   }
 
-  @Override
-  public void registerScan() {
-    if (endsAtLatestOffset) {
-      scanCount.get().incrementAndGet();
+  private List<Split> listCopySplits(List<KafkaRange> ranges, int[] columnIndexes) {
+    List<KafkaBoundedSource> sources = topic.get().copiedSources();
+    if (!sources.contains(this)) {
+      sources.add(this);
     }
+    long offsetCount =
+        ranges.stream().mapToLong(range -> range.getEndOffset() - range.getStartOffset()).sum();
+    int splitCount =
+        Math.clamp(Math.ceilDiv(offsetCount, COPY_SPLIT_OFFSET_COUNT), 1, MAX_COPY_SPLIT_COUNT);
+    KafkaRange.Builder split = KafkaRange.newBuilder().setViewIndex(sources.indexOf(this));
+    List<Split> splits = new ArrayList<>();
+    for (int index = 0; index < splitCount; index++) {
+      split
+          .getCopyBuilder()
+          .setDirectoryUri(getCopyUri())
+          .setSplitCount(splitCount)
+          .setSplitIndex(index);
+      splits.add(createSplit(split, Math.ceilDiv(offsetCount, splitCount), columnIndexes));
+    }
+    return splits;
+  }
+
+  private static Split createSplit(KafkaRange.Builder split, long rowCount, int[] columnIndexes) {
+    return new Split(
+        split.build().toByteString(),
+        rowCount,
+        rowCount * Long.BYTES * Math.max(1, columnIndexes.length));
+  }
+
+  private String getCopyUri() {
+    return context.getJobDirectory(context.plannedJobId().orElseThrow())
+        + "/snapshots/"
+        + topic.get().copyName();
   }
 
   @Override
-  public boolean isDeterministic() {
-    return !isCompacted.get();
+  public TableCopy describeCopy() {
+    SharedTopic shared = topic.get();
+    KafkaCopy details =
+        KafkaCopy.newBuilder()
+            .setTopicId(shared.id().toString())
+            .addAllViews(Lists.transform(shared.copiedSources(), source -> source.view.get()))
+            .setSharesWriter(context.pins().sharesWriterWithOtherInput(shared.identity()))
+            .setAllowsPartialTransaction(
+                shared.copiedSources().stream().anyMatch(KafkaBoundedSource::maySplitTransaction))
+            .build();
+    return TableCopy.newBuilder()
+        .setUri(getCopyUri())
+        .setSnapshotGroup(getCopyUri())
+        .setDetails(details.toByteString())
+        .build();
   }
 
   @Override
-  public void readSplit(ByteString split, int[] columnIndexes, BatchConsumer output) {
-    RangeReader reader =
-        new RangeReader(table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList());
-    KafkaRange range = Messages.parseMessage(KafkaRange.parser(), split);
-    if (range.getPartitionRangesCount() == 0) {
-      reader.readRange(range, endsAtLatestOffset, output);
+  public TableCopier createCopier(TableCopy copy) {
+    KafkaCopy details = Messages.parseMessage(KafkaCopy.parser(), copy.getDetails());
+    CommitBoundary boundary =
+        new CommitBoundary(context, table, Uuid.fromString(details.getTopicId()));
+    return new TopicCopier(
+        new TopicCopy(table, context.objectStore(), copy.getUri()),
+        details,
+        () -> resolveLatestOffsets(boundary));
+  }
+
+  @Override
+  public void readSplit(ByteString descriptor, int[] columnIndexes, BatchConsumer output) {
+    List<Field> fields = Arrays.stream(columnIndexes).mapToObj(columns::get).toList();
+    KafkaRange split = Messages.parseMessage(KafkaRange.parser(), descriptor);
+    if (split.hasCopy()) {
+      new TopicCopy(table, context.objectStore(), split.getCopy().getDirectoryUri())
+          .readSplit(split.getCopy(), split.getViewIndex(), fields, output);
     } else {
-      reader.readTopic(
-          range,
-          new CommitBoundary(context, table, Uuid.fromString(range.getTopicId()))
-              ::resolveEndOffsets,
-          output);
+      RangeReader reader = new RangeReader(table, options, fields);
+      StoredSplits.listPartitionRanges(split).forEach(range -> reader.readRange(range, output));
     }
-  }
-
-  /** Only one task can move the ends of all partitions to the same commit. */
-  private static KafkaRange combinePartitions(
-      Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
-    KafkaRange.Builder range = KafkaRange.newBuilder().setTopicId(topicId.toString());
-    endOffsets.forEach(
-        (partition, end) -> {
-          long start = startOffsets.getOrDefault(partition, 0L);
-          range
-              .addPartitionRangesBuilder()
-              .setPartition(partition.partition())
-              .setStartOffset(start)
-              .setEndOffset(Math.max(start, end));
-        });
-    return range.build();
-  }
-
-  private static long countOffsets(KafkaRange range) {
-    return range.getEndOffset()
-        - range.getStartOffset()
-        + range.getPartitionRangesList().stream().mapToLong(KafkaBoundedSource::countOffsets).sum();
-  }
-
-  private List<KafkaRange> divideOffsets(
-      Uuid topicId, Map<TopicPartition, Long> startOffsets, Map<TopicPartition, Long> endOffsets) {
-    List<KafkaRange> ranges = new ArrayList<>();
-    // The task that meets a compacted offset must also be the one that reads the end of the
-    // partition.
-    long splitOffsetCount = isCompacted.get() ? Long.MAX_VALUE / 2 : SPLIT_OFFSET_COUNT;
-    endOffsets.forEach(
-        (partition, end) -> {
-          for (long start = startOffsets.getOrDefault(partition, 0L);
-              start < end;
-              start += splitOffsetCount) {
-            ranges.add(
-                KafkaRange.newBuilder()
-                    .setPartition(partition.partition())
-                    .setStartOffset(start)
-                    .setTopicId(topicId.toString())
-                    .setEndOffset(Math.min(end, start + splitOffsetCount))
-                    .setIsCompacted(isCompacted.get())
-                    .build());
-          }
-        });
-    return ranges;
   }
 }

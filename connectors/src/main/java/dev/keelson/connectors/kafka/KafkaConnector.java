@@ -3,6 +3,7 @@ package dev.keelson.connectors.kafka;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.write.ColumnConstraints;
@@ -35,8 +36,7 @@ public final class KafkaConnector implements Connector {
 
   @Override
   public Set<TableCapability> getCapabilities(TableDefinition table) {
-    return Set.of(
-        TableCapability.IS_LOG, TableCapability.HAS_TEXT_VALUES, TableCapability.REJECTS_ROWS);
+    return Set.of(TableCapability.HAS_TEXT_VALUES, TableCapability.REJECTS_ROWS);
   }
 
   @Override
@@ -54,7 +54,7 @@ public final class KafkaConnector implements Connector {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);
 
-    return parseSource(topic, TableColumns.getDeclaredColumns(table), options, context);
+    return parseSource(topic, table, options, context);
   }
 
   @Override
@@ -69,7 +69,7 @@ public final class KafkaConnector implements Connector {
     KafkaTable topic = new KafkaTable(options);
     List<Field> columns = TableColumns.getDeclaredColumns(table);
     // One definition may serve as a source and as a sink, so the scan options are valid here too.
-    parseSource(topic, columns, options, context);
+    parseSource(topic, table, options, context);
     if (sink.getMode() == SinkDefinition.Mode.REPLACE
         || sink.getMode() == SinkDefinition.Mode.OVERWRITE) {
       throw new KeelsonException(
@@ -87,7 +87,11 @@ public final class KafkaConnector implements Connector {
   }
 
   private static TableSource parseSource(
-      KafkaTable table, List<Field> columns, TableOptions options, ConnectorContext context) {
+      KafkaTable table,
+      TableDefinition definition,
+      TableOptions options,
+      ConnectorContext context) {
+    List<Field> columns = TableColumns.getDeclaredColumns(definition);
     options.getChoice("format", "json");
     options.getChoice("value.format", "json");
     var _ = options.findLong(LAST_APPLIED_COMMIT);
@@ -112,17 +116,22 @@ public final class KafkaConnector implements Connector {
           OFFSET_RESET, "'earliest', because only 'scan.startup.mode' selects the first offset");
     }
     OffsetSelector start = OffsetSelector.createSelector(startupMode, "scan.startup.", options);
-    OffsetSelector end = OffsetSelector.createSelector(boundedMode, "scan.bounded.", options);
+
     Duration discoveryInterval =
         options
             .findPositiveDuration("scan.topic-partition-discovery.interval")
             .orElse(DEFAULT_DISCOVERY_INTERVAL);
-    DataLossPolicy dataLossPolicy =
-        boundedMode.equals("unbounded") ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
+    TableSource source =
+        boundedMode.equals("unbounded")
+            ? new KafkaStreamSource(
+                table, columns, start, discoveryInterval, DataLossPolicy.parseOption(options))
+            : new KafkaBoundedSource(
+                table,
+                definition,
+                context,
+                BoundedScanOptions.parseOptions(
+                    options, start, boundedMode, definition.getPrimaryKeyCount() > 0));
     options.rejectUnknownOptions();
-    return boundedMode.equals("unbounded")
-        ? new KafkaStreamSource(table, columns, start, discoveryInterval, dataLossPolicy)
-        : new KafkaBoundedSource(
-            table, context, columns, start, end, boundedMode.equals("latest-offset"));
+    return source;
   }
 }

@@ -2,19 +2,21 @@ package dev.keelson.connectors.kafka;
 
 import static dev.keelson.connectors.TestTables.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.reflect.Reflection;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.spi.Split;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +28,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,41 +43,48 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch reads of a topic whose transactions are open, ending or hanging. */
 class KafkaBatchReadTest extends KafkaFaultFixture {
-  private Runnable batchListener = () -> {};
-
   @Test
   void batchReadIncludesACommitBehindAnotherProducersTransaction() throws Exception {
-    TableDefinition boundedTable =
-        table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build();
-    IntSupplier read;
-    try (KafkaProducer<String, String> producer =
-        createProducer(Map.of("transactional.id", topic))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, 0, "key", "-1")).get();
-      assertThat(tables.readRows(boundedTable)).isEmpty();
+    try (KafkaProducer<String, String> producer = openTransaction(topic)) {
       publishCommit(stageCommit(1, false, 0));
-      read = planBatchRead();
+      FutureTask<IntSupplier> planning = startBlockedPlanning();
       producer.abortTransaction();
-    }
 
-    assertThat(read.getAsInt()).isEqualTo(ROW_COUNT);
+      assertThat(planning.get().getAsInt()).isEqualTo(ROW_COUNT);
+    }
+  }
+
+  @Test
+  void batchReadIncludesAcknowledgedRecordsBehindAnOpenTransactionOrIsRefused() throws Exception {
+    try (KafkaProducer<String, String> producer = openTransaction(topic)) {
+      sendRecord("a", "{}");
+      TableDefinition shortTimeout =
+          declareBounded().putOptions("scan.bounded.transaction-timeout", "100 ms").build();
+      assertFailure(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          () -> tables.readRows(shortTimeout),
+          "transaction at offset 0 of partition 0",
+          "scan.bounded.transaction-timeout");
+      FutureTask<IntSupplier> planning = startBlockedPlanning();
+      producer.abortTransaction();
+
+      assertThat(planning.get().getAsInt()).isEqualTo(1);
+    }
   }
 
   @Test
   void batchReadsBesideAStreamJobSeeOnlyWholeCommits() throws Exception {
 
-    List<IntSupplier> reads = new CopyOnWriteArrayList<>();
+    List<FutureTask<IntSupplier>> reads = new CopyOnWriteArrayList<>();
     try (SinkCommitter committer = createCommitter()) {
       committer.publishCommit(stageCommit(1, true, 0));
-      injectBeforeCommit(() -> reads.add(planBatchRead()));
+      injectBeforeCommit(() -> reads.add(startBlockedPlanning()));
       committer.publishCommit(stageCommit(2, true, ROW_COUNT));
+      assertThat(reads.getFirst().get().getAsInt()).isEqualTo(2 * ROW_COUNT);
       FutureTask<IntSupplier> planning = planBatchReadBetweenMarkers();
       committer.publishCommit(stageCommit(3, true, 2L * ROW_COUNT));
-      reads.add(planning.get());
+      assertThat(planning.get().getAsInt()).isEqualTo(3 * ROW_COUNT);
     }
-
-    assertThat(reads.stream().map(IntSupplier::getAsInt)).containsExactly(ROW_COUNT, 3 * ROW_COUNT);
   }
 
   @Test
@@ -117,29 +126,70 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(planBatchRead().getAsInt()).isEqualTo(ROW_COUNT);
   }
 
-  /** This is the expected failure of the known issue commits-6. A fix gives 0 or 2 rows. */
   @Test
-  void batchReadSplitsOverlappingTransactionsOfOtherProducers() throws Exception {
-    try (KafkaProducer<String, String> producer =
-            createProducer(Map.of("transactional.id", topic));
-        KafkaProducer<String, String> openProducer =
-            createProducer(Map.of("transactional.id", topic + "-open"))) {
-      for (KafkaProducer<String, String> sender : List.of(producer, openProducer)) {
-        sender.initTransactions();
-        sender.beginTransaction();
-        sender.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
-      }
+  void batchReadHasAWholeTransactionThatAnOpenOneInterrupts() throws Exception {
+    try (KafkaProducer<String, String> producer = openTransaction(topic);
+        KafkaProducer<String, String> openProducer = openTransaction(topic + "-open")) {
       producer.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
       producer.commitTransaction();
+      FutureTask<IntSupplier> planning = startBlockedPlanning();
+      openProducer.abortTransaction();
 
-      assertThat(planBatchRead().getAsInt()).isEqualTo(1);
+      assertThat(planning.get().getAsInt()).isEqualTo(2);
     }
   }
 
+  @Test
+  void batchReadWarnsOrFailsIfTransactionsAlwaysOverlap() throws Exception {
+    TableDefinition strict =
+        declareBounded()
+            .putOptions("scan.bounded.on-partial-transaction", "fail")
+            .putOptions("scan.bounded.transaction-timeout", "3 s")
+            .build();
+    try (KafkaProducer<String, String> producer = openTransaction(topic);
+        KafkaProducer<String, String> otherProducer = openTransaction(topic + "-other")) {
+      CompletableFuture<List<String>> warnings =
+          CompletableFuture.supplyAsync(
+              () -> {
+                assertFailure(
+                    ErrorCode.SERVICE_UNAVAILABLE, () -> tables.readRows(strict), "transaction");
+                return new PlannedTopicRead(tables, declareBounded().build()).listWarnings();
+              });
+      while (!warnings.isDone()) {
+        for (KafkaProducer<String, String> sender : List.of(producer, otherProducer)) {
+          sender.commitTransaction();
+          sender.beginTransaction();
+          sender.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
+        }
+      }
+
+      assertThat(warnings.get())
+          .singleElement()
+          .asString()
+          .contains("a part of another producer's transaction");
+    }
+  }
+
+  @Test
+  void batchReadOfABusyTopicWithoutTransactionsHasNoWarning() throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer(Map.of("linger.ms", 0))) {
+      producer.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
+      CompletableFuture<List<String>> warnings =
+          CompletableFuture.supplyAsync(
+              () -> new PlannedTopicRead(tables, declareBounded().build()).listWarnings());
+      while (!warnings.isDone()) {
+        producer.send(new ProducerRecord<>(topic, 1, "key", "{}")).get();
+      }
+
+      assertThat(warnings.get()).isEmpty();
+    }
+  }
+
+  /** The leader repeats a submission whose snapshot has overlapped a commit. */
   @ParameterizedTest
-  @CsvSource({"false, true", "true, false", "true, true"})
-  void compactedReadBesideAnotherTableKeepsItsEndOrFails(boolean rollsSegment, boolean addsKeys)
-      throws Exception {
+  @CsvSource({"false, false, 1", "true, false, 2", "true, true, 1"})
+  void compactedReadBesideAnotherTableHasNoCommitAfterItsSnapshot(
+      boolean rollsSegment, boolean opensBeforeCommit, int expectedCommitCount) throws Exception {
     publishAfterCompaction();
     tables =
         new TestTables(
@@ -163,16 +213,13 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
         Map.of("segment.ms", rollsSegment ? "1" : "3600000", "min.compaction.lag.ms", "3600000"));
     // Broker 2 applies the metadata log in order.
     second.createTopic("t" + UUID.randomUUID(), 1);
-    IntSupplier read = planBatchRead();
-
-    publishCommit(stageCommit(2, true, addsKeys ? ROW_COUNT : 0));
-
-    if (rollsSegment && addsKeys) {
-      assertFailure(
-          ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "other tables");
-    } else {
-      assertThat(read.getAsInt()).isEqualTo(ROW_COUNT);
+    PlannedTopicRead read = new PlannedTopicRead(tables, declareBounded().build());
+    if (opensBeforeCommit) {
+      read.openSnapshot();
     }
+    publishCommit(stageCommit(2, true, ROW_COUNT));
+
+    assertThat(read.readRows(0).size()).isEqualTo(expectedCommitCount * ROW_COUNT);
   }
 
   @ParameterizedTest
@@ -197,70 +244,87 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(job.readRows(declaration.build())).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repeatedScanOfACompactedTopicDoesNotMoveItsEnd(boolean isDeclaredTwice) throws Exception {
+  @Test
+  void compactedReadContinuesToTheSameCommitInAllPartitionsAndDeclarations() throws Exception {
     publishAfterCompaction();
-    tables = tables.beginPlanning();
-    IntSupplier read =
-        planBatchRead(source -> (isDeclaredTwice ? createBoundedSource() : source).registerScan());
-
+    PlannedTopicRead read =
+        new PlannedTopicRead(
+            tables, declareBounded().build(), declareBounded().clearPrimaryKey().build());
     publishCommit(stageCommit(2, true, ROW_COUNT));
+    assertThat(read.readRows(0).size()).isEqualTo(2 * ROW_COUNT);
+    publishCommit(stageCommit(3, true, 2L * ROW_COUNT));
 
-    assertFailure(
-        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
+    assertThat(read.readRows(0).size()).isEqualTo(2 * ROW_COUNT);
+    assertThat(read.readRows(1).size()).isEqualTo(2 * ROW_COUNT);
   }
 
   @Test
-  void compactedReadContinuesToTheSameCommitInAllPartitions() throws Exception {
-    publishAfterCompaction();
-    IntSupplier read = planBatchRead();
-
-    publishCommit(stageCommit(2, true, ROW_COUNT));
-
-    assertThat(read.getAsInt()).isEqualTo(2 * ROW_COUNT);
-  }
-
-  @Test
-  void repeatedScanOfAnotherProducersCompactedTopicDoesNotMoveItsEnd() throws Exception {
-    IntSupplier read = planRepeatedScanOfKeys("a", "b");
-
-    sendRecord("c", "{}");
-
-    assertThat(read.getAsInt()).isEqualTo(2);
-  }
-
-  @Test
-  void repeatedScanFailsIfALaterTombstoneHasRemovedAKeyAndExpired() throws Exception {
-    IntSupplier read = planRepeatedScanOfKeys("a", "b");
+  void compactedReadContinuesIfALaterTombstoneHasRemovedAKeyAndExpired() throws Exception {
+    PlannedTopicRead read = planReadOfTwoKeys();
     configureTopic(Map.of("delete.retention.ms", "0"));
-
+    sendRecord("c", "{\"id\":3}");
     sendRecord("a", null);
     compactUntil(keys -> !keys.contains("a"));
 
-    assertFailure(
-        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
+    assertThat(read.readRows(0)).extracting(List::getFirst).containsExactly(2L, 3L);
   }
 
   @Test
-  void repeatedScanFailsIfASecondCompactionRemovesTheSuccessorOfAMissingKey() throws Exception {
-    IntSupplier read = planRepeatedScanOfKeys("a", "b");
-    replaceRecord("a");
-    CountDownLatch compactionLatch = new CountDownLatch(1);
-    batchListener =
-        () -> {
-          assertThatCode(() -> replaceRecord("a")).doesNotThrowAnyException();
-          compactionLatch.countDown();
-        };
+  void compactedReadContinuesIfASecondCompactionRemovesTheSuccessorOfAKey() throws Exception {
+    PlannedTopicRead read = planReadOfTwoKeys();
+    replaceRecord("a", 3);
+    replaceRecord("a", 4);
 
-    assertFailure(
-        ErrorCode.INPUT_CHANGED, () -> assertThat(read.getAsInt()).isNegative(), "compaction");
-    assertThat(compactionLatch.getCount()).isZero();
+    assertThat(read.readRows(0)).extracting(List::getFirst).containsExactly(2L, 4L);
   }
 
-  /** This is the expected failure of the known issue kafka-3. A fix gives equal row counts. */
   @Test
-  void laterScanLacksASupersededRecordThatAnEarlierScanHasRead() throws Exception {
+  void copyFailsIfATombstoneExpiresBetweenTheReadsOfItsRecordAndItself() throws Exception {
+    configureTopic(
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "1",
+            "delete.retention.ms",
+            "0",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "min.compaction.lag.ms",
+            "3600000"));
+    first.createTopic("t" + UUID.randomUUID(), 1);
+    sendRecord("a", "{}");
+    for (int index = 0; index < 12; index++) {
+      sendRecord("padding-" + index, "{\"padding\":\"%s\"}".formatted("x".repeat(900_000)));
+    }
+    sendRecord("a", null);
+    FutureTask<Boolean> compaction =
+        new FutureTask<>(
+            () -> {
+              configureTopic(Map.of("min.compaction.lag.ms", "0"));
+              compactUntil(keys -> !keys.contains("a"));
+              return true;
+            });
+    ObjectStore files = new ObjectStores(Map.of());
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("writeObject")) {
+                compaction.run();
+              }
+              return method.invoke(files, arguments);
+            });
+
+    assertFailure(
+        ErrorCode.INPUT_CHANGED,
+        () -> new TestTables(store, ObjectUris.toUri(directory)).readRows(declareBounded().build()),
+        "delete.retention.ms");
+    assertThat(compaction.get()).isTrue();
+  }
+
+  @Test
+  void laterScanHasASupersededRecordThatAnEarlierScanHasRead() throws Exception {
     configureTopic(Map.of("cleanup.policy", "compact", "segment.ms", "3600000"));
     // A record with the current timestamp rolls this segment, but no later one.
     long timestampMillis = System.currentTimeMillis() - TimeUnit.HOURS.toMillis(2);
@@ -269,29 +333,66 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
         producer.send(new ProducerRecord<>(topic, 0, timestampMillis, "a", "{}")).get();
       }
     }
-    IntSupplier read = planBatchRead(TableSource.Bounded::registerScan);
-    assertThat(read.getAsInt()).isEqualTo(2);
-
+    PlannedTopicRead read =
+        new PlannedTopicRead(
+            tables, declareBounded().build(), declareBounded().setName("other").build());
+    assertThat(read.readRows(0)).hasSize(2);
     while (readRecords().getFirst().offset() == 0) {
       sendRecord("b", "{}");
       Thread.sleep(100);
     }
 
-    assertThat(read.getAsInt()).isEqualTo(1);
+    assertThat(read.readRows(0)).hasSize(2);
+    assertThat(read.readRows(1)).hasSize(2);
   }
 
-  /** Leaves an offset gap and one record of each key in partition 0. */
-  private IntSupplier planRepeatedScanOfKeys(String firstKey, String secondKey) throws Exception {
+  @Test
+  void readsTheSplitOfAllPartitionsThatAnEarlierReleaseHasStored() throws Exception {
+    sendRecord("a", "{}");
+    sendRecord("b", "{}");
+    sendRecord("c", "{}");
+    KafkaRange.Builder split = KafkaRange.newBuilder().setTopicId(Uuid.ZERO_UUID.toString());
+    split.addPartitionRangesBuilder().setEndOffset(2);
+    split.addPartitionRangesBuilder().setPartition(1);
+    AtomicInteger rowCount = new AtomicInteger();
+
+    ((TableSource.Bounded) tables.createSource(declareBounded().build()))
+        .readSplit(
+            split.build().toByteString(),
+            new int[] {0},
+            batch -> rowCount.addAndGet(batch.getRowCount()));
+
+    assertThat(rowCount).hasValue(2);
+  }
+
+  private KafkaProducer<String, String> openTransaction(String transactionalId) throws Exception {
+    KafkaProducer<String, String> producer =
+        createProducer(Map.of("transactional.id", transactionalId));
+    producer.initTransactions();
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>(topic, 0, "key", "{}")).get();
+    return producer;
+  }
+
+  /** Starts a planner, and verifies that an open transaction blocks it. */
+  private FutureTask<IntSupplier> startBlockedPlanning() throws InterruptedException {
+    FutureTask<IntSupplier> planning = new FutureTask<>(this::planBatchRead);
+    assertThat(Thread.startVirtualThread(planning).join(Duration.ofMillis(700))).isFalse();
+    return planning;
+  }
+
+  /** Leaves an offset gap, the id 1 under the key a, and the id 2 under b, in partition 0. */
+  private PlannedTopicRead planReadOfTwoKeys() throws Exception {
     configureTopic(
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-    sendRecord(firstKey, "{}");
-    sendRecord(secondKey, "{}");
-    replaceRecord(firstKey);
-    return planBatchRead(TableSource.Bounded::registerScan);
+    sendRecord("a", "{}");
+    sendRecord("b", "{\"id\":2}");
+    replaceRecord("a", 1);
+    return new PlannedTopicRead(tables, declareBounded().build());
   }
 
-  private void replaceRecord(String key) throws Exception {
-    sendRecord(key, "{}");
+  private void replaceRecord(String key, long id) throws Exception {
+    sendRecord(key, "{\"id\":%d}".formatted(id));
     compactUntil(keys -> Collections.frequency(keys, key) == 1);
   }
 
@@ -373,32 +474,11 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
 
   /** Pins the end offsets, and returns a function that counts the rows before them. */
   private IntSupplier planBatchRead() {
-    return planBatchRead(_ -> {});
+    PlannedTopicRead read = new PlannedTopicRead(tables, declareBounded().build());
+    return () -> read.readRows(0).size();
   }
 
-  private TableSource.Bounded createBoundedSource() {
-    return (TableSource.Bounded)
-        tables.createSource(
-            table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
-  }
-
-  private IntSupplier planBatchRead(Consumer<TableSource.Bounded> preparation) {
-    TableSource.Bounded source = createBoundedSource();
-    source.registerScan();
-    preparation.accept(source);
-    List<Split> splits = source.listSplits(new int[] {0}, List.of());
-    return () -> {
-      AtomicInteger rowCount = new AtomicInteger();
-      for (Split split : splits) {
-        source.readSplit(
-            split.descriptor(),
-            new int[] {0},
-            batch -> {
-              rowCount.addAndGet(batch.getRowCount());
-              batchListener.run();
-            });
-      }
-      return rowCount.get();
-    };
+  private TableDefinition.Builder declareBounded() {
+    return table.toBuilder().putOptions("scan.bounded.mode", "latest-offset");
   }
 }

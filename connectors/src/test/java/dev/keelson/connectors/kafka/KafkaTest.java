@@ -520,21 +520,17 @@ class KafkaTest extends SinkContract {
             .putOptions("scan.bounded.mode", "latest-offset")
             .build();
     sendKeyedRecords(0, 1000);
-    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
-    ByteString split = source.listSplits(new int[] {0}, List.of()).getFirst().descriptor();
+    PlannedTopicRead read = new PlannedTopicRead(tables, table);
     sendKeyedRecords(1000, 1600);
     // A record in a later segment lets the cleaner process the earlier segments.
     while (tables.readRows(table).stream().anyMatch(row -> row.getFirst().equals(599L))) {
       sendKeyedRecords(1000, 1001);
       Thread.sleep(100);
     }
-    source.readSplit(
-        split,
-        new int[] {0},
-        batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+    rows.addAll(read.readRows(0));
 
     assertThat(rows.stream().map(row -> (Long) row.getFirst() % 1000).distinct()).hasSize(1000);
-    assertThat(source.isDeterministic()).isFalse();
+
     TableDefinition fixedEnd =
         table.toBuilder()
             .putOptions("scan.bounded.mode", "specific-offsets")

@@ -100,7 +100,7 @@ public final class BoundedScans implements LeafReader {
                 .forEach(split -> table.readSplit(split, columns, consumer));
     // The splits of these tables determine their rows without any object that a user can change.
     boolean isImmutable =
-        table instanceof TableSource.Copied
+        (table instanceof TableSource.Copied copied && copied.isAlwaysCopied())
             || Connectors.hasCapability(scan.getTable(), TableCapability.IS_IMMUTABLE);
     if (writesCopies && !isImmutable) {
       copiesByDigest.put(digest, writeCopy(rows, output).setScanDigest(digest).build());

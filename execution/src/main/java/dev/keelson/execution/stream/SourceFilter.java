@@ -221,6 +221,30 @@ public final class SourceFilter implements MalformedRecordHandler {
   }
 
   @Override
+  public void handleDeletion(String partition, long offset, String reason, String advice) {
+    if (deadLetterIndex == NO_NODE) {
+      throw createRecordError("malformed", new RecordLocation(partition, offset), reason, advice);
+    }
+    handleRecord(partition, offset, new byte[0], reason);
+  }
+
+  private KeelsonException createRecordError(
+      String kind, @Nullable RecordLocation location, String reason, String advice) {
+    return new KeelsonException(
+        ErrorCode.MALFORMED_INPUT,
+        "Table %s has a %s record%s: %s. %s"
+            .formatted(
+                source.getTable().getName(),
+                kind,
+                location == null
+                    ? ""
+                    : " in partition %s at offset %d"
+                        .formatted(location.partition(), location.offset()),
+                reason,
+                advice));
+  }
+
+  @Override
   public void handleLostInput(String partition, long offset, String reason) {
     addDeadLetter("lost", new RecordLocation(partition, offset), new byte[0], reason);
   }
@@ -231,17 +255,11 @@ public final class SourceFilter implements MalformedRecordHandler {
     String partition = location == null ? null : location.partition();
     Long offset = location == null ? null : location.offset();
     if (deadLetterIndex == NO_NODE) {
-      String description =
-          "a %s record%s"
-              .formatted(
-                  kind,
-                  location == null
-                      ? ""
-                      : " in partition %s at offset %d".formatted(partition, offset));
-      throw new KeelsonException(
-          ErrorCode.MALFORMED_INPUT,
-          "Table %s has %s: %s. Set 'stream.dead-letter-table' to keep such records and continue"
-              .formatted(tableName, description, reason));
+      throw createRecordError(
+          kind,
+          location,
+          reason,
+          "Set 'stream.dead-letter-table' to keep such records and continue");
     }
     // The reason can quote the input, and PostgreSQL rejects text that contains U+0000.
     @Nullable Object[] values = {tableName, partition, offset, record, reason.replace("\0", "\\0")};

@@ -107,13 +107,12 @@ public final class Table implements Relation {
   }
 
   private void validateSourceKey() {
-    boolean isLog =
-        getSource() instanceof TableSource.Unbounded || hasCapability(TableCapability.IS_LOG);
-    if (isLog && definition.getPrimaryKeyCount() > 0) {
+    if (getSource() instanceof TableSource.Unbounded && definition.getPrimaryKeyCount() > 0) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
-          ("Table %s has a PRIMARY KEY, but each of its records is read as a new row, not as an upsert. "
-                  + "Remove the key, and select the latest row of each key with ROW_NUMBER")
+          ("Table %s has a PRIMARY KEY, but each record of an unbounded table is read as a new row, not as an upsert. "
+                  + "A Kafka table with 'scan.bounded.mode' is read as upserts and deletions. "
+                  + "If no row is ever deleted, remove the key, and select the latest row of each key with ROW_NUMBER")
               .formatted(name.value()));
     }
   }

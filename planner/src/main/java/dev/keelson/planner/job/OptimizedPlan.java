@@ -34,10 +34,7 @@ record OptimizedPlan(
     TableScans scans = analysis.getScans();
     SetMultimap<Integer, ReadSet.Scan> checkedScans = LinkedHashMultimap.create();
     new CallVersions(analysis.getScope().getSqlVersion()).markPlan(plan);
-    // A stream job keeps its scans, because its checkpoints retain the rows of each.
-    if (!scans.readsUnboundedTable()) {
-      SplitListing.mergeNondeterministicScans(plan, scans);
-    }
+
     Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
     if (!scans.readsUnboundedTable()
         && BatchOptions.UNWRITTEN_PARTITIONS.getValue(analysis.getOptions().getValues())

@@ -6,6 +6,7 @@ import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.ScriptAnalyzer;
+import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.JobPlan;
@@ -45,6 +46,7 @@ public final class ScriptPlanner {
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(analysis.getSettings()).addAllResults(writes.getResults());
     job.addAllWarnings(new ClauseChecks(analysis, optimized.plan()).checkClauses(isStream));
+    job.addAllWarnings(SplitListing.listWarnings(optimized.splits().keySet(), analysis.getScans()));
     return isStream
         ? new StreamJobPlanner(analysis, optimized).planJob(job)
         : new BatchJobPlanner(analysis, optimized).planJob(job);

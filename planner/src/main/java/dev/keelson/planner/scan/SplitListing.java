@@ -22,38 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Pins the input of a job. */
 public final class SplitListing {
   private SplitListing() {}
 
-  /**
-   * Replaces the equal scans of a table whose reads may differ by one scan, as if it were a view.
-   * This must precede column pruning.
-   */
-  public static void mergeNondeterministicScans(LogicalPlan plan, TableScans scans) {
-    LogicalPlan.Consumers consumers = plan.findConsumers();
-    Map<ScanNode, LogicalNode> firstNodesByScan = new HashMap<>();
-    for (LogicalNode node : plan.listNodes()) {
-      if (scans.getSource(node) instanceof TableSource.Bounded source) {
-        ScanNode.Builder scan = node.getOperator().getScan().toBuilder();
-        scan.getTableBuilder().clearName();
-        LogicalNode firstNode = firstNodesByScan.putIfAbsent(scan.build(), node);
-        if (firstNode != null && !source.isDeterministic()) {
-          consumers.getEdges(node).forEach(edge -> edge.setInput(firstNode));
-        }
-      }
-    }
-  }
-
   /** Returns, for each scan of a bounded table, the splits that may pass the filter above it. */
   public static Map<LogicalNode, List<PinnedSplit>> listSplits(
       LogicalPlan plan, TableScans scans, ScriptRequest request) {
-    for (LogicalNode node : plan.listNodes()) {
-      if (scans.getSource(node) instanceof TableSource.Bounded source) {
-        source.registerScan();
-      }
-    }
+
     LogicalPlan.Consumers consumers = plan.findConsumers();
     Map<LogicalNode, List<PinnedSplit>> splits = new HashMap<>();
     for (LogicalNode node : plan.listNodes()) {
@@ -76,7 +54,7 @@ public final class SplitListing {
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()
-              .map(split -> pinSplit(split, source.isDeterministic()))
+              .map(SplitListing::pinSplit)
               .toList());
     }
     return splits;
@@ -103,7 +81,7 @@ public final class SplitListing {
       Collection<LogicalNode> nodes, TableScans scans, boolean isStream) {
     Map<TableCopy, List<ScanNode>> scansByCopy = new HashMap<>();
     for (LogicalNode node : nodes) {
-      if (scans.getSource(node) instanceof TableSource.Copied source) {
+      if (scans.getSource(node) instanceof TableSource.Copied source && source.needsCopy()) {
         scansByCopy
             .computeIfAbsent(source.describeCopy(), _ -> new ArrayList<>())
             .add(node.getOperator().getScan());
@@ -111,6 +89,19 @@ public final class SplitListing {
     }
     return scansByCopy.entrySet().stream()
         .map(entry -> createCopy(entry.getKey(), entry.getValue(), isStream))
+        .toList();
+  }
+
+  /** Returns the warnings of the tables that {@code scanNodes} read. */
+  public static List<String> listWarnings(Collection<LogicalNode> scanNodes, TableScans scans) {
+    return scanNodes.stream()
+        .flatMap(
+            node ->
+                scans.getSource(node) instanceof TableSource.Bounded source
+                    ? source.listWarnings().stream()
+                    : Stream.empty())
+        .distinct()
+        .sorted()
         .toList();
   }
 
@@ -126,13 +117,10 @@ public final class SplitListing {
     return copy.build();
   }
 
-  private static PinnedSplit pinSplit(Split split, boolean isDeterministic) {
+  private static PinnedSplit pinSplit(Split split) {
     return PinnedSplit.newBuilder()
         .setSplit(
-            ScanSplit.newBuilder()
-                .setDescription(split.description())
-                .setSplit(split.descriptor())
-                .setIsNondeterministic(!isDeterministic))
+            ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()))
         .setRowCount(split.rowCount())
         .setByteCount(split.byteCount())
         .build();

@@ -8,10 +8,14 @@ public interface TableCopier extends AutoCloseable {
   void openSnapshot();
 
   /** Returns the name of the open snapshot, which is valid until {@link #copyRows} returns. */
-  String exportSnapshot();
+  default String exportSnapshot() {
+    throw new UnsupportedOperationException("The snapshot group has only one copy");
+  }
 
   /** Replaces {@link #openSnapshot} for all copies of a snapshot group but the first. */
-  void importSnapshot(String snapshotName);
+  default void importSnapshot(String snapshotName) {
+    throw new UnsupportedOperationException("The snapshot group has only one copy");
+  }
 
   /**
    * Returns once the splits of the copy can be read. Throws {@code INPUT_CHANGED} if only a new

@@ -95,6 +95,10 @@ public final class KafkaTable {
     return topic;
   }
 
+  public String getPartitionName(int partitionIndex) {
+    return new TopicPartition(topic, partitionIndex).toString();
+  }
+
   private Optional<String> findProperty(String key) {
     return Optional.ofNullable(properties.get(key));
   }
@@ -243,6 +247,14 @@ public final class KafkaTable {
   /** Returns whether log compaction is enabled, or may be because the configuration is hidden. */
   public boolean mayBeCompacted() {
     return callAdmin(this::readConfiguration).map(KafkaTable::isCompacted).orElse(true);
+  }
+
+  /** Returns how long compaction keeps a tombstone, or zero if the configuration is hidden. */
+  public Duration readTombstoneRetention() {
+    return callAdmin(this::readConfiguration)
+        .map(configuration -> configuration.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
+        .map(entry -> Duration.ofMillis(Long.parseLong(entry.value())))
+        .orElse(Duration.ZERO);
   }
 
   private static boolean isCompacted(Config configuration) {

@@ -51,33 +51,17 @@ public interface OffsetSelector {
   }
 
   /**
-   * Selects last stable offsets that split no transaction, if the topic briefly has no open one. A
-   * transaction sends all of its records before it ends anywhere, so offsets that no record follows
-   * have that property.
+   * Selects last stable offsets that split no transaction, if the topic briefly has no open one.
    */
-  static OffsetSelector selectTransactionBoundary() {
-    int maxAttemptCount = 20;
-    long retryDelayMillis = 5;
-    return (admin, partitions) -> {
-      Map<TopicPartition, Long> offsets = selectLatest().selectOffsets(admin, partitions);
-      for (int attemptCount = 1; ; attemptCount++) {
-        Map<TopicPartition, Long> highWatermarks =
-            selectHighWatermark().selectOffsets(admin, partitions);
-        if (!offsets.equals(highWatermarks)) {
-          Thread.sleep(retryDelayMillis);
-        }
-        Map<TopicPartition, Long> laterOffsets = selectLatest().selectOffsets(admin, partitions);
-        if ((offsets.equals(highWatermarks) && offsets.equals(laterOffsets))
-            || attemptCount == maxAttemptCount) {
-          // A broker can report an offset inside a transaction whose first batch it is appending.
-          offsets.replaceAll(
-              (partition, offset) ->
-                  Math.min(offset, laterOffsets.getOrDefault(partition, offset)));
-          return offsets;
-        }
-        offsets = laterOffsets;
-      }
-    };
+  private static OffsetSelector selectTransactionBoundary() {
+    return (admin, partitions) -> StableOffsets.readOffsets(admin, partitions).offsets();
+  }
+
+  /** Returns a mutable copy of {@code offsets}, by partition index. */
+  static Map<Integer, Long> indexOffsets(Map<TopicPartition, Long> offsets) {
+    Map<Integer, Long> offsetsByIndex = new TreeMap<>();
+    offsets.forEach((partition, offset) -> offsetsByIndex.put(partition.partition(), offset));
+    return offsetsByIndex;
   }
 
   /** Returns the current leader epochs by partition index. */

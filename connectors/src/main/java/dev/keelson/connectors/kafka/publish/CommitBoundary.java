@@ -1,10 +1,12 @@
 package dev.keelson.connectors.kafka.publish;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.StableOffsets;
 import dev.keelson.connectors.kafka.read.RecordProbe;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.connector.KafkaCommitOffsets;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -40,20 +43,35 @@ public final class CommitBoundary {
     files = new TopicFiles(context, table.getTopic(), topicId);
   }
 
-  /** Returns whether a cluster with this storage has written the topic. */
-  public boolean hasCommits() {
-    return !readCommitOffsets().isEmpty();
+  /**
+   * Throws {@code SERVICE_UNAVAILABLE} if a commit stays visible in only some partitions, or a
+   * transaction stays open for {@code transactionTimeout}.
+   *
+   * @param searchTimeout how long to try again while the result is not a transaction boundary
+   */
+  public StableOffsets resolveEndOffsets(Duration transactionTimeout, Duration searchTimeout) {
+    return table.callAdmin(
+        admin -> {
+          Stopwatch stopwatch = Stopwatch.createStarted();
+          StableOffsets offsets;
+          do {
+            offsets = table.runRequest(() -> readEndOffsets(admin, transactionTimeout));
+          } while (!offsets.isTransactionBoundary()
+              && stopwatch.elapsed().compareTo(searchTimeout) < 0);
+          return offsets;
+        });
   }
 
-  /** Throws {@code SERVICE_UNAVAILABLE} if a commit stays visible in only some partitions. */
-  public Map<TopicPartition, Long> resolveEndOffsets() {
-    return table.callAdmin(admin -> table.runRequest(() -> resolveEndOffsets(admin)));
-  }
-
-  private Map<TopicPartition, Long> resolveEndOffsets(Admin admin) throws InterruptedException {
-    Map<TopicPartition, Long> offsets =
-        OffsetSelector.selectTransactionBoundary()
-            .resolveOffsets(table, admin, table.readLayout(admin).partitions());
+  private StableOffsets readEndOffsets(Admin admin, Duration transactionTimeout)
+      throws ExecutionException, InterruptedException {
+    // A hanging commit is also an open transaction. This error comes first, and names its job.
+    var _ =
+        awaitCommits(
+            admin,
+            OffsetSelector.selectLatest()
+                .selectOffsets(admin, table.readLayout(admin).partitions()));
+    StableOffsets stable = StableOffsets.awaitAcknowledgedRecords(table, admin, transactionTimeout);
+    Map<TopicPartition, Long> offsets = new HashMap<>(stable.offsets());
     // A commit with a record before these offsets has been stored by now.
     Map<Integer, Long> commitEndOffsets = awaitCommits(admin, offsets);
     if (!commitEndOffsets.isEmpty()) {
@@ -68,7 +86,8 @@ public final class CommitBoundary {
                           highWatermark, commitEndOffsets.getOrDefault(partition.partition(), 0L)),
                       Math::max));
     }
-    return offsets;
+    return new StableOffsets(
+        offsets, stable.isTransactionBoundary() && offsets.equals(stable.offsets()));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -18,6 +19,7 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,24 +44,15 @@ final class FetchedBatches {
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> abortedProducerIds = new HashSet<>();
   private final long minTimestampMillis;
+  private final RawRecord record = new RawRecord();
   private long nextOffset;
   private @Nullable RecordBatch lastReadBatch;
   private boolean hasOffsetGap;
 
-  /** Receives the values of records. */
-  interface ValueConsumer {
-    /** Names the array of the following values, which is valid until {@link #finishValues}. */
-    void startValues(byte[] bytes);
-
-    /** {@code length} is -1 for a record without a value. */
-    void acceptValue(long offset, int start, int length);
-
-    void finishValues();
-  }
-
   FetchedBatches(TopicPartition partition, long fetchOffset, FetchResponseData.PartitionData data) {
     this.partition = partition;
     this.nextOffset = fetchOffset;
+    record.partition = partition.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     buffer = records.buffer();
     // The iterator omits a last batch that the size limit has cut off.
@@ -137,7 +131,7 @@ final class FetchedBatches {
   }
 
   /** Verifies the next batch and yields its values, unless it is a marker or was aborted. */
-  void readBatch(BatchDecompressor decompressor, ValueConsumer output) {
+  void readBatch(BatchDecompressor decompressor, RecordConsumer output) {
     MutableRecordBatch batch = batches.remove();
     batch.ensureValid();
     lastReadBatch = batch;
@@ -184,37 +178,47 @@ final class FetchedBatches {
   }
 
   /** A record is its length, attributes, timestamp delta, offset delta, key, value and headers. */
-  private void readRecords(DefaultRecordBatch batch, ByteReader input, ValueConsumer output) {
+  private void readRecords(DefaultRecordBatch batch, ByteReader input, RecordConsumer output) {
     long baseOffset = batch.baseOffset();
-    output.startValues(input.getArray());
+    // A broker that assigns timestamps overwrites only the batch's maximum.
+    boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    long baseTimestampMillis = hasAppendTime ? batch.maxTimestamp() : batch.baseTimestamp();
     for (int count = requireNonNull(batch.countOrNull()); count > 0; count--) {
       long length = readSignedVarint(input);
       long end = input.getPosition() + length;
       input.skipBytes(1);
-      readSignedVarint(input);
-      long offset = baseOffset + readSignedVarint(input);
-      input.skipBytes(Math.max(0, readSignedVarint(input)));
-      long valueLength = Math.max(-1, readSignedVarint(input));
-      int valueStart = input.skipBytes(Math.max(0, valueLength));
+      long timestampDeltaMillis = readSignedVarint(input);
+      record.timestampMillis = baseTimestampMillis + (hasAppendTime ? 0 : timestampDeltaMillis);
+      record.offset = baseOffset + readSignedVarint(input);
+      record.readKey(input, readSignedVarint(input));
+      record.readValue(input, readSignedVarint(input));
       input.skipBytes(end - input.getPosition());
       // The first batch of a response may start before the requested offset.
-      if (offset >= nextOffset) {
-        output.acceptValue(offset, valueStart, (int) valueLength);
+      if (record.offset >= nextOffset) {
+        output.acceptRecord(record);
       }
     }
-    output.finishValues();
+    output.finishRecords();
   }
 
-  private void readLegacyRecords(RecordBatch batch, ValueConsumer output) {
-    for (Record record : batch) {
-      ByteBuffer value = record.hasValue() ? record.value() : ByteBuffer.allocate(0);
-      if (record.offset() >= nextOffset) {
-        output.startValues(value.array());
-        output.acceptValue(
-            record.offset(), value.arrayOffset() + value.position(), record.valueSize());
-        output.finishValues();
+  private void readLegacyRecords(RecordBatch batch, RecordConsumer output) {
+    for (Record legacyRecord : batch) {
+      if (legacyRecord.offset() >= nextOffset) {
+        ByteReader input =
+            new ByteReader(
+                Bytes.concat(copyBytes(legacyRecord.key()), copyBytes(legacyRecord.value())));
+        record.timestampMillis = legacyRecord.timestamp();
+        record.offset = legacyRecord.offset();
+        record.readKey(input, legacyRecord.keySize());
+        record.readValue(input, legacyRecord.valueSize());
+        output.acceptRecord(record);
+        output.finishRecords();
       }
     }
+  }
+
+  private static byte[] copyBytes(@Nullable ByteBuffer bytes) {
+    return bytes == null ? new byte[0] : Utils.toArray(bytes);
   }
 
   private ByteReader decompressRecords(DefaultRecordBatch batch, BatchDecompressor decompressor) {

@@ -55,7 +55,7 @@ public final class KafkaStreamReader implements StreamReader {
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
     addNewPartitions();
-    return reader.pollRecords(timeout, Long.MAX_VALUE, output);
+    return reader.pollRecords(timeout, output);
   }
 
   private void addNewPartitions() {

@@ -189,9 +189,9 @@ public record RecordProbe(KafkaTable table, Admin admin, KafkaIntent openIntent)
   }
 
   /** Computes the checksum of the value at one offset. An aborted batch yields no values. */
-  private static final class ValueFinder implements FetchedBatches.ValueConsumer {
+  private static final class ValueFinder implements RecordConsumer {
     private final long recordOffset;
-    private byte[] bytes = {};
+
     boolean isCommitted;
     OptionalInt checksum = OptionalInt.empty();
 
@@ -200,19 +200,16 @@ public record RecordProbe(KafkaTable table, Admin admin, KafkaIntent openIntent)
     }
 
     @Override
-    public void startValues(byte[] bytes) {
-      this.bytes = bytes;
-      isCommitted = true;
-    }
-
-    @Override
-    public void acceptValue(long offset, int start, int length) {
-      if (offset == recordOffset) {
-        checksum = OptionalInt.of(computeChecksum(bytes, start, length));
+    public void acceptRecord(RawRecord record) {
+      if (record.offset == recordOffset) {
+        checksum =
+            OptionalInt.of(computeChecksum(record.bytes, record.valueStart, record.valueLength));
       }
     }
 
     @Override
-    public void finishValues() {}
+    public void finishRecords() {
+      isCommitted = true;
+    }
   }
 }

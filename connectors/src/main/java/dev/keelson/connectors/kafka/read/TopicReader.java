@@ -7,7 +7,6 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.DataLossPolicy;
@@ -40,6 +39,8 @@ public final class TopicReader implements AutoCloseable {
    */
   private static final long MIN_REPORTED_TRANSACTION_MILLIS = 5000;
 
+  private static final String NO_VALUE = "the record has no value";
+
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
   private final BatchDecompressor decompressor = new BatchDecompressor();
@@ -48,7 +49,7 @@ public final class TopicReader implements AutoCloseable {
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
   private final DataLossPolicy dataLossPolicy;
-  private boolean acceptsCompaction;
+
   private int polledRecordCount;
 
   public TopicReader(
@@ -71,11 +72,6 @@ public final class TopicReader implements AutoCloseable {
         && cursor.getPartition().partition() >= getTopicPartitionCount()) {
       obsoleteCursors.add(cursor);
     }
-  }
-
-  /** Makes tombstones and compacted records yield no row, instead of being malformed or lost. */
-  void acceptCompaction() {
-    acceptsCompaction = true;
   }
 
   /** Returns the cursors by partition index. */
@@ -187,14 +183,14 @@ public final class TopicReader implements AutoCloseable {
         Optional.ofNullable(outageCause == null ? blockingCause : outageCause));
   }
 
-  /** Emits fetched records whose offsets are below {@code endOffset}, and returns their count. */
-  int pollRecords(Duration timeout, long endOffset, BatchConsumer output) {
+  /** Emits fetched records, and returns their count. */
+  int pollRecords(Duration timeout, BatchConsumer output) {
     Deque<FetchedBatches> fetched = fetcher.pollBatches(timeout);
     polledRecordCount = 0;
     while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {
       FetchedBatches batches = fetched.element();
       PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
-      readBatches(cursor, batches, endOffset, output);
+      readBatches(cursor, batches, output);
       cursor.recordRead(batches);
       if (batches.getLastBatch() == null) {
         fetched.remove();
@@ -210,9 +206,8 @@ public final class TopicReader implements AutoCloseable {
     fetcher.close();
   }
 
-  private void readBatches(
-      PartitionCursor cursor, FetchedBatches batches, long endOffset, BatchConsumer output) {
-    FetchedBatches.ValueConsumer consumer = new ValueDecoder(cursor.getName(), endOffset, output);
+  private void readBatches(PartitionCursor cursor, FetchedBatches batches, BatchConsumer output) {
+    RecordConsumer consumer = new EventConsumer(cursor.getName(), output);
     long startOffset = batches.getNextOffset();
     long removedCount = 0;
     try {
@@ -223,7 +218,7 @@ public final class TopicReader implements AutoCloseable {
     } catch (KafkaException e) {
       throw table.translateFailure(e);
     }
-    if (removedCount > 0 && !acceptsCompaction) {
+    if (removedCount > 0) {
       handleLoss(
           cursor,
           ErrorCode.OFFSET_OUT_OF_RANGE,
@@ -237,43 +232,39 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  /** Decodes the values of one partition whose offsets are below {@code endOffset}. */
-  private final class ValueDecoder implements FetchedBatches.ValueConsumer {
+  /** Decodes the records of one partition, and reports those without a value. */
+  private final class EventConsumer implements RecordConsumer {
     private final String partition;
-    private final long endOffset;
-    private final BatchConsumer output;
-    private JsonEventDecoder.Chunk chunk;
+    private final ValueDecoder values;
 
-    ValueDecoder(String partition, long endOffset, BatchConsumer output) {
+    EventConsumer(String partition, BatchConsumer output) {
       this.partition = partition;
-      this.endOffset = endOffset;
-      this.output = output;
-      chunk = decoder.startChunk(BufferPool.EMPTY_BUFFER, partition, output);
+      values = new ValueDecoder(decoder, _ -> partition, output);
     }
 
     @Override
-    public void startValues(byte[] bytes) {
-      chunk = decoder.startChunk(bytes, partition, output);
-    }
-
-    @Override
-    public void acceptValue(long offset, int start, int length) {
-      if (offset >= endOffset) {
+    public void acceptRecord(RawRecord record) {
+      polledRecordCount++;
+      if (record.hasValue()) {
+        values.acceptRecord(record);
         return;
       }
-      polledRecordCount++;
-      if (length >= 0) {
-        chunk.addRecord(start, start + length, offset);
-      } else if (!acceptsCompaction) {
-        // The handler gets the malformed records in the order of their offsets.
-        chunk.decodeRecords();
-        handler.handleRecord(partition, offset, new byte[0], "the record has no value");
+      // The handler gets the malformed records in the order of their offsets.
+      values.finishRecords();
+      if (record.hasKey()) {
+        handler.handleDeletion(
+            partition,
+            record.offset,
+            NO_VALUE,
+            "A stream job reads each record as a new row and cannot apply a tombstone. To read the topic as upserts and deletions, declare its PRIMARY KEY and set 'scan.bounded.mode'");
+      } else {
+        handler.handleRecord(partition, record.offset, new byte[0], NO_VALUE);
       }
     }
 
     @Override
-    public void finishValues() {
-      chunk.decodeRecords();
+    public void finishRecords() {
+      values.finishRecords();
     }
   }
 }

@@ -1,0 +1,40 @@
+package dev.keelson.connectors.kafka.metadata;
+
+import dev.keelson.spi.TableOptions;
+import java.time.Duration;
+
+/**
+ * The options of a bounded read.
+ *
+ * @param transactionTimeout how long a read to the latest offsets waits for open transactions
+ * @param allowsPartialTransaction whether such a read may end inside another producer's transaction
+ */
+public record BoundedScanOptions(
+    OffsetSelector start,
+    OffsetSelector end,
+    boolean endsAtLatestOffset,
+    Duration transactionTimeout,
+    boolean allowsPartialTransaction,
+    boolean skipsTombstones) {
+  public static final String TRANSACTION_TIMEOUT = "scan.bounded.transaction-timeout";
+  public static final String ON_PARTIAL_TRANSACTION = "scan.bounded.on-partial-transaction";
+
+  /** By default, Kafka aborts a transaction 60 to 70 s after its start. */
+  private static final Duration DEFAULT_TRANSACTION_TIMEOUT = Duration.ofSeconds(90);
+
+  /** Reads only the options that take effect, so that the others are refused as unknown. */
+  public static BoundedScanOptions parseOptions(
+      TableOptions options, OffsetSelector start, String boundedMode, boolean hasPrimaryKey) {
+    boolean endsAtLatestOffset = boundedMode.equals("latest-offset");
+    return new BoundedScanOptions(
+        start,
+        OffsetSelector.createSelector(boundedMode, "scan.bounded.", options),
+        endsAtLatestOffset,
+        endsAtLatestOffset
+            ? options.findPositiveDuration(TRANSACTION_TIMEOUT).orElse(DEFAULT_TRANSACTION_TIMEOUT)
+            : DEFAULT_TRANSACTION_TIMEOUT,
+        !endsAtLatestOffset
+            || options.getChoice(ON_PARTIAL_TRANSACTION, "warn", "fail").equals("warn"),
+        !hasPrimaryKey && options.getChoice("scan.on-tombstone", "fail", "skip").equals("skip"));
+  }
+}

@@ -1,0 +1,56 @@
+# One version of a bounded topic
+
+## Problem
+
+A bounded read pinned only end offsets, which do not determine a topic's rows.
+
+| Symptom | Cause |
+|---|---|
+| A paid invoice counted as open: 1,180 cents instead of 180 | Tombstones yielded no row, and a primary key was refused with the advice to use `ROW_NUMBER`. |
+| 1 row instead of 100 | The read ended at the last stable offset, before another producer's open transaction. |
+| Two scans differed, or failed with `INPUT_CHANGED` | Compaction ran between them. `CompactionProbe` tried three proofs that it had not. |
+
+## Options
+
+They were compared by their failure cases. None was timed, and only the chosen ones were built.
+
+| Question | Option | Result |
+|---|---|---|
+| What is copied | Decoded rows, per declaration | Two declarations still see two versions. |
+| | Undecoded records once, and one bit per record and declaration | Chosen. Tasks still decode in parallel. |
+| What identifies a row | The record key's bytes | A topic that is keyed by customer, with the order id as its primary key, silently loses orders. |
+| | The record key, decoded as JSON | Refuses the common text and binary keys. |
+| | The primary key in the value; a tombstone deletes what was written under its record key | Chosen. It needs a second sort if the topic has tombstones. |
+| Where upserts are resolved | Window operators that the planner adds | Parallel, but needs hidden columns in the planner, and every stream task would repeat it. |
+| | Hash ranges in several passes over the copy | The passes grow with the key count. |
+| | An external sort in the copier | Chosen. One thread limits its rate. |
+| When the end may move | Never; plan again | A topic whose segments roll during every copy could not be read. |
+| | Always while the snapshot is opened | A long copy would defer the commits of the topic's writer, and fail beyond the deferral's 30 s. |
+| | Freely, unless the job reads another sink of the writer; then for 3 s while the snapshot is opened | Chosen. `ReadIsolation` repeats a submission that a commit overlaps. |
+
+One proof remains, `ActiveSegmentProbe`: records in the last segment have replaced nothing yet. Without it, any old offset gap in a busy topic would move the end.
+
+A copy can also read a record and miss its tombstone, if that expires in between. Unless `delete.retention.ms` exceeds the copy's time by 6 hours, the copier counts the
+records again, and fails if any has disappeared. This assumes that one compaction of a partition takes less than 6 hours.
+
+## What cannot be known
+
+A record does not name its transaction's other partitions. Without a moment at which the stable offsets equal the high watermarks, the job gets a warning or is refused.
+A first design warned on every busy topic; `DescribeProducers` now shows when no producer uses transactions.
+
+## Costs
+
+A submission waits for open transactions, also for those of this cluster. A read to a fixed offset is refused in one case that `CompactionProbe` accepted:
+a compacted partition all of whose later keys still have an earlier record.
+
+## Tests that the contract changed
+
+All are in `KafkaBatchReadTest`. The model test is `KafkaUpsertReadTest`.
+
+| Former test | It expected | Replacement |
+|---|---|---|
+| `batchReadIncludesACommitBehindAnotherProducersTransaction`, `batchReadsBesideAStreamJobSeeOnlyWholeCommits` | A plan during an open transaction | The same tests expect the plan to wait. |
+| `batchReadSplitsOverlappingTransactionsOfOtherProducers` | The bug | `batchReadHasAWholeTransactionThatAnOpenOneInterrupts`, `batchReadWarnsOrFailsIfTransactionsAlwaysOverlap` |
+| `laterScanLacksASupersededRecordThatAnEarlierScanHasRead` | The bug | `laterScanHasASupersededRecordThatAnEarlierScanHasRead` |
+| `compactedReadBesideAnotherTableKeepsItsEndOrFails` | A refusal | `compactedReadBesideAnotherTableHasNoCommitAfterItsSnapshot` |
+| The four `repeatedScan` tests | A fixed end, or a refusal | The three `compactedReadContinues` tests |
