@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts this build on everything that a release stored. */
 @ParameterizedClass
-@ValueSource(strings = {"f316c2a", "272d3c3b"})
+@ValueSource(strings = {"f316c2a", "272d3c3b", "6661d097"})
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class UpgradeTest {
   private static final String INPUTS = UpgradeJob.declareInputs("");
@@ -148,15 +148,9 @@ final class UpgradeTest {
 
   @Test
   void continuesKafkaSourceAfterPartlyPublishedCommitAndLostTombstones() throws Exception {
-    String jobId = fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS);
-    Conditions.waitUntil(
-        "the job fails; if it continues with the right rows, remove known issue resume-5 from README.md",
-        () -> client.getJob(jobId).state() == JobState.FAILED);
-    assertThat(client.getJob(jobId).error()).asString().contains("stream.resume.last-final-time");
-    client.submitJob(
-        SubmitJobRequest.forScript(InterruptedJobs.WINDOW_SCRIPT)
-            .withOptions(Map.of("stream.resume.last-final-time", "2020-01-01 00:01:00"))
-            .withResumeJobId(jobId));
+    if (!releaseName.equals("6661d097")) {
+      resumeJobWithLostTombstones();
+    }
     services.getSourceTopic().sendRecords(InterruptedJobs.listEvents(InterruptedJobs.GROUP_COUNT));
 
     waitForSourceRows(
@@ -167,6 +161,18 @@ final class UpgradeTest {
           InterruptedJobs.declareSinks(InterruptedJobs.PARTIAL_STREAM) + "SELECT k FROM " + table,
           "SELECT k FROM scans");
     }
+  }
+
+  private void resumeJobWithLostTombstones() throws InterruptedException {
+    String jobId = fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS);
+    Conditions.waitUntil(
+        "the job stops before it appends a row again",
+        () -> client.getJob(jobId).state() == JobState.FAILED);
+    assertThat(client.getJob(jobId).error()).asString().contains("stream.resume.last-final-time");
+    client.submitJob(
+        SubmitJobRequest.forScript(InterruptedJobs.WINDOW_SCRIPT)
+            .withOptions(Map.of("stream.resume.last-final-time", "2020-01-01 00:01:00"))
+            .withResumeJobId(jobId));
   }
 
   private void waitForSourceRows(String sinkScript, String sourceQuery)
