@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * @param operatorIds the operators in the resumed checkpoint
  * @param sourceIds the sources that have positions in that checkpoint
- * @param sqlVersion the resumed job's, one of {@link SqlVersions}
+ * @param sqlVersion the rules to plan by, one of {@link SqlVersions}
  * @param columnsByTable the tables whose splits another plan reads. A table without a column list
  *     gets these columns, unless there are none.
  * @param conditionsByTable the only conjuncts that may prune those tables, as of {@code
@@ -33,11 +33,5 @@ public record ResumeContext(
   public ResumeContext(
       List<String> operatorIds, List<String> sourceIds, boolean isScriptUnchanged, int sqlVersion) {
     this(operatorIds, sourceIds, isScriptUnchanged, sqlVersion, Map.of(), Map.of());
-  }
-
-  public ResumeContext withKeptTables(
-      Map<String, List<FieldDescriptor>> columns, Map<String, Set<Expression>> conditions) {
-    return new ResumeContext(
-        operatorIds, sourceIds, isScriptUnchanged, sqlVersion, columns, conditions);
   }
 }

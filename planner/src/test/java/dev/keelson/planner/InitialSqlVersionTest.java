@@ -12,9 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A stream job of an earlier release keeps its operator ids, and retracts the values that it added.
- */
+/** The initial SQL version reconstructs the operator ids and the constants of a lost plan. */
 class InitialSqlVersionTest {
   @TempDir Path directory;
 
@@ -45,8 +43,6 @@ class InitialSqlVersionTest {
       quoteCharacter = '`',
       textBlock =
           """
-   AVG(x) FROM VALUES (0.1e0), (0.1e0), (0.1e0) t(x) => 0.10000000000000002
-   MEDIAN(x) FROM VALUES (52.76), (1.73) t(x) => 27.244999999999997
    'ddd' SIMILAR TO '\\d+' => true
    JSON_EXISTS('{"a":1}', '$.a?(@>0)') => false
    CAST('2027-01-01 10:00:00.1234567' AS TIMESTAMP) => 2027-01-01 10:00:00.123456
@@ -68,7 +64,7 @@ class InitialSqlVersionTest {
    'a_b' ILIKE 'AX_B' ESCAPE 'X' => false
    WIDTH_BUCKET(0.9999999999999999e0, -1, 1, 10) => 11
    """)
-  void keepsResults(String selectList, String expected) {
+  void keepsFoldedConstants(String selectList, String expected) {
     JobPlan plan = LocalJobRunner.planInitialVersion("SELECT " + selectList, directory);
 
     assertThat(

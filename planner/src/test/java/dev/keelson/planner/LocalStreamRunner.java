@@ -55,7 +55,7 @@ import java.util.stream.Stream;
  * Runs the stages of a stream plan on one thread, with real state files. The seed chooses the order
  * in which channels deliver and the task that reads each batch.
  */
-final class LocalStreamRunner implements AutoCloseable {
+public final class LocalStreamRunner implements AutoCloseable {
   private static final long STATE_MEMORY_BYTES = 4 << 20;
 
   private record Channel(RunningTask consumer, int leafIndex, Deque<RowBatch> batches) {}
@@ -139,7 +139,7 @@ final class LocalStreamRunner implements AutoCloseable {
   private StreamCheckpoint checkpoint = StreamCheckpoint.getDefaultInstance();
   private JobPlan plan;
 
-  LocalStreamRunner(JobPlan plan, Path directory, Random random) {
+  public LocalStreamRunner(JobPlan plan, Path directory, Random random) {
     this(plan, directory, random, StoreSizes.DEFAULT);
   }
 
@@ -155,7 +155,7 @@ final class LocalStreamRunner implements AutoCloseable {
   }
 
   /** Discards everything after the last checkpoint, and restores it at a random parallelism. */
-  void restart(JobPlan newPlan) {
+  public void restart(JobPlan newPlan) {
     stopTasks();
     plan = newPlan;
     int parallelism = 1 + random.nextInt(4);
@@ -173,7 +173,7 @@ final class LocalStreamRunner implements AutoCloseable {
   }
 
   /** Gives {@code rows}, which have all columns of the table, to one of its readers. */
-  void addRows(String tableName, RowBatch rows) {
+  public void addRows(String tableName, RowBatch rows) {
     List<SourceFilter> readers =
         listReaders().filter(reader -> reader.getSource().getSourceId().equals(tableName)).toList();
     if (!readers.isEmpty()) {
@@ -197,7 +197,7 @@ final class LocalStreamRunner implements AutoCloseable {
    * Takes a checkpoint and commits it. Its effective watermark is that of the reader that is
    * furthest ahead.
    */
-  void takeCheckpoint() {
+  public void takeCheckpoint() {
     Barrier.Builder barrier = Barrier.newBuilder();
     StreamCheckpoint.Builder next =
         checkpoint.toBuilder().clearOperators().clearTableChecksums().clearScanCopies();
@@ -246,7 +246,7 @@ final class LocalStreamRunner implements AutoCloseable {
     checkpoint = builder.build();
   }
 
-  List<List<Object>> getCommittedRows(int sinkIndex) {
+  public List<List<Object>> getCommittedRows(int sinkIndex) {
     return committedRows.get(sinkIndex);
   }
 

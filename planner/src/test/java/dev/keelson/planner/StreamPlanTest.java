@@ -9,7 +9,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.stream.state.InlineLimits;
-import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JobPlan;
@@ -354,69 +353,6 @@ final class StreamPlanTest {
 
       assertThatThrownBy(() -> runner.restart(changed.build()))
           .hasMessageContaining("other rows from the tables [numbers]");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          ROUND(CAST(k AS DOUBLE) / 2, 0) = 3
-          TO_CHAR(t, 'YYYY-MON SSSS') = '2021-Jan 0000'
-          YEAR(TO_DATE(CONCAT('8', k, '-01-01'), 'YY-MM-DD')) = 2085
-          NOT REGEXP_LIKE(CAST(k AS VARCHAR), '[[:digit:]]')
-          DAYNAME(t) = 'Monday'
-          CAST(k AS VARCHAR) NOT SIMILAR TO '[[:digit:]]'
-          YEAR(ADD_MONTHS(t, -6000 * k)) = -479
-          EXTRACT(CENTURY FROM ADD_MONTHS(t, -6000 * k)) = -4
-          MAKE_DATE(-k, 1, 1) = ADD_MONTHS(DATE '0001-01-01', -72)
-          ISNAN(POWER(k - 4, CAST('NaN' AS DOUBLE)))
-          INTERVAL '1' SECOND / (k + 1) * 6 < INTERVAL '1' SECOND
-          LOCATE('5', CAST(k AS VARCHAR), 0) = 1
-          """)
-  void rewrittenPlanHasResultsOfFirstRelease(String condition) {
-    JobPlan plan =
-        planScript(APPEND_SINK + "INSERT INTO sink SELECT k, 1 FROM a WHERE " + condition);
-    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
-      for (int expectedRowCount = 0; expectedRowCount < 2; expectedRowCount++) {
-        runner.addRows("a", EventTables.createEvent(5, START_TIME));
-        runner.takeCheckpoint();
-
-        assertThat(runner.getCommittedRows(0)).hasSize(expectedRowCount);
-        runner.restart(
-            plan.toBuilder()
-                .setStream(
-                    FirstReleaseFunctions.selectKernels(
-                        FirstReleaseFunctions.rewritePlan(plan.getStream())))
-                .build());
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INTERVAL '7' MONTH / k = INTERVAL '1' MONTH",
-        "INTERVAL '1' MONTH * (k * 0.3) = INTERVAL '2' MONTH",
-        "CAST(t AS DATE) + INTERVAL '1' DAY / k = CAST(t AS DATE)",
-        "SHIFTRIGHT(k, 40) = 0"
-      })
-  void firstReleaseKernelsAcceptArgumentsThatNowFail(String condition) {
-    JobPlan plan =
-        planScript(APPEND_SINK + "INSERT INTO sink SELECT k, 1 FROM a WHERE " + condition);
-    try (LocalStreamRunner runner =
-        new LocalStreamRunner(
-            plan.toBuilder()
-                .setStream(FirstReleaseFunctions.selectKernels(plan.getStream()))
-                .build(),
-            directory,
-            random)) {
-      runner.addRows("a", EventTables.createEvent(5, START_TIME));
-      runner.takeCheckpoint();
-
-      assertThat(runner.getCommittedRows(0)).hasSize(1);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.spi.function.BuiltInAggregate;
+import dev.keelson.spi.function.Release;
 
 /**
  * Creates the accumulators of built-in aggregate functions. They use a call's name and types; the
@@ -60,7 +61,7 @@ public final class Accumulators {
     DataType argumentType = getArgumentType(call);
     DataType resultType = TypeCodec.decodeType(call.getResultType());
     if (argumentType.isFloatingPoint()) {
-      return new DoubleSumAccumulator(resultType, call.getSqlVersion());
+      return new DoubleSumAccumulator(resultType, Release.getByNumber(call.getFormerRelease()));
     }
     return argumentType.getLayout() == ColumnLayout.LONG
         ? new LongSumAccumulator(argumentType, resultType)

@@ -11,7 +11,7 @@ import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.ArrayGrowth;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
@@ -32,12 +32,12 @@ final class DoubleSumAccumulator extends SumAccumulator {
   private @Nullable FixedPointSum[] remainders = new FixedPointSum[0];
   private int remainderCount;
 
-  /** The initial SQL version divides the rounded sum. */
+  /** The release 272d3c3b divides the rounded sum. */
   private final boolean dividesExactSum;
 
-  DoubleSumAccumulator(DataType resultType, int sqlVersion) {
+  DoubleSumAccumulator(DataType resultType, Release release) {
     super(resultType);
-    this.dividesExactSum = sqlVersion > SqlVersions.INITIAL;
+    this.dividesExactSum = !release.isBefore(Release.THIRD);
   }
 
   @Override

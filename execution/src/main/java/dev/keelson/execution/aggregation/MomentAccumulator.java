@@ -7,7 +7,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class MomentAccumulator implements RetractableAccumulator {
     this.statistic = statistic;
     this.argumentTypes = argumentTypes;
     this.sums = new DoubleSumAccumulator[statistic.getSumCount()];
-    Arrays.setAll(sums, _ -> new DoubleSumAccumulator(DataType.DOUBLE, SqlVersions.CURRENT));
+    Arrays.setAll(sums, _ -> new DoubleSumAccumulator(DataType.DOUBLE, Release.CURRENT));
   }
 
   @Override

@@ -10,7 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class Percentile {
 
   public Percentile(AggregateCall call) {
     this.isDiscrete = BuiltInAggregate.getFunction(call) == BuiltInAggregate.PERCENTILE_DISC;
-    this.isExact = call.getSqlVersion() > SqlVersions.INITIAL;
+    this.isExact = !Release.getByNumber(call.getFormerRelease()).isBefore(Release.THIRD);
     this.argumentTypes = TypeCodec.decodeTypes(call.getArgumentTypesList());
   }
 

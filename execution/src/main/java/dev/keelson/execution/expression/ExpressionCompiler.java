@@ -12,12 +12,13 @@ import dev.keelson.execution.expression.function.DayTableKernel;
 import dev.keelson.execution.expression.function.ExpressionMemory;
 import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.execution.expression.function.Kernel;
+import dev.keelson.execution.migration.FormerKernels;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -140,7 +141,8 @@ public final class ExpressionCompiler {
     if (!FunctionLibrary.isDeterministic(call)) {
       nondeterministicCallCount++;
       CallSignature signature =
-          createSignature(function, type, operands, types, call.getSqlVersion());
+          createSignature(
+              function, type, operands, types, Release.getByNumber(call.getFormerRelease()));
       Kernel kernel =
           call.getClassName().isEmpty()
               ? FunctionLibrary.bindFunction(signature)
@@ -154,7 +156,9 @@ public final class ExpressionCompiler {
           case COALESCE -> compileCoalesce(type, operands);
           case TRUE_OR_FAILING -> new TolerantEvaluator(operands.getFirst());
           case IN -> compileIn(operands, types);
-          default -> bindCall(function, type, operands, types, call.getSqlVersion());
+          default ->
+              bindCall(
+                  function, type, operands, types, Release.getByNumber(call.getFormerRelease()));
         };
     return areConstant(operands) ? foldConstant(evaluator) : evaluator;
   }
@@ -175,7 +179,7 @@ public final class ExpressionCompiler {
 
   private Evaluator compileIn(List<Evaluator> operands, List<DataType> types) {
     if (areConstant(operands.subList(1, operands.size()))) {
-      return bindCall(BuiltInScalar.IN, DataType.BOOLEAN, operands, types, SqlVersions.CURRENT);
+      return bindCall(BuiltInScalar.IN, DataType.BOOLEAN, operands, types, Release.CURRENT);
     }
     List<Evaluator> comparisons = new ArrayList<>();
     for (int index = 1; index < operands.size(); index++) {
@@ -185,7 +189,7 @@ public final class ExpressionCompiler {
               DataType.BOOLEAN,
               List.of(operands.getFirst(), operands.get(index)),
               List.of(types.getFirst(), types.get(index)),
-              SqlVersions.CURRENT));
+              Release.CURRENT));
     }
     return new LogicalEvaluator(false, comparisons);
   }
@@ -195,9 +199,9 @@ public final class ExpressionCompiler {
       DataType type,
       List<Evaluator> operands,
       List<DataType> types,
-      int sqlVersion) {
+      Release release) {
     Kernel kernel =
-        FunctionLibrary.bindFunction(createSignature(function, type, operands, types, sqlVersion));
+        FormerKernels.bindFunction(createSignature(function, type, operands, types, release));
     int[] variableIndexes =
         IntStream.range(0, operands.size())
             .filter(index -> !(operands.get(index) instanceof Evaluator.Constant))
@@ -223,12 +227,12 @@ public final class ExpressionCompiler {
       DataType type,
       List<Evaluator> operands,
       List<DataType> types,
-      int sqlVersion) {
+      Release release) {
     List<@Nullable Column> constants = new ArrayList<>();
     for (Evaluator operand : operands) {
       constants.add(operand instanceof Evaluator.Constant constant ? constant.getValue() : null);
     }
-    return new CallSignature(function, type, types, constants, sqlVersion);
+    return new CallSignature(function, type, types, constants, release);
   }
 
   private static boolean areConstant(List<Evaluator> operands) {

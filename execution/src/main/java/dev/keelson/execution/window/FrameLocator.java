@@ -11,7 +11,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FrameBound;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.WindowCall;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +42,7 @@ final class FrameLocator {
             && (endKind == FrameBound.Kind.UNBOUNDED_FOLLOWING
                 || (isPeerPartition && endKind == FrameBound.Kind.CURRENT_ROW));
     this.isMonotonic =
-        call.getFunction().getSqlVersion() == SqlVersions.INITIAL
+        Release.getByNumber(call.getFunction().getFormerRelease()).isBefore(Release.THIRD)
             || !(hasMonthOffset(call.getFrameStart()) || hasMonthOffset(call.getFrameEnd()))
             || types.get(order.getFirst().getColumnIndex()).equals(DataType.DATE);
     this.start = createBound(call.getFrameStart(), false, order, types);

@@ -6,6 +6,8 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.migration.stream.PlannedResume;
+import dev.keelson.master.migration.stream.StoredStreams;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
@@ -14,16 +16,13 @@ import dev.keelson.master.stream.resume.IncompatibleResumeException;
 import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeCompatibility;
 import dev.keelson.master.stream.resume.ResumedStream;
-import dev.keelson.master.stream.resume.StoredStreams;
-import dev.keelson.planner.SqlException;
+import dev.keelson.master.stream.resume.SuccessorPlanner;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StateDescription;
@@ -32,10 +31,8 @@ import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.option.StreamOptions.RejectedRowPolicy;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Checks a stream job against the job that it resumes and the other stream jobs. Thread-safe. */
 final class StreamAdmission {
@@ -73,41 +70,17 @@ final class StreamAdmission {
             .hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
   }
 
-  /** Plans the script of a submission; see {@code ScriptRequest.columnsByTable}. */
-  interface Planner {
-    JobPlan planScript(
-        Map<String, List<FieldDescriptor>> columnsByTable,
-        Map<String, Set<Expression>> conditionsByTable)
-        throws InterruptedException;
-  }
-
-  /**
-   * Plans {@code request} with the table columns of the resumed job, if it keeps that job's plan.
-   */
-  JobPlan planJob(SubmitJobRequest request, StreamCheckpoint checkpoint, Planner planner)
+  /** Plans {@code request}, which resumes {@code checkpoint}. */
+  PlannedResume planResume(
+      SubmitJobRequest request, StreamCheckpoint checkpoint, SuccessorPlanner planner)
       throws InterruptedException {
-    JobPlan plan = planner.planScript(Map.of(), Map.of());
-    if (!resumesUnchangedScript(request)) {
-      return plan;
-    }
     Predecessor predecessor = readPredecessor(request, checkpoint);
-    Map<String, List<FieldDescriptor>> columnsByTable =
-        ResumedStream.findFormerColumns(plan, predecessor);
-    if (!columnsByTable.isEmpty()) {
-      try {
-        plan =
-            planner.planScript(
-                columnsByTable,
-                StateDescriber.findCommonConditions(predecessor.plan().orElseThrow().getStream()));
-      } catch (SqlException e) {
-        throw new KeelsonException(
-            e.getErrorCode(),
-            "The state of job %s needs the former column types of the tables %s. Restore those, or start a new job: %s"
-                .formatted(predecessor.job().getJobId(), columnsByTable.keySet(), e.getMessage()),
-            e);
-      }
+    checkRelabeledState(predecessor);
+    try {
+      return PlannedResume.planResume(predecessor, planner);
+    } catch (IncompatibleResumeException e) {
+      throw createRefusal(predecessor, e);
     }
-    return ResumedStream.keepSinkColumns(plan, predecessor);
   }
 
   private Predecessor readPredecessor(SubmitJobRequest request, StreamCheckpoint checkpoint) {
@@ -135,26 +108,21 @@ final class StreamAdmission {
             .filter(Submission::hasPlan)
             .flatMap(
                 submission ->
-                    context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()))
-            .map(stored -> StoredStreams.upgradePlan(job.getSubmission(), stored, checkpoint));
+                    context.blobs().readBlobIfDecryptable(submission.getPlan(), JobPlan.parser()));
     return new Predecessor(job, plan, checkpoint, isScriptUnchanged);
   }
 
-  /** Adds {@code lastCheckpoint} to {@code submission}, and returns what the job is to run. */
+  /** Adds the resumed checkpoint to {@code submission}, and returns what the job is to run. */
   ResumedStream addResumedCommit(
-      String jobId,
-      SubmitJobRequest request,
-      JobPlan plan,
-      StreamCheckpoint lastCheckpoint,
-      Submission.Builder submission) {
-    String resumedJobId = requireNonNull(request.resumeJobId());
+      String jobId, PlannedResume resume, Submission.Builder submission) {
+    Predecessor predecessor = resume.stored();
+    String resumedJobId = predecessor.job().getJobId();
     JobRecord resumed = getResumableJob(resumedJobId);
     if (!submission.getIsStream()) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script is a batch job; only a stream job can resume another");
     }
-    Predecessor predecessor = readPredecessor(request, lastCheckpoint);
     if (!ResumeCompatibility.hasSameSinks(submission.build(), predecessor)) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
@@ -164,10 +132,11 @@ final class StreamAdmission {
                   resumedJobId,
                   resumed.getSubmission().getTableIdentitiesList()));
     }
-    ResumedStream stream = adaptStream(plan, predecessor);
+    ResumedStream stream = adaptStream(resume, submission);
     StreamCheckpoint checkpoint = stream.checkpoint();
     addStateDescription(stream.plan(), submission);
-    if (submission.getHasRetainedTables() && ResumedStream.getReloadMode(plan) != ReloadMode.TRUE) {
+    if (submission.getHasRetainedTables()
+        && ResumedStream.getReloadMode(resume.plan()) != ReloadMode.TRUE) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
@@ -247,8 +216,9 @@ final class StreamAdmission {
     }
   }
 
-  private ResumedStream adaptStream(JobPlan plan, Predecessor predecessor) {
-    if (predecessor.mayHaveRelabeledState(
+  private void checkRelabeledState(Predecessor predecessor) {
+    if (StoredStreams.mayHaveRelabeledState(
+        predecessor,
         predecessor.job().getPredecessorJobIdsList().stream()
             .flatMap(id -> context.state().getJobs().findJob(id).stream())
             .toList())) {
@@ -257,14 +227,22 @@ final class StreamAdmission {
           "Job %s may run a plan of f316c2a; add the encryption.key that it was submitted with to the masters' previous-encryption.keys"
               .formatted(predecessor.job().getJobId()));
     }
+  }
+
+  private ResumedStream adaptStream(PlannedResume resume, Submission.Builder submission) {
     try {
-      return ResumedStream.resumeJob(plan, predecessor, findTableOwner(predecessor));
+      return resume.resumeJob(findTableOwner(resume.stored()), submission);
     } catch (IncompatibleResumeException e) {
-      throw new RequestRefusedException(
-          Reason.INVALID_REQUEST,
-          "The script cannot resume job %s: %s"
-              .formatted(predecessor.job().getJobId(), e.getMessage()));
+      throw createRefusal(resume.stored(), e);
     }
+  }
+
+  private static RequestRefusedException createRefusal(
+      Predecessor predecessor, IncompatibleResumeException cause) {
+    return new RequestRefusedException(
+        Reason.INVALID_REQUEST,
+        "The script cannot resume job %s: %s"
+            .formatted(predecessor.job().getJobId(), cause.getMessage()));
   }
 
   private JobRecord getResumableJob(String jobId) {

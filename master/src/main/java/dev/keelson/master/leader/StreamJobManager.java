@@ -5,12 +5,12 @@ import dev.keelson.api.client.TaskTotals;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.garbage.CheckpointGarbage;
+import dev.keelson.master.migration.stream.StoredStreams;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
-import dev.keelson.master.stream.resume.StoredStreams;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
@@ -74,6 +74,7 @@ final class StreamJobManager {
   synchronized void addJob(
       JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
     String jobId = job.getJobId();
+    JobPlan deployedPlan = StoredStreams.createDeployedPlan(job, plan, checkpoint);
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
     ManagedJob managedJob = new ManagedJob();
@@ -83,9 +84,9 @@ final class StreamJobManager {
     coordinator.addJob(
         new StreamJobDefinition(
             jobId,
-            StoredStreams.upgradePlan(job.getSubmission(), plan, checkpoint),
+            deployedPlan,
             directory,
-            StoredStreams.upgradeCheckpoint(job.getSubmission(), plan, checkpoint, Instant.now()),
+            StoredStreams.upgradeCheckpoint(plan, checkpoint, Instant.now()),
             publishedCheckpointId,
             isRecovered,
             job.getStreamFailures()),

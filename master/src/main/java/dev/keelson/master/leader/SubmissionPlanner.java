@@ -9,12 +9,12 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.SinkProfiles;
+import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
-import dev.keelson.master.stream.resume.StoredStreams;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
@@ -22,20 +22,17 @@ import dev.keelson.planner.Session;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.plan.Expression;
-import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
+import dev.keelson.spi.function.Release;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -101,16 +98,12 @@ final class SubmissionPlanner {
             request.script(),
             new Session(request.options(), getBaseDirectory(request)),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
-            createResumeContext(request, checkpoint));
-    JobPlan plan =
-        streamAdmission.planJob(
-            request,
-            checkpoint,
-            (columns, conditions) ->
-                inputPinner.pinInputs(
-                    session ->
-                        planJob(keepTables(script, columns, conditions), session, pins, requester),
-                    requester));
+            Optional.empty());
+    PlannedResume resume =
+        request.resumeJobId() == null
+            ? null
+            : planResume(request, script, checkpoint, pins, requester);
+    JobPlan plan = resume == null ? planAndPinInputs(script, pins, requester) : resume.plan();
     if (!plan.hasStream()) {
       plan = addRandomSeed(plan);
     }
@@ -132,6 +125,7 @@ final class SubmissionPlanner {
             .setBaseDirectory(getBaseDirectory(request))
             .setIsStream(plan.hasStream())
             .setSqlVersion(script.getSqlVersion())
+            .setReleaseNumber(Release.CURRENT.getNumber())
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
@@ -142,9 +136,8 @@ final class SubmissionPlanner {
     }
     context.blobs().writeSinks(plan.getSinksList(), submission);
     SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
-    if (request.resumeJobId() != null) {
-      ResumedStream resumed =
-          streamAdmission.addResumedCommit(jobId, request, plan, checkpoint, submission);
+    if (resume != null) {
+      ResumedStream resumed = streamAdmission.addResumedCommit(jobId, resume, submission);
       plan = plan.toBuilder().setStream(resumed.plan()).addAllWarnings(resumed.warnings()).build();
       checkpoint = resumed.checkpoint();
     }
@@ -174,27 +167,32 @@ final class SubmissionPlanner {
     return Objects.requireNonNullElse(request.baseDirectory(), "/");
   }
 
-  private Optional<ResumeContext> createResumeContext(
-      SubmitJobRequest request, StreamCheckpoint checkpoint) {
-    return Optional.ofNullable(request.resumeJobId())
-        .map(
-            jobId ->
-                new ResumeContext(
-                    StatefulOperator.listIds(checkpoint),
-                    checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList(),
-                    streamAdmission.resumesUnchangedScript(request),
-                    StoredStreams.getSqlVersion(
-                        StatusReporter.getJob(context, jobId).getSubmission())));
+  private PlannedResume planResume(
+      SubmitJobRequest request,
+      ScriptRequest script,
+      StreamCheckpoint checkpoint,
+      TablePins pins,
+      PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    List<String> operatorIds = StatefulOperator.listIds(checkpoint);
+    List<String> sourceIds =
+        checkpoint.getSourcesList().stream().map(SourcePositions::getSourceId).toList();
+    boolean isScriptUnchanged = streamAdmission.resumesUnchangedScript(request);
+    return streamAdmission.planResume(
+        request,
+        checkpoint,
+        (sqlVersion, columns, conditions) -> {
+          ResumeContext resume =
+              new ResumeContext(
+                  operatorIds, sourceIds, isScriptUnchanged, sqlVersion, columns, conditions);
+          return planAndPinInputs(script.withResume(resume), pins, requester);
+        });
   }
 
-  private static ScriptRequest keepTables(
-      ScriptRequest script,
-      Map<String, List<FieldDescriptor>> columns,
-      Map<String, Set<Expression>> conditions) {
-    return script
-        .resume()
-        .map(resume -> script.withResume(resume.withKeptTables(columns, conditions)))
-        .orElse(script);
+  private JobPlan planAndPinInputs(
+      ScriptRequest script, TablePins pins, PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    return inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
   }
 
   private static JobPlan addRandomSeed(JobPlan plan) {

@@ -83,7 +83,6 @@ public final class CheckpointAssembler {
             .setExecution(execution.getId())
             .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
             .setParallelism(execution.getPlacement().getSlotsCount())
-            .setUsesFirstReleaseFunctions(previous.getUsesFirstReleaseFunctions())
             .addAllTableChecksums(
                 snapshots.stream()
                     .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())

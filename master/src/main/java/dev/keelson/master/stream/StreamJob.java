@@ -373,7 +373,7 @@ final class StreamJob {
             checkpoints
                 .createDeployment(id)
                 .setSettings(definition.plan().getSettings())
-                .setPlan(definition.createDeployedPlan())
+                .setPlan(definition.plan().getStream())
                 .setPlacement(placement));
   }
 

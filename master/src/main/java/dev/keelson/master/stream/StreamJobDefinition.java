@@ -1,10 +1,8 @@
 package dev.keelson.master.stream;
 
-import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.StreamPlan;
 
 /**
  * What the log holds about a stream job that has not ended.
@@ -23,11 +21,4 @@ public record StreamJobDefinition(
     StreamCheckpoint checkpoint,
     long publishedCheckpointId,
     boolean isRecovered,
-    StreamFailures failures) {
-  /** Returns the plan that the tasks of the job run. */
-  public StreamPlan createDeployedPlan() {
-    return checkpoint.getUsesFirstReleaseFunctions()
-        ? FirstReleaseFunctions.selectKernels(plan.getStream())
-        : plan.getStream();
-  }
-}
+    StreamFailures failures) {}

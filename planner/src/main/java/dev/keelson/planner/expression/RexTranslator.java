@@ -84,12 +84,12 @@ public final class RexTranslator {
     boolean isTableFunction =
         node instanceof RexCall call && call.getOperator() instanceof SqlTableFunction;
     Expression expression =
-        Simplifier.simplifyExpression(
+        versions.applyWithKernels(
             versions.markExpression(
                 isTableFunction
                     ? translated
-                    : Expressions.createCast(
-                        translated, TypeMapping.toDescriptor(node.getType()))));
+                    : Expressions.createCast(translated, TypeMapping.toDescriptor(node.getType()))),
+            Simplifier::simplifyExpression);
     try {
       validateExpression(expression);
     } catch (KeelsonException e) {
@@ -145,6 +145,10 @@ public final class RexTranslator {
   }
 
   private Expression validateExpression(Expression expression) {
+    return versions.applyWithKernels(expression, this::bindKernels);
+  }
+
+  private Expression bindKernels(Expression expression) {
     if (expression.hasCall()) {
       new ExpressionCompiler(userClassLoader).compileProjection(List.of(expression));
     }

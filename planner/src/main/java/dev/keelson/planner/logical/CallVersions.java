@@ -8,8 +8,10 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
+import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Records the SQL version of a script in its calls. A plan of {@link SqlVersions#INITIAL} stays as
@@ -86,5 +88,26 @@ public final class CallVersions {
     return source.equals(Expressions.VARCHAR)
         && Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.TIME, TypeKind.TIMESTAMP_TZ)
             .contains(Expressions.getTypeKind(target));
+  }
+
+  /**
+   * Returns {@code action} applied to {@code expression}, whose calls meanwhile bind the kernels of
+   * this version's release. Constants are then folded and calls validated as that release did.
+   */
+  public Expression applyWithKernels(Expression expression, UnaryOperator<Expression> action) {
+    return sqlVersion > SqlVersions.INITIAL
+        ? action.apply(expression)
+        : setFormerRelease(
+            action.apply(setFormerRelease(expression, Release.SECOND.getNumber())), 0);
+  }
+
+  private static Expression setFormerRelease(Expression original, int releaseNumber) {
+    Expression expression =
+        Expressions.mapArguments(original, argument -> setFormerRelease(argument, releaseNumber));
+    return expression.hasCall()
+        ? expression.toBuilder()
+            .setCall(expression.getCall().toBuilder().setFormerRelease(releaseNumber))
+            .build()
+        : expression;
   }
 }

@@ -1,79 +1,68 @@
 package dev.keelson.planner.migration;
 
-import dev.keelson.execution.expression.function.FirstReleaseKernels;
+import com.google.common.collect.ImmutableBiMap;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.state.PlanRewriter;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 
-/**
- * Gives the calls of a stream plan the results that they had in f316c2a. A job whose state that
- * release has built must keep computing the same keys, and retract the values that it added.
- */
+/** Converts between the current calls and those that give the results of f316c2a. */
 public final class FirstReleaseFunctions {
-  private static final Pattern CHANGED_OUTPUT_TOKEN =
-      Pattern.compile("MON|DAY|DY|mon|day|dy|[ap]m|(?i:SSSS)");
-  private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("(?i)(?<!Y)YY(?!Y)");
-  private static final Pattern POSIX_CLASS = Pattern.compile("\\[:[a-z]+:]");
+  static final String POSIX_CLASS = "\\[:[a-z]+:]";
+
+  /** The functions whose second argument is a regular expression. */
+  static final Predicate<Expression> IS_REGEX_CALL =
+      call -> BuiltInScalar.getFunction(call.getCall()).name().matches("REGEXP_.*|SIMILAR_TO");
+
+  private static final ImmutableBiMap<BuiltInScalar, BuiltInScalar> FORMER_FUNCTIONS =
+      ImmutableBiMap.<BuiltInScalar, BuiltInScalar>builder()
+          .put(BuiltInScalar.ROUND, BuiltInScalar.ROUND_V0)
+          .put(BuiltInScalar.TO_CHAR, BuiltInScalar.TO_CHAR_V0)
+          .put(BuiltInScalar.TO_TIMESTAMP, BuiltInScalar.TO_TIMESTAMP_V0)
+          .put(BuiltInScalar.DAYNAME, BuiltInScalar.DAYNAME_V1)
+          .put(BuiltInScalar.MONTHNAME, BuiltInScalar.MONTHNAME_V1)
+          .put(BuiltInScalar.ARRAY_POSITION, BuiltInScalar.ARRAY_POSITION_V1)
+          .put(BuiltInScalar.ARRAY_REMOVE, BuiltInScalar.ARRAY_REMOVE_V1)
+          .put(BuiltInScalar.STRING_TO_ARRAY, BuiltInScalar.STRING_TO_ARRAY_V1)
+          .put(BuiltInScalar.SEQUENCE, BuiltInScalar.SEQUENCE_V1)
+          .put(BuiltInScalar.TO_UTC_TIMESTAMP, BuiltInScalar.TO_UTC_TIMESTAMP_V1)
+          .put(BuiltInScalar.CONVERT_TIMEZONE, BuiltInScalar.CONVERT_TIMEZONE_V1)
+          .buildOrThrow();
 
   private FirstReleaseFunctions() {}
 
-  /**
-   * {@code plan} may come from any release. Calls whose results have not changed stay as they are.
-   */
-  public static StreamPlan rewritePlan(StreamPlan plan) {
-    return rewriteCalls(plan, FirstReleaseFunctions::rewriteCall);
-  }
-
-  /**
-   * Makes {@code plan} use the {@link FirstReleaseKernels}. The result is never stored, so those
-   * calls do not prevent an edit of the script.
-   */
-  public static StreamPlan selectKernels(StreamPlan plan) {
-    return rewriteCalls(plan, FirstReleaseFunctions::selectKernel);
-  }
-
-  private static StreamPlan rewriteCalls(StreamPlan plan, UnaryOperator<Expression> callRewriter) {
-    return PlanRewriter.createForCalls(
-            call -> call.getCall().getClassName().isEmpty() ? callRewriter.apply(call) : call,
-            UnaryOperator.identity())
+  /** Returns {@code plan} with the current definition of each function. */
+  public static StreamPlan convertPlan(StreamPlan plan) {
+    return PlanRewriter.createForCalls(FirstReleaseFunctions::convertCall, UnaryOperator.identity())
         .rewritePlan(plan);
   }
 
-  private static Expression selectKernel(Expression call) {
-    return FirstReleaseKernels.hasKernel(BuiltInScalar.getFunction(call.getCall()))
-        ? call.toBuilder()
-            .setCall(call.getCall().toBuilder().setSqlVersion(SqlVersions.FIRST_RELEASE))
-            .build()
-        : call;
+  static Expression convertCall(Expression call) {
+    BuiltInScalar function =
+        FORMER_FUNCTIONS.inverse().get(BuiltInScalar.getFunction(call.getCall()));
+    if (function == BuiltInScalar.TO_TIMESTAMP
+        && Expressions.getTypeKind(call.getType()) == TypeKind.DATE) {
+      return setFunction(call, BuiltInScalar.TO_DATE);
+    }
+    return function == null ? call : setFunction(call, function);
   }
 
-  private static Expression rewriteCall(Expression call) {
-    // A plan name without a version suffix is the function's first definition.
-    String name = call.getCall().getFunctionName().replaceFirst("_v[2-9]$", "");
+  /** Returns {@code call} with the function and the arguments that it had in f316c2a. */
+  static Expression restoreCall(Expression call) {
+    BuiltInScalar function = BuiltInScalar.getFunction(call.getCall());
     List<Expression> arguments = new ArrayList<>(Expressions.getArguments(call));
-    if (name.equals("round") && mayRoundFloatToInteger(arguments)) {
-      return Expressions.createCall(BuiltInScalar.ROUND_V0, call.getType(), arguments);
-    } else if (name.equals("to_char") && mayHaveToken(arguments, CHANGED_OUTPUT_TOKEN)) {
-      return Expressions.createCall(BuiltInScalar.TO_CHAR_V0, call.getType(), arguments);
-    } else if (Set.of("to_date", "to_timestamp").contains(name)
-        && mayHaveToken(arguments, TWO_DIGIT_YEAR)) {
-      return Expressions.createCall(BuiltInScalar.TO_TIMESTAMP_V0, call.getType(), arguments);
-    } else if (name.equals("width_bucket")) {
+    if (function == BuiltInScalar.WIDTH_BUCKET) {
       arguments
           .subList(0, 3)
           .replaceAll(value -> Expressions.createCast(value, Expressions.DOUBLE));
-    } else if (name.matches("regexp.*|rlike|similar to") && mayHaveToken(arguments, POSIX_CLASS)) {
-      // With an escaped or doubled colon, a class such as [:digit:] is again the set of its
-      // characters.
+    } else if (IS_REGEX_CALL.test(call)) {
+      // With an escaped or doubled colon, a class such as [:digit:] is again a set of characters.
       arguments.set(
           1,
           Expressions.createCall(
@@ -81,27 +70,18 @@ public final class FirstReleaseFunctions {
               Expressions.VARCHAR,
               arguments.get(1),
               Expressions.createString("[:"),
-              Expressions.createString(name.equals("similar to") ? "[::" : "[\\:")));
+              Expressions.createString(function == BuiltInScalar.SIMILAR_TO ? "[::" : "[\\:")));
     }
+    BuiltInScalar formerFunction =
+        FORMER_FUNCTIONS.get(
+            function == BuiltInScalar.TO_DATE ? BuiltInScalar.TO_TIMESTAMP : function);
+    return Expressions.createCall(
+        formerFunction == null ? function : formerFunction, call.getType(), arguments);
+  }
+
+  private static Expression setFunction(Expression call, BuiltInScalar function) {
     return call.toBuilder()
-        .setCall(
-            call.getCall().toBuilder()
-                .setFunctionName(name)
-                .clearArguments()
-                .addAllArguments(arguments))
+        .setCall(call.getCall().toBuilder().setFunctionName(function.getPlanName()))
         .build();
-  }
-
-  private static boolean mayRoundFloatToInteger(List<Expression> arguments) {
-    return arguments.size() == 2
-        && TypeCodec.decodeType(arguments.getFirst().getType()).isFloatingPoint()
-        && arguments.getLast().getLiteral().getLongValue() == 0;
-  }
-
-  /** The pattern is the second argument. */
-  private static boolean mayHaveToken(List<Expression> arguments, Pattern token) {
-    return arguments.size() > 1
-        && (!arguments.get(1).hasLiteral()
-            || token.matcher(arguments.get(1).getLiteral().getBytesValue().toStringUtf8()).find());
   }
 }

@@ -138,6 +138,8 @@ public final class StateDescriber {
       }
       case STREAM -> describeStreamNode(node, inputs);
       case SINK -> {
+        description.putSinkDigests(
+            node.getSink().getSinkIndex(), computeSinkDigest(inputs.getFirst()));
         if (plan.getStages(stageId)
             .getFragment()
             .getNodes(node.getInputNodes(0))
@@ -362,6 +364,17 @@ public final class StateDescriber {
       }
     }
     return derivations.isEmpty() ? inputs.getFirst() : derivations.getLast();
+  }
+
+  private String computeSinkDigest(Derivation input) {
+    return CanonicalText.computeDigest(
+        input.combineTerms().digest()
+            + input.origins().stream()
+                .map(
+                    origin ->
+                        filtersByOperatorId.getOrDefault(
+                            origin.getOperatorId(), origin.getFiltersList()))
+                .toList());
   }
 
   /** A deletion must reach the sink, and name the key that its insertion had. */

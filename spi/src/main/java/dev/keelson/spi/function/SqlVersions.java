@@ -1,9 +1,9 @@
 package dev.keelson.spi.function;
 
 /**
- * The versions of the types and results of SQL expressions. A stream job keeps the version with
- * which its chain of jobs started, because it must retract the values that it added, and its state
- * and sinks have their types.
+ * The versions of the rules by which the planner lays out and types stream state. An earlier
+ * version only plans a resume whose stored state fits no plan of the current one, or recovers a
+ * plan that f316c2a has discarded. The results of functions do not depend on it.
  */
 public final class SqlVersions {
   /**

@@ -5,7 +5,9 @@ import static dev.keelson.spi.option.JobOption.declareOption;
 import static dev.keelson.spi.option.OptionParser.BOOLEAN;
 import static dev.keelson.spi.option.OptionParser.TIMESTAMP_MICROS;
 import static dev.keelson.spi.option.OptionParser.createEnumParser;
+import static dev.keelson.spi.option.OptionParser.createListParser;
 
+import java.util.List;
 import java.util.Optional;
 
 /** The options with which a stream job resumes another job's checkpoint. */
@@ -30,6 +32,12 @@ public final class ResumeOptions {
 
   public static final JobOption<Optional<Long>> LAST_FINAL_TIME =
       declareOption("stream.resume.last-final-time", STREAM, TIMESTAMP_MICROS).markTuning();
+
+  /** The ids of the changes of an upgrade that the job may continue with; see docs/upgrading.md. */
+  public static final JobOption<List<String>> ACCEPT_CHANGES =
+      declareOption(
+              "stream.resume.accept-changes", STREAM, createListParser("change ids"), List.of())
+          .markTuning();
 
   private ResumeOptions() {}
 }

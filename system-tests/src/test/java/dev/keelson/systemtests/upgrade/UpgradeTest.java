@@ -15,9 +15,12 @@ import dev.keelson.systemtests.harness.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -38,6 +41,9 @@ final class UpgradeTest {
   /** A script with these options still counts as unchanged. None affects the fixture's results. */
   private static final Map<String, String> RECOVERY_OPTIONS =
       Map.of("stream.rejected-rows", "skip", "stream.watermark.reset-to", "2000-01-01 00:00:00");
+
+  private static final Pattern ACCEPT_OPTION =
+      Pattern.compile("(stream\\.resume\\.accept-changes)=(\\S+)");
 
   @Parameter String releaseName;
 
@@ -189,10 +195,34 @@ final class UpgradeTest {
   }
 
   private void resumeJob(UpgradeJob job, JobState state, Map<String, String> options) {
-    client.submitJob(
-        SubmitJobRequest.forScript(job.formatScript(state))
-            .withOptions(options)
-            .withResumeJobId(fixture.getJobId(job.getInstanceName(state))));
+    List<String> changeIds =
+        resumeJob(fixture.getJobId(job.getInstanceName(state)), job.formatScript(state), options);
+
+    if (releaseName.equals("6661d097")) {
+      assertThat(changeIds)
+          .as("the plan of %s still fits its state", job)
+          .noneMatch(id -> id.contains("plan"));
+    } else if (job == UpgradeJob.BILLING) {
+      assertThat(changeIds).contains("postgresql-text");
+    }
+  }
+
+  /** Resumes {@code jobId}, accepts the changes that a refusal names, and returns their ids. */
+  private List<String> resumeJob(String jobId, String script, Map<String, String> options) {
+    SubmitJobRequest request = SubmitJobRequest.forScript(script).withResumeJobId(jobId);
+    try {
+      client.submitJob(request.withOptions(options));
+      return List.of();
+    } catch (RuntimeException e) {
+      Matcher matcher = ACCEPT_OPTION.matcher(String.valueOf(e.getMessage()));
+      if (!matcher.find()) {
+        throw e;
+      }
+      Map<String, String> acceptingOptions = new HashMap<>(options);
+      acceptingOptions.put(matcher.group(1), matcher.group(2));
+      client.submitJob(request.withOptions(acceptingOptions).withRequestId("accept-" + jobId));
+      return List.of(matcher.group(2).split(","));
+    }
   }
 
   /** Ignores the rows of the closing event, whose own window stays open. */

@@ -5,7 +5,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 
 /** The binary arithmetic operators. */
-enum Arithmetic {
+public enum Arithmetic {
   ADD("+"),
   SUBTRACT("-"),
   MULTIPLY("*"),

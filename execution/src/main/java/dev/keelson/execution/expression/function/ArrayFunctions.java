@@ -80,7 +80,7 @@ final class ArrayFunctions {
             call.resultType(),
             call.argumentTypes(),
             call.constants(),
-            call.sqlVersion()));
+            call.release()));
   }
 
   private static void writePosition(

@@ -8,7 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -24,21 +24,21 @@ public record CallSignature(
     DataType resultType,
     List<DataType> argumentTypes,
     List<@Nullable Column> constants,
-    int sqlVersion) {
+    Release release) {
 
   /** Returns the signature of a call without constant arguments. */
   static CallSignature create(
       BuiltInScalar function, DataType resultType, DataType... argumentTypes) {
     return new CallSignature(
-        function, resultType, List.of(argumentTypes), List.of(), SqlVersions.CURRENT);
+        function, resultType, List.of(argumentTypes), List.of(), Release.CURRENT);
   }
 
   /**
-   * Returns whether the call must give the results on which the state of an earlier release
-   * depends.
+   * Returns whether the call must give its results from before {@code changingRelease}, because
+   * stored state depends on them.
    */
-  boolean isInitialVersion() {
-    return sqlVersion == SqlVersions.INITIAL;
+  boolean isBefore(Release changingRelease) {
+    return release.isBefore(changingRelease);
   }
 
   /** Checks the arguments and binds a function whose result has the LONG layout. */
@@ -62,7 +62,7 @@ public record CallSignature(
     return argumentTypes.size();
   }
 
-  DataType getType(int argumentIndex) {
+  public DataType getType(int argumentIndex) {
     if (argumentIndex >= argumentTypes.size()) {
       throw createUnsupportedError();
     }
@@ -85,7 +85,7 @@ public record CallSignature(
   }
 
   /** Returns an argument that must be a constant string. */
-  String getConstantString(int argumentIndex) {
+  public String getConstantString(int argumentIndex) {
     if (findConstant(argumentIndex) instanceof BytesColumn constant) {
       return constant.getString(0);
     }

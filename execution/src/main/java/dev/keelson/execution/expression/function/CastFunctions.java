@@ -8,6 +8,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.Release;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** CAST and TRY_CAST. The session time zone is UTC. */
-final class CastFunctions {
+public final class CastFunctions {
   private CastFunctions() {}
 
   static @Nullable Kernel bindFunction(CallSignature call) {
@@ -33,7 +34,7 @@ final class CastFunctions {
   }
 
   /** Returns a kernel that casts every argument to {@code type} and then applies {@code kernel}. */
-  static Kernel castArguments(CallSignature call, DataType type, Kernel kernel) {
+  public static Kernel castArguments(CallSignature call, DataType type, Kernel kernel) {
     List<Kernel> casts = new ArrayList<>();
     for (DataType argumentType : call.argumentTypes()) {
       casts.add(bindCast(argumentType, type));
@@ -56,7 +57,7 @@ final class CastFunctions {
     return RowKernels.chainKernels(kernel, bindCast(DataType.BIGINT, call.resultType()));
   }
 
-  static Kernel bindCast(DataType source, DataType target) {
+  public static Kernel bindCast(DataType source, DataType target) {
     if (source.equals(target)) {
       return Kernel.IDENTITY;
     }
@@ -98,7 +99,7 @@ final class CastFunctions {
     if (!isExact) {
       return bindRoundingCast(call);
     }
-    if (call.isInitialVersion()) {
+    if (call.isBefore(Release.THIRD)) {
       return ExactCasts.bindInitialCast(call.getType(0), call.resultType());
     }
     return call.function() == BuiltInScalar.EXACT_CAST
@@ -108,7 +109,7 @@ final class CastFunctions {
 
   /** Binds the explicit cast of the call's argument to its result type. */
   static Kernel bindRoundingCast(CallSignature call) {
-    return call.isInitialVersion()
+    return call.isBefore(Release.THIRD)
         ? bindCast(call.getType(0), call.resultType())
         : bindRoundingCast(call.getType(0), call.resultType());
   }

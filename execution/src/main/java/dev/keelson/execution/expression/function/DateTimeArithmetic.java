@@ -4,6 +4,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.Release;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -113,7 +114,7 @@ final class DateTimeArithmetic {
     List<DataType> types = new ArrayList<>(call.argumentTypes());
     types.set(intervalIndex, DataType.BIGINT);
     CallSignature numericCall =
-        new CallSignature(call.function(), type, types, call.constants(), call.sqlVersion());
+        new CallSignature(call.function(), type, types, call.constants(), call.release());
     return RowKernels.chainKernels(
         CastFunctions.castArguments(
             numericCall, DataType.DOUBLE, new FloatArithmeticKernel(operator, DataType.DOUBLE)),
@@ -125,7 +126,7 @@ final class DateTimeArithmetic {
   private static long toWholeMonths(CallSignature call, long bits) {
     double monthCount = Double.longBitsToDouble(bits);
     // The conversion of a DECIMAL factor and the operation each round once, as in 100 * 0.07.
-    double tolerance = call.isInitialVersion() ? 0 : 2 * Math.ulp(monthCount);
+    double tolerance = call.isBefore(Release.THIRD) ? 0 : 2 * Math.ulp(monthCount);
     if (Math.abs(monthCount - Math.rint(monthCount)) > tolerance || Double.isNaN(monthCount)) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,

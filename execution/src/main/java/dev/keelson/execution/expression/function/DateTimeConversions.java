@@ -8,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.Release;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -133,7 +134,7 @@ final class DateTimeConversions {
                 ? DateTimeFormats::compileAsFirstRelease
                 : DateTimeFormats::compileParser);
     TypeKind kind = call.resultType().kind();
-    if (kind == TypeKind.DATE && !call.isInitialVersion()) {
+    if (kind == TypeKind.DATE && !call.isBefore(Release.THIRD)) {
       return call.bindLongs(
           "ss",
           (arguments, row) ->
@@ -147,7 +148,7 @@ final class DateTimeConversions {
                 DateTimeFormats.parseTimestamp(
                     formatters.getValue(arguments, row),
                     RowKernels.getString(arguments[0], row),
-                    !call.isInitialVersion()),
+                    !call.isBefore(Release.THIRD)),
                 kind));
   }
 
@@ -251,7 +252,9 @@ final class DateTimeConversions {
   private static ZoneId parseZone(CallSignature call, String name) {
     String upperCaseName = name.toUpperCase(Locale.ROOT);
     ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(upperCaseName);
-    if (offset != null && call.function() == BuiltInScalar.TIMEZONE && !call.isInitialVersion()) {
+    if (offset != null
+        && call.function() == BuiltInScalar.TIMEZONE
+        && !call.isBefore(Release.THIRD)) {
       return offset;
     }
     try {

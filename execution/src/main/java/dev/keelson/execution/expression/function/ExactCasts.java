@@ -70,7 +70,7 @@ final class ExactCasts {
   }
 
   /**
-   * Binds the cast of the initial SQL version. It may round the text of a time or a floating-point
+   * Binds the cast of the release 272d3c3b. It may round the text of a time or a floating-point
    * number, and a large floating-point number that becomes a DECIMAL.
    */
   static Kernel bindInitialCast(DataType source, DataType target) {

@@ -3,7 +3,6 @@ package dev.keelson.execution.expression.function;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
-import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +39,6 @@ public final class FunctionLibrary {
   }
 
   public static Kernel bindFunction(CallSignature call) {
-    if (call.sqlVersion() == SqlVersions.FIRST_RELEASE) {
-      return FirstReleaseKernels.bindFunction(call);
-    }
     for (Function<CallSignature, @Nullable Kernel> family : FAMILIES) {
       Kernel kernel = family.apply(call);
       if (kernel != null) {

@@ -8,13 +8,13 @@ import dev.keelson.columnar.LongColumn;
  * Integer arithmetic. The loops compute every row, NULL or not, and accumulate overflow in a flag,
  * so they have no branch. Only a flagged batch is checked row by row.
  */
-final class IntegerArithmeticKernel implements Kernel {
+public final class IntegerArithmeticKernel implements Kernel {
   private final Arithmetic operator;
   private final DataType type;
   private final long minValue;
   private final long maxValue;
 
-  IntegerArithmeticKernel(Arithmetic operator, DataType type) {
+  public IntegerArithmeticKernel(Arithmetic operator, DataType type) {
     this.operator = operator;
     this.type = type;
     this.minValue = Types.getMinValue(type);

@@ -14,6 +14,7 @@ import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueText;
 import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.spi.function.Release;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -106,7 +107,7 @@ final class JsonFunctions {
   private static Kernel bindReader(CallSignature call, ValueWriter writer) {
     call.checkArguments("s[s");
     ArgumentCache<JsonPath> paths =
-        new ArgumentCache<>(call, 1, path -> new JsonPath(path, call.isInitialVersion()));
+        new ArgumentCache<>(call, 1, path -> new JsonPath(path, call.isBefore(Release.THIRD)));
     JsonPath root = new JsonPath("$", false);
     Slice text = new Slice();
     ByteWriter document = new ByteWriter(64);

@@ -8,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.DoubleBinaryOperator;
@@ -144,7 +145,7 @@ final class MathFunctions {
         Math.clamp(
             Math.floor(position) + 1,
             0,
-            isBeforeEnd && !call.isInitialVersion() ? count : count + 1);
+            isBeforeEnd && !call.isBefore(Release.THIRD) ? count : count + 1);
   }
 
   /** Returns NaN if the power is undefined. Java's special cases differ from PostgreSQL's. */

@@ -3,17 +3,18 @@ package dev.keelson.execution.expression.function;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.spi.function.Release;
 
 /**
  * Tests two periods, each given by its two ends in any order. A period excludes its later end
  * unless it is an instant. A period with one NULL end is only known to contain the other end.
  */
 final class OverlapsKernel implements Kernel {
-  /** In the initial SQL version, the one known end of a period is always its start. */
+  /** In the release 272d3c3b, the one known end of a period is always its start. */
   private final boolean isKnownEndStart;
 
   OverlapsKernel(CallSignature call) {
-    this.isKnownEndStart = call.isInitialVersion();
+    this.isKnownEndStart = call.isBefore(Release.THIRD);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.Release;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -51,7 +52,7 @@ final class PatternFunctions {
         yield bindRegex(
             call,
             "ss[s",
-            text -> compileRegex(translateSimilar(text, escape, call.isInitialVersion()), "s"),
+            text -> compileRegex(translateSimilar(text, escape, call.isBefore(Release.THIRD)), "s"),
             (matcher, _, _, output) -> appendBoolean(output, matcher.matches()));
       }
       case REGEXP_LIKE -> bindSearch(call);
@@ -84,7 +85,7 @@ final class PatternFunctions {
             call,
             1,
             text ->
-                ignoresCase && call.isInitialVersion()
+                ignoresCase && call.isBefore(Release.THIRD)
                     ? new LikePattern(StringFunctions.changeCase(text, false), escape, false)
                     : new LikePattern(text, escape, ignoresCase));
     Slice text = new Slice();
@@ -200,7 +201,7 @@ final class PatternFunctions {
     String text = RowKernels.getString(texts, row);
     return matcher
         .results()
-        .filter(match -> call.isInitialVersion() || startsAtCodePoint(match, text));
+        .filter(match -> call.isBefore(Release.THIRD) || startsAtCodePoint(match, text));
   }
 
   /** After an empty match, Matcher advances by one char, which may be half a code point. */

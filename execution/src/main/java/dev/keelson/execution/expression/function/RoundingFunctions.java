@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -71,7 +72,9 @@ final class RoundingFunctions {
     }
     // A value stands for the shortest decimal text of its own type.
     BigDecimal decimal =
-        call.getKind(0) == TypeKind.REAL && !call.isInitialVersion() && value != Math.rint(value)
+        call.getKind(0) == TypeKind.REAL
+                && !call.isBefore(Release.THIRD)
+                && value != Math.rint(value)
             ? new BigDecimal(Float.toString((float) value))
             : BigDecimal.valueOf(value);
     double result = roundDecimal(decimal, digitCount, mode).doubleValue();

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Builds kernels from functions of one row. Unless a method says otherwise, a row with a NULL
  * argument is NULL and the function does not see it.
  */
-final class RowKernels {
+public final class RowKernels {
   private RowKernels() {}
 
   /** Computes the stored value of one row. */
   @FunctionalInterface
-  interface LongFunction {
+  public interface LongFunction {
     long computeRow(Column[] arguments, int rowIndex);
   }
 
@@ -33,7 +33,7 @@ final class RowKernels {
     return ((LongColumn) column).getLong(rowIndex);
   }
 
-  static double getDouble(Column column, int rowIndex) {
+  public static double getDouble(Column column, int rowIndex) {
     return ((LongColumn) column).getDouble(rowIndex);
   }
 
@@ -43,7 +43,7 @@ final class RowKernels {
   }
 
   /** Applies {@code function} to the last argument, which follows any constant options. */
-  static Kernel mapLongs(LongUnaryOperator function) {
+  public static Kernel mapLongs(LongUnaryOperator function) {
     return (arguments, rowCount) -> {
       long[] input = ((LongColumn) arguments[arguments.length - 1]).getValues();
       boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
@@ -73,7 +73,7 @@ final class RowKernels {
     };
   }
 
-  static Kernel computeLongs(LongFunction function) {
+  public static Kernel computeLongs(LongFunction function) {
     return (arguments, rowCount) ->
         computeLongColumn(function, arguments, rowCount, Nulls.mergeNulls(arguments, rowCount));
   }
@@ -110,7 +110,7 @@ final class RowKernels {
   }
 
   /** Applies {@code second} to the result of {@code first}. */
-  static Kernel chainKernels(Kernel first, Kernel second) {
+  public static Kernel chainKernels(Kernel first, Kernel second) {
     if (first.equals(Kernel.IDENTITY) || second.equals(Kernel.IDENTITY)) {
       return first.equals(Kernel.IDENTITY) ? second : first;
     }

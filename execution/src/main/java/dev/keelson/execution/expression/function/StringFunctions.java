@@ -7,6 +7,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.spi.function.Release;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +240,7 @@ final class StringFunctions {
 
   private void writeOverlay(
       CallSignature call, Column[] arguments, int row, BytesColumnBuilder output) {
-    boolean countsBytes = call.getKind(0) == TypeKind.VARBINARY && !call.isInitialVersion();
+    boolean countsBytes = call.getKind(0) == TypeKind.VARBINARY && !call.isBefore(Release.THIRD);
     text.readRow(arguments[0], row);
     replacement.readRow(arguments[1], row);
     long position = RowKernels.getLong(arguments[2], row);

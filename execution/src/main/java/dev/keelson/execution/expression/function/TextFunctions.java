@@ -7,6 +7,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.spi.function.Release;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.net.URI;
@@ -91,7 +92,7 @@ final class TextFunctions {
       return "";
     }
     String text = getText(arguments, 0, row);
-    if (RowKernels.getLong(arguments[2], row) < 0 && !call.isInitialVersion()) {
+    if (RowKernels.getLong(arguments[2], row) < 0 && !call.isBefore(Release.THIRD)) {
       // Occurrences of the delimiter may overlap, so the search starts at the end.
       int start = text.length();
       for (long count = RowKernels.getLong(arguments[2], row); count < 0 && start >= 0; count++) {

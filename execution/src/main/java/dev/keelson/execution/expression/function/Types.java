@@ -4,10 +4,10 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
 
 /** Classifies types. */
-final class Types {
+public final class Types {
   private Types() {}
 
-  static boolean isInteger(DataType type) {
+  public static boolean isInteger(DataType type) {
     return switch (type.kind()) {
       case TINYINT, SMALLINT, INTEGER, BIGINT -> true;
       default -> false;
@@ -31,7 +31,7 @@ final class Types {
     return !type.fields().isEmpty();
   }
 
-  static boolean isDateTime(DataType type) {
+  public static boolean isDateTime(DataType type) {
     return switch (type.kind()) {
       case DATE, TIME, TIMESTAMP, TIMESTAMP_TZ -> true;
       default -> false;
@@ -42,7 +42,7 @@ final class Types {
     return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_TZ;
   }
 
-  static boolean isInterval(DataType type) {
+  public static boolean isInterval(DataType type) {
     return type.kind() == TypeKind.INTERVAL_DAY || type.kind() == TypeKind.INTERVAL_MONTH;
   }
 

@@ -7,7 +7,7 @@ package dev.keelson.master.stream.resume;
 public final class IncompatibleResumeException extends Exception {
   private static final long serialVersionUID = 1;
 
-  IncompatibleResumeException(String reason) {
+  public IncompatibleResumeException(String reason) {
     super(reason);
   }
 }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * the same. Input filters may change, so they only distinguish operators, or inputs of one
  * operator, that are otherwise equal.
  */
-final class OperatorMatcher {
+public final class OperatorMatcher {
   private final StreamPlan plan;
   private final StateDescription previous;
   private final StateDescription current;
@@ -55,7 +55,8 @@ final class OperatorMatcher {
     return newIdsByOldId;
   }
 
-  static IncompatibleResumeException createMissingStateError(StreamPlan plan, Operator operator) {
+  public static IncompatibleResumeException createMissingStateError(
+      StreamPlan plan, Operator operator) {
     return new IncompatibleResumeException(
         ("the %s is new, or its keys, functions or input expressions have changed, so the checkpoint has no state for it."
                 + " Resume with the unchanged script")
@@ -63,7 +64,7 @@ final class OperatorMatcher {
   }
 
   /** Returns whether only filters distinguish two operators, or two inputs of an operator. */
-  static boolean dependsOnFilters(StateDescription description) {
+  public static boolean dependsOnFilters(StateDescription description) {
     return groupByDigest(description).size() < description.getOperatorsCount()
         || description.getOperatorsList().stream()
             .anyMatch(

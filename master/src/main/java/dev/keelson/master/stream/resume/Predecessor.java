@@ -16,19 +16,38 @@ import java.util.Optional;
  * What is known about the job that a submission resumes.
  *
  * @param plan absent if f316c2a has discarded it, or if it is stored under another encryption key
+ * @param isPlanReconstructed whether {@code plan} replaces such a plan. It then has the current
+ *     splits of the bounded tables, not those that the job has read.
  */
 public record Predecessor(
-    JobRecord job, Optional<JobPlan> plan, StreamCheckpoint checkpoint, boolean isScriptUnchanged) {
-  boolean isFromFirstRelease() {
-    return StoredStreams.isFromFirstRelease(job.getSubmission());
+    JobRecord job,
+    Optional<JobPlan> plan,
+    StreamCheckpoint checkpoint,
+    boolean isScriptUnchanged,
+    boolean isPlanReconstructed) {
+  public Predecessor(
+      JobRecord job,
+      Optional<JobPlan> plan,
+      StreamCheckpoint checkpoint,
+      boolean isScriptUnchanged) {
+    this(job, plan, checkpoint, isScriptUnchanged, false);
   }
 
-  boolean hasOwnCheckpoint() {
+  /** Returns a predecessor whose plan no successor keeps. */
+  public Predecessor markEdited() {
+    return new Predecessor(job, plan, checkpoint, false, isPlanReconstructed);
+  }
+
+  public Predecessor withPlan(Optional<JobPlan> newPlan) {
+    return new Predecessor(job, newPlan, checkpoint, isScriptUnchanged, isPlanReconstructed);
+  }
+
+  public boolean hasOwnCheckpoint() {
     return checkpoint.getExecution().getJobId().equals(job.getJobId());
   }
 
   /** The operator ids do not identify the state: 272d3c3b gave an old plan the ids of a new one. */
-  Optional<StateDescription> findDescription() {
+  public Optional<StateDescription> findDescription() {
     return plan.map(stored -> StateDescriber.describePlan(stored.getStream()))
         .or(
             () ->
@@ -51,11 +70,12 @@ public record Predecessor(
   }
 
   /** 272d3c3b kept no copy of a table that only a keyed sink depended on. */
-  boolean hasLostCopy(String tableName) {
-    return !JobRecords.hasRetainedTables(job)
-        && plan.stream()
-            .flatMap(stored -> stored.getTableCopiesList().stream())
-            .anyMatch(copy -> copy.getTable().getName().equals(tableName));
+  public boolean hasLostCopy(String tableName) {
+    return isPlanReconstructed
+        || (!JobRecords.hasRetainedTables(job)
+            && plan.stream()
+                .flatMap(stored -> stored.getTableCopiesList().stream())
+                .anyMatch(copy -> copy.getTable().getName().equals(tableName)));
   }
 
   /**
@@ -66,17 +86,5 @@ public record Predecessor(
         && findDescription()
             .filter(description -> description.getVerifiedTableNamesCount() > 0)
             .isPresent();
-  }
-
-  /**
-   * Returns whether only operator ids describe the state, which 272d3c3b may have given to a plan
-   * of f316c2a among {@code earlierJobs}.
-   */
-  public boolean mayHaveRelabeledState(List<JobRecord> earlierJobs) {
-    return !isFromFirstRelease()
-        && findDescription().isEmpty()
-        && earlierJobs.stream()
-            .map(JobRecord::getSubmission)
-            .anyMatch(StoredStreams::isFromFirstRelease);
   }
 }

@@ -12,7 +12,6 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -71,9 +70,14 @@ public final class ResumeCompatibility {
             || sink.getDefaultedColumnsList().equals(previous.getDefaultedColumnsList()));
   }
 
-  static boolean isCompatible(StreamPlan plan, Predecessor predecessor) {
+  /** Returns whether {@code plan} can continue the predecessor's state. */
+  public static boolean isCompatible(
+      StreamPlan plan, Predecessor predecessor, boolean allowsStaleRows) {
     try {
-      EditedConditions.checkConditions(plan, predecessor, matchState(plan, predecessor));
+      Map<String, String> newIdsByOldId = matchState(plan, predecessor);
+      if (!allowsStaleRows) {
+        EditedConditions.checkConditions(plan, predecessor, newIdsByOldId);
+      }
       return true;
     } catch (IncompatibleResumeException _) {
       return false;
@@ -91,12 +95,10 @@ public final class ResumeCompatibility {
       return Map.of();
     }
     StateDescription current = predecessor.describeSuccessor(plan);
-    Optional<StateDescription> previous = predecessor.findDescription();
-    checkSources(checkpoint, previous.orElse(current), current);
+    StateDescription previous = predecessor.findDescription().orElseThrow();
+    checkSources(checkpoint, previous, current);
     Map<String, String> newIdsByOldId =
-        previous.isPresent()
-            ? new OperatorMatcher(plan, previous.get(), current).matchOperators()
-            : OperatorIdMatcher.matchOperators(plan, current, predecessor);
+        new OperatorMatcher(plan, previous, current).matchOperators();
     // Other state may be dropped, but a buffer holds results that no sink has received.
     for (String id : StatefulOperator.listIds(checkpoint)) {
       if (Set.of("buffer", "finalize").contains(StatefulOperator.getKind(id))
@@ -105,8 +107,7 @@ public final class ResumeCompatibility {
             "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
       }
     }
-    for (Map.Entry<Integer, String> key :
-        previous.orElse(current).getSinkKeyDigestsMap().entrySet()) {
+    for (Map.Entry<Integer, String> key : previous.getSinkKeyDigestsMap().entrySet()) {
       if (!current
           .getSinkKeyDigestsOrDefault(key.getKey(), key.getValue())
           .equals(key.getValue())) {

@@ -1,8 +1,6 @@
 package dev.keelson.master.stream.resume;
 
 import dev.keelson.execution.stream.schema.StoreNames;
-import dev.keelson.planner.migration.FirstReleaseFunctions;
-import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -17,14 +15,11 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.ResumeOptions.ReloadMode;
-import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -52,14 +47,6 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
                       new IncompatibleResumeException(
                           "that job has neither a checkpoint nor a readable plan")));
     }
-    if (predecessor.hasOwnCheckpoint()
-        && predecessor
-            .plan()
-            .filter(previous -> previous.getStream().getSettings().hasWatermarkResetMicros())
-            .isPresent()) {
-      checkpoint.setMayFollowWatermarkReset(true);
-    }
-    convertDayWatermark(plan, checkpoint);
     Map<String, String> newIdsByOldId = ResumeCompatibility.matchState(plan, predecessor);
     for (OperatorSnapshot store : predecessor.checkpoint().getOperatorsList()) {
       String oldId = StoreNames.getOperatorId(store);
@@ -75,27 +62,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     }
     StreamPlan retained =
         RetainedTables.applyRetention(plan, tableOwner, getReloadMode(job), checkpoint);
-    List<String> warnings =
-        new ArrayList<>(RetainedTables.listWarnings(plan, tableOwner, getReloadMode(job)));
-    if (!plan.equals(job.getStream())) {
-      warnings.add(
-          "The job keeps the expressions and column types of job %s, from which its state was computed. A new job or a batch query with this script can give other results"
-              .formatted(predecessor.job().getJobId()));
-    }
-    return new ResumedStream(retained, checkpoint.build(), warnings);
-  }
-
-  /** Earlier releases stored the watermark of a DATE without a delay as a day number. */
-  private static void convertDayWatermark(StreamPlan plan, StreamCheckpoint.Builder checkpoint) {
-    long watermark = checkpoint.getEffectiveWatermarkMicros();
-    if (watermark > 0
-        && watermark <= LocalDate.of(9999, 12, 31).toEpochDay()
-        && plan.getStagesList().stream()
-            .anyMatch(
-                stage ->
-                    stage.getFragment().getNodes(0).getStream().getSource().getIsTimeInDays())) {
-      checkpoint.setEffectiveWatermarkMicros(TimeUnit.DAYS.toMicros(watermark));
-    }
+    return new ResumedStream(retained, checkpoint.build(), List.of());
   }
 
   public static ReloadMode getReloadMode(JobPlan job) {
@@ -186,13 +153,30 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
       copyOptions(plan, adapted);
       return adapted.build();
     }
-    if (predecessor.plan().isPresent() || !predecessor.isFromFirstRelease()) {
-      return plan;
-    }
-    StreamPlan rewritten = FirstReleaseFunctions.rewritePlan(plan);
-    return StateDescriber.describePlan(rewritten).equals(StateDescriber.describePlan(plan))
-        ? plan
-        : rewritten;
+    return plan;
+  }
+
+  /**
+   * Returns whether {@code job} can continue the predecessor's state and sinks with its own plan.
+   */
+  public static boolean canRunOwnPlan(JobPlan job, Predecessor predecessor) {
+    boolean isEdited = !predecessor.isScriptUnchanged();
+    return ResumeCompatibility.isCompatible(
+            job.getStream(),
+            predecessor,
+            isEdited && ResumeOptions.ALLOW_STALE_ROWS.getValue(job.getSettings()))
+        && !keepsPreviousPlan(job, predecessor)
+        && (isEdited
+            || predecessor.plan().stream()
+                .allMatch(previous -> listSinkColumns(previous).equals(listSinkColumns(job))));
+  }
+
+  public static boolean keepsPreviousPlan(JobPlan job, Predecessor predecessor) {
+    return findKeptPlan(job, predecessor).isPresent();
+  }
+
+  private static List<List<FieldDescriptor>> listSinkColumns(JobPlan job) {
+    return job.getSinksList().stream().map(sink -> sink.getTable().getColumnsList()).toList();
   }
 
   /**
@@ -206,7 +190,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
         .filter(
             _ ->
                 predecessor.isScriptUnchanged()
-                    && (!ResumeCompatibility.isCompatible(job.getStream(), predecessor)
+                    && (!ResumeCompatibility.isCompatible(job.getStream(), predecessor, false)
                         || (getReloadMode(job) == ReloadMode.FALSE
                             && RetainedTables.hasOtherRetainedScans(
                                 job.getStream(), predecessor))));

@@ -43,13 +43,13 @@ final class RetainedTables {
       StreamCheckpoint.Builder checkpoint)
       throws IncompatibleResumeException {
     StateDescription current = StateDescriber.describePlan(plan);
-    Optional<StateDescription> description = predecessor.findDescription();
+
     if (predecessor.checkpoint().getCheckpointId() == 0
-        || (description.isEmpty() && predecessor.isFromFirstRelease())) {
+        || (predecessor.isPlanReconstructed() && reloadMode != ReloadMode.UNCHANGED)) {
       return plan;
     }
     StateDescription previous =
-        description.orElseGet(() -> current.toBuilder().clearScans().build());
+        predecessor.findDescription().orElseGet(() -> current.toBuilder().clearScans().build());
     Set<String> verifiedNames =
         new TreeSet<>(
             predecessor.hasOwnCheckpoint() ? List.of() : previous.getVerifiedTableNamesList());
@@ -124,25 +124,6 @@ final class RetainedTables {
         .forEach(ScanCopy.Builder::clearScanDigest);
     result.getSettingsBuilder().addAllVerifiedTableNames(verifiedNames);
     return result.build();
-  }
-
-  /** Names the tables that {@code plan} reads again without any evidence of their earlier rows. */
-  static List<String> listWarnings(
-      StreamPlan plan, Predecessor predecessor, ReloadMode reloadMode) {
-    if (predecessor.checkpoint().getCheckpointId() == 0 || reloadMode != ReloadMode.FALSE) {
-      return List.of();
-    }
-    boolean hasDescription = predecessor.findDescription().isPresent();
-    StateDescription current = StateDescriber.describePlan(plan);
-    return Stream.concat(
-            current.getFilteringTableNamesList().stream(),
-            current.getRetractionTableNamesList().stream())
-        .distinct()
-        .filter(name -> !hasDescription || predecessor.hasLostCopy(name))
-        .map(
-            "The job reads table %s again, because the earlier release did not keep its rows. If a row of it has changed or been deleted since, the sinks can keep outdated rows; compare them with a batch run"
-                ::formatted)
-        .toList();
   }
 
   private static TableDefinition getTable(StreamPlan plan, Scan scan) {

@@ -20,7 +20,7 @@ import java.util.Map;
  */
 public record StatefulOperator(Stage stage, int nodeIndex) {
   /** Lists the operators in the order of a checkpoint: by stage, and consumers first. */
-  static List<StatefulOperator> listOperators(StreamPlan plan) {
+  public static List<StatefulOperator> listOperators(StreamPlan plan) {
     List<StatefulOperator> operators = new ArrayList<>();
     for (Stage stage : plan.getStagesList()) {
       for (int nodeIndex = stage.getFragment().getNodesCount() - 1; nodeIndex >= 0; nodeIndex--) {
@@ -31,7 +31,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
     return operators;
   }
 
-  static List<String> listIds(StreamPlan plan) {
+  public static List<String> listIds(StreamPlan plan) {
     return listOperators(plan).stream().map(StatefulOperator::getId).toList();
   }
 
@@ -45,16 +45,16 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
   /**
    * An id is the operator's kind, a digest if an earlier release chose it, and an optional counter.
    */
-  static String getKind(String operatorId) {
+  public static String getKind(String operatorId) {
     return operatorId.replaceFirst("(-\\p{XDigit}{16})?(-\\d+)?$", "");
   }
 
-  String getId() {
+  public String getId() {
     return getNode().getStream().getOperatorId();
   }
 
   /** Returns a phrase for error messages, such as "aggregation in totals". */
-  String formatDescription() {
+  public String formatDescription() {
     String operation =
         switch (getKind(getId())) {
           case "aggregate" -> getNode().getStream().hasDistinct() ? "DISTINCT" : "aggregation";
@@ -70,7 +70,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
   }
 
   /** Returns the operator's node, and then the nodes from which its input derives. */
-  List<PlanNode> listUpstreamNodes(StreamPlan plan) {
+  public List<PlanNode> listUpstreamNodes(StreamPlan plan) {
     record Location(int stageId, int nodeIndex) {}
     Map<Location, PlanNode> nodes = new LinkedHashMap<>();
     Deque<Location> pending =
@@ -92,7 +92,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
     return List.copyOf(nodes.values());
   }
 
-  PlanNode getNode() {
+  public PlanNode getNode() {
     return stage.getFragment().getNodes(nodeIndex);
   }
 }

@@ -8,22 +8,13 @@ import com.google.protobuf.TextFormat;
 import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
-import dev.keelson.master.stream.StreamJobDefinition;
-import dev.keelson.planner.ResumeContext;
-import dev.keelson.planner.ScriptRequest;
-import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.state.StateDescriber;
-import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobRecord;
-import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.plan.AggregateCall;
-import dev.keelson.protocol.plan.FieldDescriptor;
-import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -31,71 +22,17 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
-import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.function.SqlVersions;
-import dev.keelson.storage.ObjectStores;
-import dev.keelson.storage.ObjectUris;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Resumes the plans of real scripts. Each store has one file, whose URI is its first operator id.
- */
-final class ResumedStreamTest {
-  private static final String TABLES =
-      """
-      CREATE TABLE events (id INT, k INT, kind VARCHAR, v BIGINT, w BIGINT, x DOUBLE, t TIMESTAMP(3), u TIMESTAMP(3),
-        WATERMARK FOR t AS t)
-        WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
-      CREATE TABLE rates (k INT, rate BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'rates');
-      SET 'stream.snapshot-tables' = 'rates';
-      CREATE TABLE sink (k BIGINT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = 'sink');
-      CREATE VIEW charges AS SELECT k, SUM(v) AS n FROM events WHERE kind = 'charge' GROUP BY k;
-      CREATE VIEW refunds AS SELECT k, SUM(v) AS n FROM events WHERE kind = 'refund' GROUP BY k;
-      CREATE VIEW prices AS SELECT k, MAX(rate) AS rate FROM rates GROUP BY k;
-      INSERT INTO sink
-      """;
-  private static final String APPEND_TABLES = TABLES.replace(", PRIMARY KEY (k) NOT ENFORCED", "");
-  private static final String SUMS = TABLES + "SELECT k, SUM(v) - SUM(w) FROM events GROUP BY k";
-  private static final String BALANCES =
-      TABLES + "SELECT k, c.n - r.n FROM charges c JOIN refunds r USING (k)";
-  private static final String PRICED =
-      TABLES.replace("KEY (k)", "KEY (k, n)")
-          + "SELECT k, n * rate FROM charges JOIN prices USING (k)";
-  private static final String FILTERED = PRICED.replace("KEY (k, n)", "KEY (k)");
-  private static final String DAILY =
-      APPEND_TABLES + "SELECT k, SUM(v) FROM events GROUP BY k, CAST(t AS DATE), CAST(u AS DATE)";
-
-  @TempDir Path directory;
-
-  private final ObjectStores objectStore = new ObjectStores();
-
-  @BeforeEach
-  void createTables() throws IOException {
-    Files.createDirectories(directory.resolve("events"));
-    addRate(1);
-  }
-
-  @AfterEach
-  void closeStore() {
-    objectStore.close();
-  }
-
+/** Resumes the plans of real scripts. */
+final class ResumedStreamTest extends ResumeTestSupport {
   @Test
   void refusesExchangedJoinInputsThatDifferOnlyInFilters() {
     assertRefusal(
@@ -138,20 +75,6 @@ final class ResumedStreamTest {
     assertThat(resumePlan(exact, createPredecessor(plain, false)).plan())
         .isEqualTo(exact.getStream())
         .isNotEqualTo(plain.getStream());
-  }
-
-  @Test
-  void convertsWatermarkThatIsDayNumber() throws Exception {
-    String script = DAILY.replace("t TIMESTAMP(3)", "t DATE");
-    Predecessor stopped = createPredecessor(script, true);
-    StreamCheckpoint checkpoint =
-        stopped.checkpoint().toBuilder().setEffectiveWatermarkMicros(2).build();
-
-    assertThat(
-            resumeJob(script, new Predecessor(stopped.job(), stopped.plan(), checkpoint, true))
-                .checkpoint()
-                .getEffectiveWatermarkMicros())
-        .isEqualTo(TimeUnit.DAYS.toMicros(2));
   }
 
   @Test
@@ -275,18 +198,6 @@ final class ResumedStreamTest {
                 .plan()
                 .toString())
         .contains("rate-2");
-  }
-
-  /** This is the expected failure of known issue stream-5: the table may have changed. */
-  @Test
-  void knownIssueReadsTableAgainWhoseEarlierRowsAreUnknown() throws Exception {
-    Predecessor predecessor = createFirstReleasePredecessor(FILTERED);
-    addRate(2);
-
-    ResumedStream resumed = resumeJob(FILTERED, predecessor);
-
-    assertThat(countRateFiles(resumed)).isEqualTo(2);
-    assertThat(resumed.warnings()).singleElement().asString().contains("reads table rates again");
   }
 
   @Test
@@ -419,21 +330,6 @@ final class ResumedStreamTest {
         .isEqualTo(predecessor.plan().orElseThrow().getStream());
   }
 
-  /**
-   * This is the expected failure of known issue state-6. The equivalent condition stands for the
-   * plan that another release derives from the same text.
-   */
-  @Test
-  void knownIssueRefusesOutputEditIfConditionHasOtherPlan() throws Exception {
-    String script = TABLES + "SELECT k, SUM(v) + %d FROM events GROUP BY k HAVING %s";
-    Predecessor predecessor = createPredecessor(script.formatted(1, "SUM(v) > 1"), false);
-
-    assertThat(resumeJob(script.formatted(2, "SUM(v) > 1"), predecessor).checkpoint())
-        .isEqualTo(predecessor.checkpoint());
-    assertRefusal(
-        script.formatted(2, "SUM(v) - 1 > 0"), predecessor, "stream.resume.allow-stale-rows");
-  }
-
   /** The edited declaration stands for the inferred columns of a table that has been replaced. */
   @Test
   void keptPlanNeverReadsEarlierRowsOfTableThatItMustReload() throws Exception {
@@ -524,7 +420,7 @@ final class ResumedStreamTest {
     JobPlan plan =
         planScript(
             replanned,
-            SqlVersions.INITIAL,
+            SqlVersions.CURRENT,
             ResumedStream.findFormerColumns(planScript(replanned), predecessor),
             predecessor.plan().orElseThrow().getStream());
 
@@ -693,123 +589,6 @@ final class ResumedStreamTest {
     assertThat(resumeJob(SUMS, predecessor).checkpoint().getSourcesList()).containsExactly(start);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          COUNT(*) + COUNT(INITCAP(COALESCE(kind, ''))) | Write COUNT(*)
-          CAST(SUM(v / 3.0) AS BIGINT) | other numeric types
-          COUNT(DISTINCT COALESCE(v, '0')) | other numeric types
-          """)
-  void refusesMatchByPositionIfFirstReleaseMayHaveStoredOtherColumns(
-      String value, String expectedMessage) {
-    // This is the expected failure of known issue K9. Remove that from README.md once these scripts
-    // resume.
-
-    String script = TABLES + "SELECT k, %s FROM events GROUP BY k".formatted(value);
-
-    assertRefusal(script, createFirstReleasePredecessor(script), expectedMessage);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          CASE WHEN COUNT(*) < 9 THEN MIN(v) WHEN MAX(w) > 9 THEN 1 END FROM events GROUP BY k | count/0 max/1 min/1
-          SUM(MIN(v)) OVER (PARTITION BY k ORDER BY MAX(w)) FROM events GROUP BY k | sum/1 min/1 max/1
-          COUNT(*) OVER () FROM (SELECT DISTINCT k FROM events) | count/0
-          """)
-  void successorOfFirstReleaseJobHasItsCallOrderAndArguments(String query, String expectedCalls)
-      throws IOException {
-    JobPlan plan =
-        planScript(
-            TABLES + "SELECT k, " + query,
-            StoredStreams.getSqlVersion(Submission.getDefaultInstance()));
-    List<AggregateCall> calls = new ArrayList<>();
-    for (StatefulOperator operator : StatefulOperator.listOperators(plan.getStream())) {
-      for (PlanNode node :
-          Fragment.parseFrom(operator.getNode().getStream().getIncremental().getBody())
-              .getNodesList()) {
-        calls.addAll(node.getAggregate().getCallsList());
-        node.getWindow().getCallsList().forEach(call -> calls.add(call.getFunction()));
-      }
-    }
-
-    assertThat(calls)
-        .map(call -> call.getFunctionName() + "/" + call.getArgumentTypesCount())
-        .containsExactly(expectedCalls.split(" "));
-  }
-
-  @Test
-  void matchesByPositionAndKindWithoutPreviousPlan() throws Exception {
-    String script = TABLES + "SELECT k, SUM(LENGTH(DAYNAME(t))) FROM events GROUP BY k";
-
-    ResumedStream resumed = resumeJob(script, createFirstReleasePredecessor(script));
-
-    assertThat(StatefulOperator.listIds(resumed.checkpoint()))
-        .isEqualTo(StatefulOperator.listIds(resumed.plan()));
-    assertThat(resumed.plan().toString()).contains("\"dayname\"");
-    assertThat(resumed.warnings()).singleElement().asString().contains("can give other results");
-    assertRefusal(
-        TABLES
-            + "SELECT k, v FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) = 1",
-        createFirstReleasePredecessor(script),
-        "is new");
-  }
-
-  @Test
-  void verifiesAllBufferedRowsAfterResetUnderEarlierRelease() throws Exception {
-    String resetting = "SET 'stream.watermark.reset-to' = '1970-01-01 00:00:00';" + DAILY;
-    Predecessor stopped = createPredecessor(resetting, false);
-    StreamCheckpoint.Builder checkpoint =
-        stopped.checkpoint().toBuilder().setEffectiveWatermarkMicros(100);
-    checkpoint.getExecutionBuilder().setJobId(stopped.job().getJobId());
-    StreamCheckpoint resumed =
-        resumeJob(DAILY, new Predecessor(stopped.job(), stopped.plan(), checkpoint.build(), false))
-            .checkpoint();
-
-    assertThat(getUnverifiedMicros(DAILY, checkpoint.build())).isEqualTo(100);
-    assertThat(getUnverifiedMicros(resetting, checkpoint.build())).isEqualTo(Long.MAX_VALUE);
-    assertThat(getUnverifiedMicros(DAILY, resumed)).isEqualTo(Long.MAX_VALUE);
-  }
-
-  private long getUnverifiedMicros(String script, StreamCheckpoint checkpoint) {
-    return StoredStreams.upgradeCheckpoint(
-            Submission.getDefaultInstance(),
-            planScript(script),
-            checkpoint,
-            Instant.ofEpochSecond(1))
-        .getOperatorsList()
-        .getLast()
-        .getTimes()
-        .getUnverifiedWatermarkMicros();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"-1, false, true", "-1, true, false", "0, false, false", "1, false, false"})
-  void successorKeepsKernelsOfFirstReleaseUnlessSecondHasRunIt(
-      int sqlVersion, boolean hasRecordLimit, boolean expectsFirstRelease) {
-    JobPlan plan = planScript(TABLES + "SELECT k, SUM(YEAR(t)) FROM events GROUP BY k");
-    Submission submission =
-        Submission.newBuilder().setScriptDigest(1).setSqlVersion(sqlVersion).build();
-    StreamCheckpoint.Builder stored = StreamCheckpoint.newBuilder();
-    StreamCheckpoint checkpoint =
-        StoredStreams.upgradeCheckpoint(
-            submission,
-            plan,
-            (hasRecordLimit ? stored.setRecordLimit(1) : stored).build(),
-            Instant.EPOCH);
-    StreamPlan deployed =
-        new StreamJobDefinition(
-                "job", plan, "", checkpoint, 0, false, StreamFailures.getDefaultInstance())
-            .createDeployedPlan();
-
-    assertThat(deployed.toString().contains("sql_version: -1")).isEqualTo(expectsFirstRelease);
-  }
-
   @Test
   void eachScanOfRetainedTableGetsSplitsForItsOwnFilter() throws Exception {
     for (String zone : List.of("a", "b", "c")) {
@@ -837,26 +616,6 @@ final class ResumedStreamTest {
                 .toString())
         .contains("zone=a", "zone=c")
         .doesNotContain("zone=b");
-  }
-
-  @Test
-  void firstReleasePlanKeepsTheFunctionsOfItsLastCheckpoint() {
-    JobPlan plan =
-        planScript(TABLES + "SELECT k, SUM(CAST(ROUND(x, 0) AS BIGINT)) FROM events GROUP BY k");
-    Submission submission = Submission.getDefaultInstance();
-    StreamCheckpoint upgraded =
-        StoredStreams.upgradeCheckpoint(
-            submission, plan, StreamCheckpoint.getDefaultInstance(), Instant.EPOCH);
-
-    assertThat(
-            StoredStreams.upgradePlan(
-                    submission, plan, upgraded.toBuilder().setRecordLimit(1).build())
-                .toString())
-        .contains("round_v0");
-    assertThat(
-            StoredStreams.upgradePlan(
-                submission, plan, StreamCheckpoint.newBuilder().setRecordLimit(1).build()))
-        .isEqualTo(plan);
   }
 
   @ParameterizedTest
@@ -897,16 +656,6 @@ final class ResumedStreamTest {
     return resumePlan(planScript(script), predecessor);
   }
 
-  private static long countRateFiles(ResumedStream resumed) {
-    return Stream.of("rate-1", "rate-2").filter(resumed.plan().toString()::contains).count();
-  }
-
-  private void addRate(int key) throws IOException {
-    Files.writeString(
-        Files.createDirectories(directory.resolve("rates")).resolve("rate-" + key),
-        "{\"k\":%d,\"rate\":1}".formatted(key));
-  }
-
   @ParameterizedTest
   @CsvSource({"jdbc, 1, true", "jdbc, 2, false", "kafka, 2, true"})
   void comparesOmittedColumnsOfSinksWithDefaults(
@@ -941,68 +690,6 @@ final class ResumedStreamTest {
         stopped.plan(),
         stopped.checkpoint().toBuilder().addScanCopies(copy).build(),
         false);
-  }
-
-  private Predecessor createFirstReleasePredecessor(String script) {
-    StreamCheckpoint.Builder checkpoint = createPredecessor(script, true).checkpoint().toBuilder();
-    for (int index = 0; index < checkpoint.getOperatorsCount(); index++) {
-      OperatorSnapshot.Builder store = checkpoint.getOperatorsBuilder(index);
-      store.setOperatorId(
-          store.getOperatorId().replaceFirst("\\p{XDigit}{16}", "%016x".formatted(index)));
-    }
-    return new Predecessor(
-        JobRecord.getDefaultInstance(), Optional.empty(), checkpoint.build(), true);
-  }
-
-  private Predecessor createPredecessor(String script, boolean isScriptUnchanged) {
-    return createPredecessor(planScript(script), isScriptUnchanged);
-  }
-
-  private static Predecessor createPredecessor(JobPlan plan, boolean isScriptUnchanged) {
-    StreamCheckpoint.Builder checkpoint =
-        StreamCheckpoint.newBuilder()
-            .setCheckpointId(7)
-            .addAllSources(plan.getStream().getSettings().getStartPositionsList());
-    StateDescriber.describePlan(plan.getStream())
-        .getTimeColumnsMap()
-        .keySet()
-        .forEach(sourceId -> checkpoint.putWatermarksBySource(sourceId, 100));
-    StatefulOperator.listIds(plan.getStream())
-        .forEach(
-            id ->
-                checkpoint
-                    .addOperatorsBuilder()
-                    .setOperatorId(id + "/0")
-                    .addFilesBuilder()
-                    .setUri(id));
-    JobRecord.Builder job =
-        JobRecord.newBuilder()
-            .setJobId("previous")
-            .setSubmission(
-                Submission.newBuilder().setScriptDigest(1).addAllSinks(plan.getSinksList()));
-    return new Predecessor(job.build(), Optional.of(plan), checkpoint.build(), isScriptUnchanged);
-  }
-
-  private JobPlan planScript(String script) {
-    return planScript(script, SqlVersions.INITIAL);
-  }
-
-  private JobPlan planScript(String script, int sqlVersion) {
-    return planScript(script, sqlVersion, Map.of(), StreamPlan.getDefaultInstance());
-  }
-
-  private JobPlan planScript(
-      String script,
-      int sqlVersion,
-      Map<String, List<FieldDescriptor>> columnsByTable,
-      StreamPlan keptPlan) {
-    return ScriptPlanner.planScript(
-        new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
-            .withResume(
-                new ResumeContext(List.of(), List.of(), false, sqlVersion)
-                    .withKeptTables(columnsByTable, StateDescriber.findCommonConditions(keptPlan))),
-        new ConnectorContext(
-            objectStore, ObjectUris.toUri(directory.resolve("storage")), Map.of()));
   }
 
   private static ResumedStream resumePlan(JobPlan plan, Predecessor predecessor)

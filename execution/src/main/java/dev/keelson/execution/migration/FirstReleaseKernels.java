@@ -1,4 +1,4 @@
-package dev.keelson.execution.expression.function;
+package dev.keelson.execution.migration;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
@@ -6,23 +6,31 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.function.Arithmetic;
+import dev.keelson.execution.expression.function.CallSignature;
+import dev.keelson.execution.expression.function.CastFunctions;
+import dev.keelson.execution.expression.function.FunctionLibrary;
+import dev.keelson.execution.expression.function.IntegerArithmeticKernel;
+import dev.keelson.execution.expression.function.Kernel;
+import dev.keelson.execution.expression.function.RowKernels;
+import dev.keelson.execution.expression.function.Types;
 import dev.keelson.spi.function.BuiltInScalar;
-import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.function.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
- * The kernels for calls of {@link SqlVersions#FIRST_RELEASE}. They differ from their successors
- * only for unusual arguments, which a stream job must still retract as f316c2a added them.
+ * The kernels for calls of {@link Release#FIRST}. They differ from their successors only for
+ * unusual arguments, which a stream job must still retract as f316c2a added them.
  */
-public final class FirstReleaseKernels {
+final class FirstReleaseKernels {
   /** The release f316c2a counted these fields through 0. */
   private static final Pattern YEAR_FIELD =
       Pattern.compile("(?i)(YEAR|ISOYEAR|CENTURY|MILLENNIUM)S?");
 
-  /** Each binder gets the call with {@link SqlVersions#INITIAL}. */
+  /** Each binder gets the call with {@link Release#SECOND}. */
   private static final Map<BuiltInScalar, Function<CallSignature, Kernel>> BINDERS =
       Map.ofEntries(
           Map.entry(BuiltInScalar.YEAR, FirstReleaseKernels::bindField),
@@ -41,10 +49,6 @@ public final class FirstReleaseKernels {
 
   private FirstReleaseKernels() {}
 
-  public static boolean hasKernel(BuiltInScalar function) {
-    return BINDERS.containsKey(function);
-  }
-
   static Kernel bindFunction(CallSignature call) {
     return BINDERS
         .getOrDefault(call.function(), FunctionLibrary::bindFunction)
@@ -54,7 +58,7 @@ public final class FirstReleaseKernels {
   private static CallSignature createCall(
       CallSignature call, DataType resultType, List<DataType> argumentTypes) {
     return new CallSignature(
-        call.function(), resultType, argumentTypes, call.constants(), SqlVersions.INITIAL);
+        call.function(), resultType, argumentTypes, call.constants(), Release.SECOND);
   }
 
   private static Kernel bindField(CallSignature call) {
@@ -133,6 +137,6 @@ public final class FirstReleaseKernels {
             call.resultType(),
             call.argumentTypes(),
             call.constants(),
-            call.sqlVersion()));
+            call.release()));
   }
 }

@@ -1,7 +1,8 @@
-package dev.keelson.master.stream.resume;
+package dev.keelson.master.migration.stream;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.master.stream.resume.StatefulOperator;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;

@@ -1,6 +1,12 @@
-package dev.keelson.master.stream.resume;
+package dev.keelson.master.migration.stream;
 
+import dev.keelson.master.stream.resume.IncompatibleResumeException;
+import dev.keelson.master.stream.resume.OperatorMatcher;
+import dev.keelson.master.stream.resume.Predecessor;
+import dev.keelson.master.stream.resume.StatefulOperator;
 import dev.keelson.planner.migration.OperatorDigests;
+import dev.keelson.planner.state.StateDescriber;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;
@@ -9,12 +15,39 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Matches state by operator ids, for a job of an earlier release whose plan is unavailable. */
+/** Reconstructs the lost plan of an earlier release's job from its script and its operator ids. */
 final class OperatorIdMatcher {
   private OperatorIdMatcher() {}
 
-  /** Returns the new id of each stored operator whose state is still used. */
-  static Map<String, String> matchOperators(
+  /**
+   * Returns {@code predecessor} with {@code job} in place of its lost plan.
+   *
+   * @param job the submitted script, planned with the predecessor's SQL version
+   */
+  static Predecessor reconstructPlan(JobPlan job, Predecessor predecessor)
+      throws IncompatibleResumeException {
+    Map<String, String> storedIdsByNewId =
+        matchOperators(job.getStream(), StateDescriber.describePlan(job.getStream()), predecessor);
+    JobPlan.Builder result = job.toBuilder();
+    for (StatefulOperator operator : StatefulOperator.listOperators(job.getStream())) {
+      result
+          .getStreamBuilder()
+          .getStagesBuilder(operator.stage().getStageId())
+          .getFragmentBuilder()
+          .getNodesBuilder(operator.nodeIndex())
+          .getStreamBuilder()
+          .setOperatorId(storedIdsByNewId.get(operator.getId()));
+    }
+    return new Predecessor(
+        predecessor.job(),
+        Optional.of(result.build()),
+        predecessor.checkpoint(),
+        predecessor.isScriptUnchanged(),
+        true);
+  }
+
+  /** Returns the stored id of each operator of {@code plan}. */
+  private static Map<String, String> matchOperators(
       StreamPlan plan, StateDescription current, Predecessor predecessor)
       throws IncompatibleResumeException {
     if (!predecessor.isScriptUnchanged() && OperatorMatcher.dependsOnFilters(current)) {
@@ -47,7 +80,7 @@ final class OperatorIdMatcher {
     }
     return IntStream.range(0, newIds.size())
         .boxed()
-        .collect(Collectors.toMap(storedIds::get, newIds::get));
+        .collect(Collectors.toMap(newIds::get, storedIds::get));
   }
 
   /** An id at another position of the new plan shows that the order of the operators differs. */

@@ -1,0 +1,64 @@
+package dev.keelson.master.migration.stream;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.migration.MeaningChange;
+import dev.keelson.spi.option.ResumeOptions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The changes that the user must accept before a stream job continues after an upgrade. */
+final class ChangeReport {
+  private final String jobId;
+  private final Map<String, String> descriptionsById = new LinkedHashMap<>();
+
+  ChangeReport(String jobId) {
+    this.jobId = jobId;
+  }
+
+  void addChange(MeaningChange change, boolean keepsFormerResults) {
+    addChange(
+        change.id(),
+        "%s (since %s)%s"
+            .formatted(
+                change.description(),
+                change.release().getDisplayName(),
+                keepsFormerResults
+                    ? ". The job's state depends on the earlier results, so the job keeps them until it is rebuilt"
+                    : ""));
+  }
+
+  void addChange(String changeId, String description) {
+    descriptionsById.put(changeId, description);
+  }
+
+  /** Throws unless {@code acceptedIds} has the id of every change. */
+  void requireAcceptance(List<String> acceptedIds) {
+    if (!acceptedIds.containsAll(descriptionsById.keySet())) {
+      throw new KeelsonException(
+          ErrorCode.UNACCEPTED_CHANGE,
+          """
+          The upgrade can change the results of job %1$s, so it continues only after you accept each change:
+          - %2$s
+          To continue, run its script with --resume %1$s -D %3$s=%4$s
+          To rebuild its results, run the script without --resume, into new tables. See docs/upgrading.md"""
+              .formatted(
+                  jobId,
+                  String.join("\n- ", formatChanges()),
+                  ResumeOptions.ACCEPT_CHANGES,
+                  String.join(",", descriptionsById.keySet())));
+    }
+  }
+
+  /** Returns the entries for the log of the job that has accepted the changes. */
+  List<String> formatLogEntries() {
+    return formatChanges().stream().map("Accepted the change "::concat).toList();
+  }
+
+  private List<String> formatChanges() {
+    return descriptionsById.entrySet().stream()
+        .map(change -> change.getKey() + ": " + change.getValue())
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.keelson.planner.migration;
+
+import static dev.keelson.planner.migration.MeaningChange.declareForJobs;
+
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.spi.function.Release;
+import java.util.List;
+
+/** The changes to what stream jobs read and write, and to their event time, oldest first. */
+final class ConnectorChanges {
+  static final List<MeaningChange> CHANGES =
+      List.of(
+          declareForJobs(
+              "omitted-columns",
+              Release.THIRD,
+              "A column that an INSERT omits keeps its stored value or gets its DEFAULT. The job has written NULL there, so check the table",
+              NullColumns::mayOverwriteColumn),
+          declareForJobs(
+              "postgresql-text",
+              Release.THIRD,
+              "PostgreSQL values of the types inet and bytea and of numeric domains are read as other text, such as 10.0.0.1 for 10.0.0.1/32. Such text in the state or in a sink's key no longer matches. Other column types are unaffected",
+              job -> job.isBeingResumed() && job.hasScan("jdbc", ConnectorChanges::readsText)),
+          declareForJobs(
+              "java-libraries",
+              Release.THIRD,
+              "A Java function uses the resources and library versions in its own JAR, which can change its results",
+              ConnectorChanges::hasJars),
+          declareForJobs(
+              "final-rows-after-reset",
+              Release.THIRD,
+              "If the job or a predecessor had 'stream.watermark.reset-to' under 272d3c3b, its state can hold final rows that the sink already has, and they will be appended again",
+              ConnectorChanges::mayHoldAppendedRows));
+
+  private ConnectorChanges() {}
+
+  private static boolean readsText(ScanNode scan) {
+    return scan.getColumnsList().stream()
+        .anyMatch(
+            column -> scan.getTable().getColumns(column).getType().equals(Expressions.VARCHAR));
+  }
+
+  private static boolean hasJars(StoredJob job) {
+    return job.plan().getSettings().getJarUrisCount() > 0;
+  }
+
+  /** A job of 272d3c3b does not record whether its predecessors have reset the watermark. */
+  private static boolean mayHoldAppendedRows(StoredJob job) {
+    return job.getRelease() == Release.SECOND
+        && !job.submission().getResumedJobId().isEmpty()
+        && job.streamNodes().anyMatch(node -> node.getStream().hasFinalize());
+  }
+}

@@ -1,0 +1,124 @@
+package dev.keelson.planner.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.planner.LocalStreamRunner;
+import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.StreamPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class MeaningChangesTest {
+  private static final String TABLES =
+      """
+      CREATE TABLE events (k INT, z VARCHAR, t TIMESTAMP)
+        WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
+      CREATE TABLE sink (k VARCHAR PRIMARY KEY, v VARCHAR) WITH ('connector' = 'delta', 'path' = 'sink');
+      CREATE VIEW latest AS SELECT k, MAX(t) AS t FROM events GROUP BY k;
+      INSERT INTO sink
+      """;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createSource() throws IOException {
+    Files.createDirectory(directory.resolve("events"));
+  }
+
+  @ParameterizedTest(name = "{0}: {1}")
+  @CsvFileSource(
+      resources = "/stream/former_results.txt",
+      delimiterString = " => ",
+      quoteCharacter = '`')
+  void suppressedChangeSelectsFormerKernel(
+      String changeId, String expression, String formerResult, String currentResult) {
+    JobPlan plan = planQuery("SELECT k, %s FROM events GROUP BY k, z, t".formatted(expression));
+
+    assertThat(computeResult(plan, List.of(changeId))).isEqualTo(formerResult);
+    assertThat(computeResult(plan, List.of())).isEqualTo(currentResult);
+  }
+
+  private String computeResult(JobPlan plan, List<String> suppressedIds) {
+    JobPlan deployed =
+        plan.toBuilder()
+            .setStream(MeaningChanges.selectFormerKernels(plan.getStream(), suppressedIds))
+            .build();
+    List<Object> event = List.of(5, "", LocalDateTime.of(2021, 1, 4, 0, 0));
+    try (LocalStreamRunner runner = new LocalStreamRunner(deployed, directory, new Random(1))) {
+      runner.addRows(
+          "events",
+          ColumnValues.createBatch(
+              List.of(DataType.INTEGER, DataType.VARCHAR, DataType.TIMESTAMP),
+              List.of(event, event, event)));
+      runner.takeCheckpoint();
+      return Objects.toString(runner.getCommittedRows(0).getFirst().getLast(), "NULL");
+    } catch (KeelsonException _) {
+      return "error";
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k, MAX(DAYNAME(t)) FROM events GROUP BY k | false
+          k, COUNT(*) FROM events WHERE DAYNAME(t) = 'Mon' GROUP BY k HAVING COUNT(*) > 1 | false
+          k, DAYNAME(t) FROM latest | false
+          1, MAX(d) FROM (SELECT MAX(DAYNAME(t)) AS d FROM events GROUP BY k) | false
+          1, MAX(DAYNAME(t)) FROM latest | true
+          1, SUM(LENGTH(DAYNAME(t))) FROM latest | true
+          k, t FROM latest WHERE DAYNAME(t) = 'Mon' | true
+          k, t FROM latest WHERE DAYNAME(t) IN (SELECT * FROM (VALUES ('Mon'), ('Tue'))) | true
+          1, COUNT(*) FROM latest, UNNEST(SPLIT(DAYNAME(t), 'a')) | true
+          1, COUNT(*) FROM latest l JOIN events e ON l.k = e.k AND DAYNAME(l.t) < e.z | true
+          DAYNAME(t), COUNT(*) FROM events GROUP BY 1 | true
+          k, COUNT(DISTINCT DAYNAME(t)) FROM events GROUP BY k | true
+          d, COUNT(*) FROM (SELECT MAX(DAYNAME(t)) AS d FROM events GROUP BY k) GROUP BY d | true
+          """)
+  void stateNeedsFormerResultsOnlyForDeletionsAndKeys(String query, boolean expected) {
+    StreamPlan plan =
+        LocalJobRunner.planScript(
+                TABLES + "SELECT a::VARCHAR, b::VARCHAR FROM (SELECT %s) q(a, b)".formatted(query),
+                Map.of(),
+                directory)
+            .getStream();
+
+    assertThat(
+            StateDependence.needsFormerResults(
+                plan, MeaningChanges.getChanges(List.of("day-names")).getFirst()))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void idsAreUniqueAndFitInOption() {
+    assertThat(MeaningChanges.CHANGES)
+        .map(MeaningChange::id)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id.matches("[a-z0-9-]+"));
+  }
+
+  private JobPlan planQuery(String query) {
+    return LocalJobRunner.planScript(
+        TABLES + "SELECT '', MAX(b::VARCHAR) FROM (%s) q(a, b)".formatted(query),
+        Map.of(),
+        directory);
+  }
+}
