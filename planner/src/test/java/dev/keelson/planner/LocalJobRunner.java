@@ -154,7 +154,7 @@ public final class LocalJobRunner {
         .runJob(planScript(script, definitions, directory), UnaryOperator.identity());
   }
 
-  static JobResult runScript(
+  public static JobResult runScript(
       String script, Path directory, PlanConfiguration configuration, long seed) {
     LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
     JobPlan plan = planScript(script, configuration.getOptions(), directory);

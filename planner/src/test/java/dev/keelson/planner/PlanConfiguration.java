@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Settings under which the same query gets different stages. */
-enum PlanConfiguration {
+public enum PlanConfiguration {
   ADAPTIVE(Map.of(), 256 << 20),
   BROADCAST_JOINS(Map.of("batch.shuffle.partitions", "3"), 256 << 20),
   SHUFFLE_JOINS(

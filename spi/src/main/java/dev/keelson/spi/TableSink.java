@@ -76,6 +76,11 @@ public interface TableSink {
     return true;
   }
 
+  /** Returns whether a batch commit adds the rows in the order of its pending writes. */
+  default boolean keepsRowOrder() {
+    return true;
+  }
+
   default PublicationOrder getPublicationOrder() {
     return PublicationOrder.NORMAL;
   }

@@ -26,9 +26,13 @@ public final class WriteManifests {
   public static SinkWrites storeWrites(
       ConnectorContext context, String jobId, List<ByteString> pendingWrites, int maxInlineBytes) {
     SinkWrites inline = SinkWrites.newBuilder().addAllPendingWrites(pendingWrites).build();
-    if (inline.getSerializedSize() <= Math.max(MIN_INLINE_BYTES, maxInlineBytes)) {
-      return inline;
-    }
+    return inline.getSerializedSize() <= Math.max(MIN_INLINE_BYTES, maxInlineBytes)
+        ? inline
+        : storeInManifests(context, jobId, pendingWrites);
+  }
+
+  public static SinkWrites storeInManifests(
+      ConnectorContext context, String jobId, List<ByteString> pendingWrites) {
     SinkWrites.Builder references = SinkWrites.newBuilder();
     for (int index = 0; index < pendingWrites.size(); ) {
       SinkWrites.Builder content = SinkWrites.newBuilder();

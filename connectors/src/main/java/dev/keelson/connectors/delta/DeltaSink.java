@@ -35,6 +35,12 @@ record DeltaSink(DeltaTarget target) implements TableSink {
     return ObjectUris.resolveCanonicalUri(target.tableUri());
   }
 
+  /** An upsert finds the values of its omitted columns one hash partition at a time. */
+  @Override
+  public boolean keepsRowOrder() {
+    return target.omittedIndexes().isEmpty();
+  }
+
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
     return DeltaWriterFactory.createWriter(target, jobId, writerName);

@@ -1,6 +1,8 @@
 package dev.keelson.planner.analysis;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.optimizer.SinkOrdering;
 import dev.keelson.planner.script.QueryText;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.QueryCompiler;
@@ -52,6 +54,15 @@ final class QueryAnalyzer {
   View compileOutput(Token statement, QueryText query, String name) {
     View rows = compileQuery(query, name);
     staleReads.checkQuery(statement, rows.node());
+    if (SinkOrdering.hasUnlimitedOrder(rows.node())) {
+      analysis
+          .getStreamFindings()
+          .addError(
+              statement.createError(
+                  ErrorCode.UNSUPPORTED,
+                  "A stream job writes its rows as they arrive, so it cannot sort %s; remove the ORDER BY, or add a LIMIT to select the first rows"
+                      .formatted(name)));
+    }
     return rows;
   }
 }

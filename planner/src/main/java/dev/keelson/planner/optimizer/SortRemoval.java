@@ -14,20 +14,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Only the client and a LIMIT can observe an order, and only through projections. */
+/**
+ * Only the client, an ordered sink and a LIMIT can observe an order, and only through projections.
+ */
 final class SortRemoval {
   /** A node whose rows are in the order of {@code keys}. */
-  private record OrderedNode(LogicalNode node, List<SortKey> keys) {}
+  record OrderedNode(LogicalNode node, List<SortKey> keys) {}
 
   private SortRemoval() {}
 
-  static void removeUnobservableSorts(LogicalPlan plan) {
+  static void removeUnobservableSorts(LogicalPlan plan, boolean isStream) {
     plan.listNodes().forEach(SortRemoval::inheritOrder);
+    if (!isStream) {
+      plan.roots().forEach(SinkOrdering::sortSinkInput);
+    }
     Set<LogicalNode> observableNodes = new HashSet<>();
     for (LogicalNode node : plan.listNodes().reversed()) {
       PlanNode operator = node.getOperator();
       boolean isObservable = observableNodes.contains(node);
-      if (operator.hasResult() || (isObservable && operator.hasProject())) {
+      if (operator.hasResult()
+          || operator.getSink().getIsOrdered()
+          || (isObservable && operator.hasProject())) {
         observableNodes.add(node.getInput(0));
       }
       SortNode sort = operator.getSort();
@@ -55,7 +62,7 @@ final class SortRemoval {
   }
 
   /** Returns the rows of {@code node} with the keys of the sort below it as further columns. */
-  private static Optional<OrderedNode> exposeKeys(LogicalNode node) {
+  static Optional<OrderedNode> exposeKeys(LogicalNode node) {
     PlanNode operator = node.getOperator();
     if (operator.getSort().getKeysCount() > 0) {
       return Optional.of(new OrderedNode(node, operator.getSort().getKeysList()));

@@ -9,6 +9,10 @@ public final class StreamFindings {
   final List<SqlException> errors = new ArrayList<>();
   boolean mixesTextWithNumbers;
 
+  public void addError(SqlException error) {
+    errors.add(error);
+  }
+
   /** Returns one error for each query that is valid only in a batch job. */
   public List<SqlException> getErrors() {
     return errors;

@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /**
  * Shuffles the rows of a partitioned table by partition. Otherwise every task would write a file to
- * every partition. Several tasks share a large partition.
+ * every partition. Several tasks share a large partition. The sort of an ordered sink has already
+ * divided its rows by partition.
  */
 record SinkPlacer(
     NodePlacer placer, RemainingPlan plan, Sizing sizing, LogicalPlan.Consumers consumers) {
@@ -24,6 +25,7 @@ record SinkPlacer(
     List<Integer> keyColumns = listVaryingPartitionColumns(sink);
     if (placement.isPresent()
         && !keyColumns.isEmpty()
+        && !sink.getOperator().getSink().getIsOrdered()
         && !placer.mergeIntoSingleTask(sink.getInputs())) {
       if (!placement.get().keys().isCoveredBy(keyColumns)) {
         sink.setInput(0, Exchanges.addExchange(input, keyColumns, 0));

@@ -9,6 +9,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.optimizer.SinkOrdering;
 import dev.keelson.planner.optimizer.UniqueKeys;
 import dev.keelson.planner.scan.TableDefinitions;
 import dev.keelson.planner.script.Token;
@@ -107,6 +108,12 @@ public final class WritePlanner {
             .build();
     LogicalNode rows = assignColumns(name, columns, columnNames, query);
     TableSink declaredSink = name.reportErrors(() -> connectors.createSink(declaration));
+    if (!declaredSink.keepsRowOrder() && SinkOrdering.hasUnlimitedOrder(rows)) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "This write to %s cannot keep the order of its rows; remove the ORDER BY"
+              .formatted(name.value()));
+    }
     SinkDefinition definition =
         declaration.toBuilder()
             .addAllDefaultedColumns(

@@ -1,14 +1,17 @@
 package dev.keelson.worker.batch;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.write.SinkWriter;
+import java.util.List;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */
 final class SinkOperator implements Operator {
@@ -26,7 +29,7 @@ final class SinkOperator implements Operator {
 
   private final ConnectorContext context;
   private final StageDefinition stage;
-  private final int sinkIndex;
+  private final SinkNode sink;
   private final SinkWriter writer;
   private final MemoryReservation writerMemory;
   private long inputBytes;
@@ -34,12 +37,12 @@ final class SinkOperator implements Operator {
   SinkOperator(
       ConnectorContext context,
       StageDefinition stage,
-      int sinkIndex,
+      SinkNode sink,
       SinkWriter writer,
       MemoryReservation writerMemory) {
     this.context = context;
     this.stage = stage;
-    this.sinkIndex = sinkIndex;
+    this.sink = sink;
     this.writer = writer;
     this.writerMemory = writerMemory;
     writer.setMemoryReservation(writerMemory);
@@ -57,14 +60,20 @@ final class SinkOperator implements Operator {
 
   /** Makes the rows durable. The task calls it last, because it mostly waits for storage. */
   SinkOutput completeWrites() {
+    String jobId = stage.getStage().getJobId();
+    List<ByteString> pendingWrites = writer.prepareCommit();
+    // A commit applies the inline writes of all tasks before any manifest, so ordered tasks must
+    // not mix the two.
     SinkWrites writes =
-        WriteManifests.storeWrites(
-            context,
-            stage.getStage().getJobId(),
-            writer.prepareCommit(),
-            Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
+        sink.getIsOrdered() && stage.getTaskCount() > 1
+            ? WriteManifests.storeInManifests(context, jobId, pendingWrites)
+            : WriteManifests.storeWrites(
+                context,
+                jobId,
+                pendingWrites,
+                Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
     return SinkOutput.newBuilder()
-        .setSinkIndex(sinkIndex)
+        .setSinkIndex(sink.getSinkIndex())
         .addAllPendingWrites(writes.getPendingWritesList())
         .addAllManifests(writes.getManifestsList())
         .build();

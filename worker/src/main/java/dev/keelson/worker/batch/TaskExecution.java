@@ -35,6 +35,7 @@ import dev.keelson.worker.shuffle.OutputStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -194,16 +195,18 @@ final class TaskExecution implements AttemptBody {
   private Operator createSinkOperator(OperatorSpecification specification) {
     PlanNode node = specification.node();
     AttemptId id = assignment.getAttempt();
+    // The padded task index makes the names of files sort in the order of an ORDER BY.
     String name =
         WriterNames.createUniqueName(
-            "s%d-t%d-e%d-a%d-r%d-n%d"
-                .formatted(
-                    id.getStage().getStageId(),
-                    id.getTaskIndex(),
-                    id.getEpoch(),
-                    id.getSequenceNumber(),
-                    runIndex,
-                    specification.nodeIndex()));
+            String.format(
+                Locale.ROOT,
+                "s%d-t%06d-e%d-a%d-r%d-n%d",
+                id.getStage().getStageId(),
+                id.getTaskIndex(),
+                id.getEpoch(),
+                id.getSequenceNumber(),
+                runIndex,
+                specification.nodeIndex()));
     return switch (node.getKindCase()) {
       case SINK -> {
         SinkWriter writer =
@@ -216,7 +219,7 @@ final class TaskExecution implements AttemptBody {
             new SinkOperator(
                 services.connectorContext(),
                 stage,
-                node.getSink().getSinkIndex(),
+                node.getSink(),
                 writer,
                 specification.context().createReservation("Table writer")));
         yield sinks.getLast();

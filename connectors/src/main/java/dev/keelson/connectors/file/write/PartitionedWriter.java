@@ -20,6 +20,7 @@ import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -194,13 +195,14 @@ public final class PartitionedWriter implements SinkWriter {
   private void writeRows(List<PartitionValue> partitionValues, RowBatch rows) {
     if (openFile == null) {
       String uri =
-          "%s/%spart-%s-%d%s"
-              .formatted(
-                  directoryUri,
-                  directoryFormatter.apply(partitionValues),
-                  writerName,
-                  fileCount++,
-                  format.getFileSuffix());
+          String.format(
+              Locale.ROOT,
+              "%s/%spart-%s-%06d%s",
+              directoryUri,
+              directoryFormatter.apply(partitionValues),
+              writerName,
+              fileCount++,
+              format.getFileSuffix());
       openFile = new DataFileWriter(store, format, layout.getStoredColumns(), uri, partitionValues);
     }
     openFile.addBatch(rows);
