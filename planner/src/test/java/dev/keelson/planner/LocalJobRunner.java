@@ -30,6 +30,7 @@ import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.protocol.plan.Task;
@@ -68,6 +69,7 @@ public final class LocalJobRunner {
       JobPlan plan,
       Map<Integer, List<List<Object>>> results,
       Map<Integer, List<List<Object>>> sinks,
+      List<SinkInput> sinkInputs,
       List<Stage> stages,
       List<ExchangeStatistics> statistics,
       int stepCount) {
@@ -96,6 +98,9 @@ public final class LocalJobRunner {
     }
   }
 
+  /** The rows that one task passes to one sink node. */
+  public record SinkInput(SinkNode node, List<RowBatch> batches) {}
+
   private record Block(int mapIndex, int partition, RowBatch batch) {}
 
   private final Path directory;
@@ -107,6 +112,7 @@ public final class LocalJobRunner {
   private final Map<Integer, List<List<Object>>> results = new HashMap<>();
   private final Map<Integer, List<List<Object>>> sinks = new HashMap<>();
 
+  private final List<SinkInput> sinkInputs = new ArrayList<>();
   private final List<Stage> stages = new ArrayList<>();
   private boolean injectsFailures;
 
@@ -117,7 +123,7 @@ public final class LocalJobRunner {
     this.context = createContext(directory);
   }
 
-  static ConnectorContext createContext(Path directory) {
+  public static ConnectorContext createContext(Path directory) {
     return new ConnectorContext(
         new ObjectStores(), ObjectUris.toUri(directory.resolve("storage")), Map.of());
   }
@@ -144,7 +150,7 @@ public final class LocalJobRunner {
     return runScript(script, Map.of(), directory, DEFAULT_CLUSTER, 0);
   }
 
-  static JobResult runScript(
+  public static JobResult runScript(
       String script,
       Map<String, String> definitions,
       Path directory,
@@ -197,7 +203,7 @@ public final class LocalJobRunner {
         pendingStages.addAll(step.getStagesList());
       }
       if (isPlanned && pendingStages.isEmpty()) {
-        return new JobResult(plan, results, sinks, stages, statistics, stepCount);
+        return new JobResult(plan, results, sinks, sinkInputs, stages, statistics, stepCount);
       }
       List<Stage> readyStages = pendingStages.stream().filter(this::hasInputs).toList();
       Stage stage = readyStages.get(random.nextInt(readyStages.size()));
@@ -287,6 +293,9 @@ public final class LocalJobRunner {
             batches.forEach(
                 batch -> blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, batch)));
           } else if (isFirstResult) {
+            if (node.hasSink()) {
+              sinkInputs.add(new SinkInput(node.getSink(), batches));
+            }
             PlanNode input = stage.getFragment().getNodes(node.getInputNodes(0));
             List<DataType> types = TypeCodec.decodeTypes(input.getOutputTypesList());
             List<List<Object>> rows =

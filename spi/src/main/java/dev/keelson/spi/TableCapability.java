@@ -24,6 +24,11 @@ public enum TableCapability {
   /** The sink of a stream job can reject single rows, which then go to the dead-letter table. */
   REJECTS_ROWS,
 
+  /**
+   * The source is {@link TableSource.Correctable}, and the sink takes the mode {@code ROW_CHANGES}.
+   */
+  REMOVES_ROWS,
+
   /** The sink computes the defaults of {@code SinkDefinition.defaulted_columns} when it commits. */
   APPLIES_DEFAULTS_AT_COMMIT,
 

@@ -5,6 +5,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.spi.write.TaskServices;
 import java.util.List;
 import java.util.Optional;
 
@@ -91,6 +92,14 @@ public interface TableSink {
    * @param writerName unique within the job, also across attempts and epochs; safe in a file name
    */
   SinkWriter createWriter(String jobId, String writerName);
+
+  /**
+   * Creates a writer whose rows are the {@link RowIds} of rows to remove. Only a table with {@link
+   * TableCapability#REMOVES_ROWS} has one.
+   */
+  default SinkWriter createRowRemover(String jobId, String writerName, TaskServices task) {
+    throw new UnsupportedOperationException(getTableIdentity() + " cannot remove single rows");
+  }
 
   SinkCommitter createCommitter(FencingToken token);
 

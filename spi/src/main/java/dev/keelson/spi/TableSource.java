@@ -92,6 +92,14 @@ public sealed interface TableSource {
     void readSplit(ByteString split, int[] columns, BatchConsumer output);
   }
 
+  /** A table with {@link TableCapability#REMOVES_ROWS}. Its scans can emit {@link RowIds}. */
+  interface Correctable extends Bounded {
+    /** Returns all columns of the pinned version, whichever of them the definition declares. */
+    List<Field> getStoredColumns();
+
+    List<String> getPartitionColumnNames();
+  }
+
   /**
    * A table that keeps no old versions, so that only a copy can pin it. Its splits refer to a copy
    * in storage, which a worker makes after planning and before the submission is logged.

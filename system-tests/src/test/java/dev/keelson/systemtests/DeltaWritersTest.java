@@ -93,20 +93,32 @@ class DeltaWritersTest {
     JobStatus job =
         waitForJob(submitJob("INSERT OVERWRITE ledger SELECT * FROM ledger WHERE " + condition));
 
-    assertThat(job.error()).asString().contains("every row of partition depot=2");
+    assertThat(job.error()).asString().contains("reads partition depot=2");
     assertThat(readIds("ledger")).containsExactly("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUE", "depot = 1", "depot NOT IN (2, 3)"})
+  void erasesFilteredRowsOfSelectedPartitions(String condition) {
+    runJob("INSERT OVERWRITE ledger SELECT * FROM ledger WHERE id <> 1 AND " + condition);
+
+    assertThat(readIds("ledger")).containsExactly("2", "3");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TRUE",
-        "depot = 1",
         "depot IN (SELECT id FROM numbers WHERE id * id = 1)",
         "depot = (SELECT MIN(depot) FROM ledger)"
       })
-  void erasesFilteredRowsOfSelectedPartitions(String condition) {
-    runJob("INSERT OVERWRITE ledger SELECT * FROM ledger WHERE id <> 1 AND " + condition);
+  void keepsPartitionsThatSubqueryOmitsOnlyWithOption(String condition) {
+    String overwrite =
+        "INSERT OVERWRITE ledger SELECT * FROM ledger WHERE id <> 1 AND " + condition;
+    assertThat(waitForJob(submitJob(overwrite)).error())
+        .asString()
+        .contains("reads partition depot=2");
+
+    runJob("SET 'batch.overwrite.unwritten-partitions' = 'keep';" + overwrite);
 
     assertThat(readIds("ledger")).containsExactly("2", "3");
   }

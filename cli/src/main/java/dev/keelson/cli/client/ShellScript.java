@@ -4,6 +4,7 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.script.BlockComments;
+import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
@@ -356,7 +357,7 @@ final class ShellScript {
 
   private static @Nullable String findInsertTarget(Statement statement) {
     return switch (statement) {
-      case Statement.Insert insert -> insert.subject().value();
+      case Statement.Insert _, Correction _ -> statement.subject().value();
       case Statement.Explain explain when explain.isAnalysis() ->
           findInsertTarget(explain.statement());
       default -> null;

@@ -7,7 +7,6 @@ import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
@@ -37,7 +36,8 @@ public final class DeltaConnector implements Connector {
         TableCapability.INFERS_COLUMNS,
         TableCapability.STORES_SCHEMA,
         TableCapability.HAS_FILE_SPLITS,
-        TableCapability.REJECTS_ROWS);
+        TableCapability.REJECTS_ROWS,
+        TableCapability.REMOVES_ROWS);
   }
 
   @Override
@@ -54,8 +54,7 @@ public final class DeltaConnector implements Connector {
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTable(ObjectUris.resolveCanonicalUri(options.tableUri));
-    return new DeltaSource(
-        context, options.tableUri, options.format, TypeCodec.decodeFields(table.getColumnsList()));
+    return new DeltaSource(context, options.tableUri, options.format, table);
   }
 
   @Override
@@ -80,7 +79,8 @@ public final class DeltaConnector implements Connector {
             options.retention,
             sink.getReadSet(),
             options.skipsLostFiles,
-            sink.getHasQueryColumnNames()));
+            sink.getHasQueryColumnNames(),
+            sink.getResumableUpsertJobIdsMap()));
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {

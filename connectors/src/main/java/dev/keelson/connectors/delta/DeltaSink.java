@@ -6,6 +6,7 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.publish.DeltaCommitter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.connectors.delta.write.RowRemover;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -15,6 +16,7 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.spi.write.TaskServices;
 import dev.keelson.storage.LocalFiles;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
@@ -47,6 +49,11 @@ record DeltaSink(DeltaTarget target) implements TableSink {
   }
 
   @Override
+  public SinkWriter createRowRemover(String jobId, String writerName, TaskServices task) {
+    return new RowRemover(target, jobId, writerName, task);
+  }
+
+  @Override
   public SinkCommitter createCommitter(FencingToken token) {
     return new DeltaCommitter(target, token);
   }
@@ -56,7 +63,7 @@ record DeltaSink(DeltaTarget target) implements TableSink {
     if (!(source instanceof DeltaSource table) || !isTarget(table.getTableUri())) {
       return Optional.empty();
     }
-    if (SinkModes.replacesRows(target.mode())) {
+    if (SinkModes.replacesRows(target.mode()) || target.mode() == Mode.ROW_CHANGES) {
       target.context().pins().pinTable(target.getRewritePinName());
     }
     DeltaSnapshot snapshot = table.getSnapshot();

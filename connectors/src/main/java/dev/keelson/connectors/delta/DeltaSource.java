@@ -14,6 +14,7 @@ import dev.keelson.connectors.delta.metadata.FileGroupWriter;
 import dev.keelson.connectors.delta.metadata.FileSample;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.delta.read.FileGroupReader;
+import dev.keelson.connectors.delta.read.RowIdSource;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
@@ -21,10 +22,13 @@ import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
@@ -38,18 +42,21 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Reads the version of a Delta table that is the latest when the job first reads its log. */
-final class DeltaSource implements TableSource.Bounded {
+final class DeltaSource implements TableSource.Correctable {
   private final ConnectorContext context;
   private final String tableUri;
   private final ParquetFormat format;
   private final Supplier<DeltaListing> listing;
-  private final FileTableSource files;
+  private final FileTableSource dataFiles;
+  private final boolean hasRowIds;
+  private final TableSource.Bounded files;
 
   DeltaSource(
-      ConnectorContext context,
-      String tableUri,
-      ParquetFormat format,
-      List<Field> declaredColumns) {
+      ConnectorContext context, String tableUri, ParquetFormat format, TableDefinition table) {
+    hasRowIds = table.getHasRowIds();
+    List<Field> declaredColumns =
+        TypeCodec.decodeFields(table.getColumnsList())
+            .subList(0, table.getColumnsCount() - (hasRowIds ? RowIds.COLUMNS.size() : 0));
     this.context = context;
     this.tableUri = tableUri;
     this.format = format;
@@ -58,7 +65,12 @@ final class DeltaSource implements TableSource.Bounded {
             () ->
                 DeltaListing.createListing(
                     context.objectStore(), resolveSnapshot(), declaredColumns));
-    files = new FileTableSource(declaredColumns, format, listing::get);
+    dataFiles = new FileTableSource(declaredColumns, format, listing::get);
+    files = addRequestedRowIds(dataFiles);
+  }
+
+  private TableSource.Bounded addRequestedRowIds(TableSource.Bounded source) {
+    return hasRowIds ? new RowIdSource(context.objectStore(), source) : source;
   }
 
   private DeltaSnapshot resolveSnapshot() {
@@ -84,6 +96,16 @@ final class DeltaSource implements TableSource.Bounded {
   }
 
   @Override
+  public List<Field> getStoredColumns() {
+    return listing.get().columns();
+  }
+
+  @Override
+  public List<String> getPartitionColumnNames() {
+    return getSnapshot().getPartitionColumnNames();
+  }
+
+  @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     context.pins().beginRead(ObjectUris.resolveCanonicalUri(tableUri));
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
@@ -95,8 +117,7 @@ final class DeltaSource implements TableSource.Bounded {
         || context.plannedJobId().isEmpty()) {
       return files.listSplits(columns, conditions);
     }
-    List<Split> sampleSplits =
-        createFileReader().openFiles(sample.listFiles()).listSplits(columns, List.of());
+    List<Split> sampleSplits = openFiles(sample.listFiles()).listSplits(columns, List.of());
     String manifestUri =
         context.getJobDirectory(context.plannedJobId().get()) + "/file-groups/" + UUID.randomUUID();
     try (FileGroupWriter groups =
@@ -134,7 +155,8 @@ final class DeltaSource implements TableSource.Bounded {
     if (splits.isEmpty() || !parseSplit(splits.getFirst()).getIsFileGroup()) {
       return files.openSplits(Lists.transform(splits, DeltaSource::ignoreVersion), columns, memory);
     }
-    FileGroupReader reader = new FileGroupReader(createFileReader(), Ints.asList(columns), memory);
+    FileGroupReader reader =
+        new FileGroupReader(context.objectStore(), this::openFiles, Ints.asList(columns), memory);
     Iterator<ByteString> remainingSplits = splits.iterator();
     return output -> reader.readGroup(parseSplit(ignoreVersion(remainingSplits.next())), output);
   }
@@ -147,8 +169,10 @@ final class DeltaSource implements TableSource.Bounded {
     }
   }
 
-  private DeltaFileReader createFileReader() {
-    return new DeltaFileReader(context.objectStore(), format, getColumns());
+  private TableSource.Bounded openFiles(List<FileSplit> selectedFiles) {
+    return addRequestedRowIds(
+        new DeltaFileReader(context.objectStore(), format, dataFiles.getColumns())
+            .openFiles(selectedFiles));
   }
 
   /** Data files and file lists are never rewritten, but a restored copy has another version. */

@@ -108,7 +108,7 @@ public final class SinkProfiles {
   }
 
   /** Returns all names of a sink, for {@link TableIdentities#haveOverlap}. */
-  static Set<String> listIdentities(Submission submission, int sinkIndex) {
+  public static Set<String> listIdentities(Submission submission, int sinkIndex) {
     Set<String> identities = new LinkedHashSet<>();
     identities.add(submission.getTableIdentities(sinkIndex));
     if (sinkIndex < submission.getCanonicalTableIdentitiesCount()) {

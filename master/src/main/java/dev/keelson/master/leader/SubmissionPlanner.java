@@ -12,6 +12,7 @@ import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
+import dev.keelson.master.planning.UpsertingStreams;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
@@ -134,8 +135,14 @@ final class SubmissionPlanner {
       StreamAdmission.addStateDescription(plan.getStream(), submission);
       StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
-    context.blobs().writeSinks(plan.getSinksList(), submission);
+
     SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
+
+    context
+        .blobs()
+        .writeSinks(
+            UpsertingStreams.checkCorrections(plan.getSinksList(), submission.build(), context),
+            submission);
     if (resume != null) {
       ResumedStream resumed = streamAdmission.addResumedCommit(jobId, resume, submission);
       plan = plan.toBuilder().setStream(resumed.plan()).addAllWarnings(resumed.warnings()).build();

@@ -3,6 +3,7 @@ package dev.keelson.planner.analysis;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.ScriptScope;
+import dev.keelson.planner.write.ColumnAssignment;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.function.SqlVersions;
 
@@ -25,7 +26,7 @@ record CreateViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
         name.value(),
         statement.query().getSql(),
         () ->
-            WritePlanner.nameColumns(
+            ColumnAssignment.nameColumns(
                 name,
                 statement.columnNames(),
                 queries.compileQuery(statement.query(), name.value())));

@@ -1,6 +1,5 @@
 package dev.keelson.planner.analysis;
 
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
@@ -13,15 +12,7 @@ record InsertHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   @Override
   public void handleStatement(Statement.Insert statement, WritePlanner writes) {
     Token name = statement.subject();
-    Table table =
-        analysis
-            .findTable(name.value())
-            .orElseThrow(
-                () ->
-                    name.createError(
-                        ErrorCode.INVALID_SQL,
-                        "%s is not a table that CREATE TABLE ... WITH has declared"
-                            .formatted(name.value())));
+    Table table = analysis.getTable(name);
     Mode mode = table.getSinkMode(statement.isOverwrite());
     TableDefinition definition = table.getSinkDefinition();
     writes.addSink(

@@ -1,5 +1,6 @@
 package dev.keelson.planner.analysis;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
@@ -79,6 +80,17 @@ public final class ScriptAnalysis {
   /** Returns the declared table that {@code name} now refers to. */
   public Optional<Table> findTable(String name) {
     return scope.findRelation(name).filter(Table.class::isInstance).map(Table.class::cast);
+  }
+
+  /** Returns the target of a statement that changes a table. */
+  Table getTable(Token name) {
+    return findTable(name.value())
+        .orElseThrow(
+            () ->
+                name.createError(
+                    ErrorCode.INVALID_SQL,
+                    "%s is not a table that CREATE TABLE ... WITH has declared"
+                        .formatted(name.value())));
   }
 
   void setJarUris(List<String> uris) {

@@ -2,6 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.write.WritePlanner;
@@ -84,6 +85,12 @@ public final class ScriptAnalyzer implements AutoCloseable {
           new CreateFunctionHandler(analysis.getScope()).handleStatement(create, writes);
       case Statement.Insert insert ->
           new InsertHandler(analysis, queries).handleStatement(insert, writes);
+      case Correction.Delete delete ->
+          new DeleteHandler(analysis, queries).handleStatement(delete, writes);
+      case Correction.Update update ->
+          new UpdateHandler(analysis, queries).handleStatement(update, writes);
+      case Correction.Replace replace ->
+          new ReplaceHandler(analysis, queries).handleStatement(replace, writes);
       case Statement.Select select -> new SelectHandler(queries).handleStatement(select, writes);
       case Statement.Explain explain ->
           new ExplainHandler(analysis, this::dispatchStatement, optimizer)

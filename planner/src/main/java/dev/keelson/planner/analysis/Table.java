@@ -16,7 +16,9 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
+import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Set;
@@ -163,14 +165,60 @@ public final class Table implements Relation {
         || !hasCapability(TableCapability.INFERS_COLUMNS)) {
       return definition;
     }
+    return isStored() ? TableDefinitions.withColumns(definition, getColumns()) : definition;
+  }
+
+  /** Returns false if the source finds that the table does not exist yet. */
+  boolean isStored() {
     try {
-      return TableDefinitions.withColumns(definition, getColumns());
+      var _ =
+          name.reportErrors(this::getSource) instanceof TableSource.Correctable stored
+              ? name.reportErrors(stored::getStoredColumns)
+              : getColumns();
+      return true;
     } catch (KeelsonException e) {
       if (e.getErrorCode() == ErrorCode.PATH_NOT_FOUND) {
-        return definition;
+        return false;
       }
       throw e;
     }
+  }
+
+  /** Throws, at {@code statement}, unless single rows of the table can be removed. */
+  void validateCorrection(Token statement) {
+    if (!Connectors.hasCapability(definition, TableCapability.REMOVES_ROWS)) {
+      throw statement.createError(
+          ErrorCode.UNSUPPORTED,
+          "Table %s has the connector '%s', which does not support DELETE, UPDATE, TRUNCATE, REPLACE WHERE or a PARTITION clause"
+              .formatted(name.value(), definition.getOptionsMap().get(TableOptions.CONNECTOR)));
+    }
+    if (isReplaced) {
+      throw statement.createError(
+          ErrorCode.UNSUPPORTED,
+          "The script both replaces and corrects table %s; declare it without OR REPLACE"
+              .formatted(name.value()));
+    }
+  }
+
+  /** Returns the same version of the table, with its {@link RowIds} as further columns. */
+  Relation addRowIds() {
+    TableDefinition extended =
+        TableDefinitions.withColumns(definition, Nodes.concatenate(getColumns(), RowIds.COLUMNS));
+    return new Table(
+        name, extended.toBuilder().setHasRowIds(true).build(), false, connectors, scans);
+  }
+
+  /**
+   * Returns the stored columns and partitioning, without the constraints that the script declares.
+   */
+  TableDefinition getStoredDefinition() {
+    TableSource.Correctable stored = (TableSource.Correctable) getSource();
+    return TableDefinition.newBuilder()
+        .setName(definition.getName())
+        .putAllOptions(definition.getOptionsMap())
+        .addAllColumns(TypeCodec.encodeFields(name.reportErrors(stored::getStoredColumns)))
+        .addAllPartitionColumns(stored.getPartitionColumnNames())
+        .build();
   }
 
   /** Refuses a clause of the declaration that has no effect on how the script uses the table. */

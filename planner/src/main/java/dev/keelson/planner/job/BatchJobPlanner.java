@@ -1,6 +1,7 @@
 package dev.keelson.planner.job;
 
 import dev.keelson.planner.analysis.ScriptAnalysis;
+import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.optimizer.Optimizer;
 import dev.keelson.planner.scan.SplitListing;
@@ -9,10 +10,13 @@ import dev.keelson.planner.stage.StageProfiles;
 import dev.keelson.planner.write.ReadSets;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.protocol.planner.StageOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.option.BatchOptions;
+import java.util.List;
 import java.util.Map;
 
 /** Plans a job whose tables are all bounded. */
@@ -22,6 +26,9 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
     LogicalPlan plan = optimized.plan();
     job.addAllWarnings(analysis.getScope().getRandomCalls().listWarnings());
     addSinks(job);
+    plan.roots().stream()
+        .filter(root -> root.getOperator().getSink().hasRowRemoval())
+        .forEach(this::addScannedRowCount);
     job.addAllTableCopies(
         SplitListing.listTableCopies(optimized.splits().keySet(), analysis.getScans(), false));
     Optimizer.closeRecursions(plan);
@@ -35,6 +42,19 @@ record BatchJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
           .addAllColumns(TypeCodec.encodeFields(StageProfiles.RESULT_COLUMNS));
     }
     return job.setBatchPlannerState(state.encodeState()).build();
+  }
+
+  private void addScannedRowCount(LogicalNode removal) {
+    long rowCount =
+        new LogicalPlan(List.of(removal))
+            .listNodes().stream()
+                .filter(node -> node.getOperator().getScan().getTable().getHasRowIds())
+                .flatMap(scan -> optimized.splits().getOrDefault(scan, List.of()).stream())
+                .mapToLong(PinnedSplit::getRowCount)
+                .sum();
+    PlanNode.Builder operator = removal.getOperator().toBuilder();
+    operator.getSinkBuilder().getRowRemovalBuilder().setScannedRowCount(rowCount);
+    removal.setOperator(operator);
   }
 
   private void addSinks(JobPlan.Builder job) {

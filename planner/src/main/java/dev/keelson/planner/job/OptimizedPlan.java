@@ -1,6 +1,6 @@
 package dev.keelson.planner.job;
 
-import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.logical.CallVersions;
@@ -10,7 +10,7 @@ import dev.keelson.planner.optimizer.Optimizer;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.scan.SplitStatistics;
 import dev.keelson.planner.scan.TableScans;
-import dev.keelson.planner.write.EmptiedPartitionCheck;
+import dev.keelson.planner.write.OverwrittenScans;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.option.BatchOptions;
@@ -32,17 +32,18 @@ record OptimizedPlan(
   /** Optimizes {@code plan} in place, and lists its splits. */
   static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
     TableScans scans = analysis.getScans();
-    SetMultimap<Integer, ReadSet.Scan> checkedScans = LinkedHashMultimap.create();
+
     new CallVersions(analysis.getScope().getSqlVersion()).markPlan(plan);
 
     Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
-    if (!scans.readsUnboundedTable()
-        && BatchOptions.UNWRITTEN_PARTITIONS.getValue(analysis.getOptions().getValues())
-            == UnwrittenPartitionPolicy.FAIL
-        && new EmptiedPartitionCheck(analysis.getConnectors(), scans, checkedScans)
-            .addChecks(plan)) {
-      Optimizer.simplifyPlan(plan, false);
-    }
+    boolean checksOverwrites =
+        !scans.readsUnboundedTable()
+            && BatchOptions.UNWRITTEN_PARTITIONS.getValue(analysis.getOptions().getValues())
+                == UnwrittenPartitionPolicy.FAIL;
+    SetMultimap<Integer, ReadSet.Scan> checkedScans =
+        checksOverwrites
+            ? new OverwrittenScans(analysis.getConnectors(), scans).findScans(plan)
+            : ImmutableSetMultimap.of();
     Map<LogicalNode, List<PinnedSplit>> splits =
         SplitListing.listSplits(plan, scans, analysis.getRequest());
     boolean isBounded =

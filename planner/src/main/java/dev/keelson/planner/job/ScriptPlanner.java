@@ -34,6 +34,13 @@ public final class ScriptPlanner {
     WritePlanner writes = analysis.getWrites();
     OptimizedPlan optimized = OptimizedPlan.optimizePlan(analysis, writes.getPlan());
     boolean isStream = analysis.getScans().readsUnboundedTable(optimized.plan());
+    if (isStream && writes.findCorrection().orElse(null) instanceof Token table) {
+      throw table.createError(
+          ErrorCode.UNSUPPORTED,
+          "A stream job cannot remove rows of table %s; correct it in a script whose tables are all bounded"
+              .formatted(table.value()));
+    }
+    writes.applyRequiredConditions();
     writes.applyPrimaryKeys();
     writes.applyColumnConstraints(isStream);
     if (analysis.getProfiledStatement().orElse(null) instanceof Token statement

@@ -101,7 +101,10 @@ public final class PlanPrinter {
           " partitions="
               + operator.getExchangeWrite().getPartitionCount()
               + printColumns("hash", operator.getExchangeWrite().getHashColumnsList());
-      case SINK -> " " + operator.getSink().getSink().getMode();
+      case SINK ->
+          " "
+              + operator.getSink().getSink().getMode()
+              + (operator.getSink().hasRowRemoval() ? " removal" : "");
       default -> "";
     };
   }

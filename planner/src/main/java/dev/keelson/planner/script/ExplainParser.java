@@ -26,6 +26,7 @@ record ExplainParser(TokenCursor cursor, Supplier<Statement> statementParser)
       return Optional.of(new Statement.Explain(start, isAnalysis, statement));
     }
     throw start.createError(
-        ErrorCode.SYNTAX_ERROR, "EXPLAIN expects a query, INSERT or CREATE TABLE AS");
+        ErrorCode.SYNTAX_ERROR,
+        "EXPLAIN expects a query, INSERT, DELETE, UPDATE or CREATE TABLE AS");
   }
 }

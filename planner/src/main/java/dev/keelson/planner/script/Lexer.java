@@ -228,7 +228,7 @@ final class Lexer {
         && (offset == 1 || !isWordPart(script.charAt(offset - 2)));
   }
 
-  private static String addQuotes(String value, String quote) {
+  static String addQuotes(String value, String quote) {
     return quote + value.replace(quote, quote + quote) + quote;
   }
 

@@ -20,7 +20,7 @@ public sealed interface Statement {
   }
 
   /** A statement that returns rows or changes a table, and so needs a job. */
-  sealed interface Executable extends Statement {}
+  sealed interface Executable extends Statement permits Select, Insert, CreateTableAs, Correction {}
 
   /** What a CREATE statement does if its name is already defined. */
   enum ConflictPolicy {

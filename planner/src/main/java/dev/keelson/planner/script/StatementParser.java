@@ -21,6 +21,7 @@ public final class StatementParser {
         List.of(
             new SelectParser(cursor),
             new InsertParser(cursor),
+            new CorrectionParser(cursor),
             new CreateParser(cursor),
             new SettingParser(cursor),
             new ExplainParser(cursor, this::parseStatement));

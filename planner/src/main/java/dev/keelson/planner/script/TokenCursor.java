@@ -7,6 +7,7 @@ import dev.keelson.planner.script.Token.Kind;
 import dev.keelson.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A position in a script's tokens, with the primitives of a recursive-descent parser. */
@@ -138,16 +139,43 @@ final class TokenCursor {
     }
     int startIndex = index;
     while (!isAtStatementEnd()) {
-      Token token = readToken();
-      if (validatesVariables
-          && token.kind() == Kind.STRING
-          && token.value().contains(TableOptions.VARIABLE_PREFIX)) {
-        throw token.createError(
-            ErrorCode.INVALID_OPTION,
-            "Only a table's options can read ${env:NAME}; in a query, write ${key} and pass -D key=VALUE. For plain text, write '$' || '{env:NAME}'");
-      }
+      readQueryToken();
     }
     return new QueryText(tokens.subList(startIndex, index));
+  }
+
+  /**
+   * Consumes an expression. It ends with the statement, or outside parentheses and brackets where
+   * {@code isAtEnd} holds, which gets the last consumed token.
+   */
+  ExpressionText readExpression(Predicate<Token> isAtEnd) {
+    int startIndex = index;
+    int lastIndex = index;
+    int depth = 0;
+    while (!isAtStatementEnd() && (depth > 0 || !isAtEnd.test(tokens.get(lastIndex)))) {
+      if (isAt("(") || isAt("[")) {
+        depth++;
+      } else if ((isAt(")") || isAt("]")) && --depth < 0) {
+        throw createSyntaxError("an operator or the end of the expression");
+      }
+      lastIndex = index;
+      readQueryToken();
+    }
+    if (index == startIndex || depth > 0) {
+      throw createSyntaxError(depth > 0 ? "a closing parenthesis or bracket" : "an expression");
+    }
+    return new ExpressionText(List.copyOf(tokens.subList(startIndex, lastIndex + 1)));
+  }
+
+  private void readQueryToken() {
+    Token token = readToken();
+    if (validatesVariables
+        && token.kind() == Kind.STRING
+        && token.value().contains(TableOptions.VARIABLE_PREFIX)) {
+      throw token.createError(
+          ErrorCode.INVALID_OPTION,
+          "Only a table's options can read ${env:NAME}; in a query, write ${key} and pass -D key=VALUE. For plain text, write '$' || '{env:NAME}'");
+    }
   }
 
   /** Does not quote a string, which may be a password. */

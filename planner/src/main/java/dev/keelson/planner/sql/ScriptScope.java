@@ -59,6 +59,16 @@ public final class ScriptScope implements Environment {
     viewDependencies.removeView(name);
   }
 
+  /** Returns the result of {@code compiler}, for which {@code name} refers to {@code relation}. */
+  public <T> T compileWithRelation(String name, Relation relation, Supplier<T> compiler) {
+    Relation hidden = relations.put(name, relation);
+    try {
+      return compiler.get();
+    } finally {
+      relations.compute(name, (_, _) -> hidden);
+    }
+  }
+
   /**
    * Defines the view {@code name} as the result of {@code compiler}, which compiles {@code sql}.
    */

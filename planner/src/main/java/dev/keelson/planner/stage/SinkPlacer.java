@@ -3,10 +3,12 @@ package dev.keelson.planner.stage;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableColumns;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,9 @@ import java.util.Optional;
 record SinkPlacer(
     NodePlacer placer, RemainingPlan plan, Sizing sizing, LogicalPlan.Consumers consumers) {
   Optional<Placement> placeSink(LogicalNode sink) {
+    if (sink.getOperator().getSink().hasRowRemoval()) {
+      return placeRemoval(sink);
+    }
     LogicalNode input = sink.getInput(0);
     Optional<Placement> placement = placer.placeNode(input);
     List<Integer> keyColumns = listVaryingPartitionColumns(sink);
@@ -37,6 +42,31 @@ record SinkPlacer(
             .getGroup()
             .splitPartitions(input, sizing.findHotJoinPartitions(plan.getPartitionRows(input)));
       }
+    }
+    return placement.map(rows -> rows.mapThrough(sink, 0));
+  }
+
+  /**
+   * Shuffles row ids by file. One id causes the rewrite of a whole file, so the partition count
+   * follows the rows that were scanned, not the few that may be removed.
+   */
+  private Optional<Placement> placeRemoval(LogicalNode sink) {
+    LogicalNode rowIds = sink.getInput(0);
+    List<Integer> fileColumn = List.of(RowIds.COLUMNS.indexOf(RowIds.FILE));
+    long rowCount = sink.getOperator().getSink().getRowRemoval().getScannedRowCount();
+    Optional<Placement> placement = placer.placeNode(rowIds);
+    if (placement.isPresent()
+        && !placement.get().keys().isCoveredBy(fileColumn)
+        && !(sizing.fitsSingleTask((double) rowCount, 0)
+            && placer.mergeIntoSingleTask(sink.getInputs()))) {
+      sink.setInput(
+          0,
+          Exchanges.addExchange(
+              rowIds,
+              fileColumn,
+              sizing.choosePartitionCount(
+                  (double) rowCount, RowEstimator.estimateRowBytes(rowIds))));
+      return Optional.empty();
     }
     return placement.map(rows -> rows.mapThrough(sink, 0));
   }

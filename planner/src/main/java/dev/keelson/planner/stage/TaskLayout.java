@@ -171,6 +171,11 @@ final class TaskLayout {
             rowBytes,
             leaves.stream().mapToInt(leaf -> plan.getLayout(leaf).getMapCount()).max().orElse(1),
             leaves.stream().allMatch(this::feedsFinalAggregate));
+    if (nodeIndexes.keySet().stream()
+        .anyMatch(node -> node.getOperator().getSink().hasRowRemoval())) {
+      // A few row ids stand for whole files, for which SinkPlacer has chosen the partition count.
+      taskRows = Math.min(taskRows, Math.max(1, rowCount / rangeRows.length));
+    }
     boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
     findCuts(rangeRows, keepsTasks ? sizing.getLocalTaskRows() : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));

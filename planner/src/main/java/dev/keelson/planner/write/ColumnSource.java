@@ -7,8 +7,8 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** An output column of a node, which can be traced to the columns that it is computed from. */
 record ColumnSource(LogicalNode node, int column) {
@@ -19,7 +19,7 @@ record ColumnSource(LogicalNode node, int column) {
   }
 
   /** Returns the index of the input that the condition of {@code join} reads at {@code column}. */
-  static int getInputIndex(LogicalNode join, int column) {
+  private static int getInputIndex(LogicalNode join, int column) {
     return column < join.getInput(0).getColumnCount() ? 0 : 1;
   }
 
@@ -74,20 +74,17 @@ record ColumnSource(LogicalNode node, int column) {
     return columns.stream().map(index -> findInput(node, index)).toList();
   }
 
-  /** Returns conjuncts that hold for each value of this column, as conjuncts on {@code value}. */
-  List<Expression> listConditions(Expression value) {
-    List<Expression> conditions = new ArrayList<>();
+  /** Returns the value of this column if it is the same literal in all rows. */
+  Optional<Expression> findLiteral() {
     ColumnSource source = this;
     while (source.isCopy()) {
-      ColumnSource input = source.listOperands().getFirst();
-      for (Expression conjunct : Nodes.listConjuncts(source.node.getOperator().getProject())) {
-        if (source.findOperands(List.of(conjunct)).equals(List.of(input))) {
-          conditions.add(Expressions.substituteColumns(conjunct, _ -> value));
-        }
-      }
-      source = input;
+      source = source.listOperands().getFirst();
     }
-    return conditions;
+    PlanNode operator = source.node.getOperator();
+    return operator.hasProject()
+        ? Optional.of(operator.getProject().getProjections(source.column))
+            .filter(Expression::hasLiteral)
+        : Optional.empty();
   }
 
   /** Returns whether each value of this column is a value of its only operand. */

@@ -32,7 +32,7 @@ public final class ReadSets {
 
   /**
    * Returns {@code definition} with the job's scans of {@code table}, and with the {@code
-   * checkedScans} of {@link EmptiedPartitionCheck}.
+   * checkedScans} of {@link OverwrittenScans}.
    */
   public SinkDefinition addReadSet(
       SinkDefinition definition, TableSink table, Set<ReadSet.Scan> checkedScans) {
@@ -44,6 +44,10 @@ public final class ReadSets {
               scan -> result.getReadSetBuilder().addScans(completeScan(scan, node, definition)));
     }
     checkedScans.forEach(scan -> result.getReadSetBuilder().addScans(scan));
+    if (definition.getMode() == SinkDefinition.Mode.ROW_CHANGES && !result.hasReadSet()) {
+      // The statement has found no table, and so no rows to replace.
+      result.getReadSetBuilder().addScansBuilder().setTableVersion(-1);
+    }
     return result.build();
   }
 
@@ -51,14 +55,15 @@ public final class ReadSets {
       ReadSet.Scan version, LogicalNode scanNode, SinkDefinition sink) {
     return version.toBuilder()
         .addAllColumns(scanNode.getOperator().getScan().getTable().getColumnsList())
-        .addAllConditions(listPartitionConditions(scanNode, sink))
+        .addAllConditions(listPartitionConditions(scanNode, sink, consumers))
         .build();
   }
 
   /**
    * Conflicts are detected by partition, so the other conditions would only enlarge the master log.
    */
-  private List<Expression> listPartitionConditions(LogicalNode scanNode, SinkDefinition sink) {
+  static List<Expression> listPartitionConditions(
+      LogicalNode scanNode, SinkDefinition sink, LogicalPlan.Consumers consumers) {
     ScanNode scan = scanNode.getOperator().getScan();
     return SplitListing.listConditions(scanNode, consumers).stream()
         .filter(

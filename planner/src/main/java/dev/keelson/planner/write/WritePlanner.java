@@ -1,10 +1,9 @@
 package dev.keelson.planner.write;
 
 import com.google.common.collect.Sets;
-import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.planner.expression.Coercions;
+import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -20,12 +19,14 @@ import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ResultDefinition;
 import dev.keelson.protocol.plan.ResultNode;
+import dev.keelson.protocol.plan.RowRemoval;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSink;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -42,6 +44,14 @@ public final class WritePlanner {
   private record Sink(Token name, LogicalNode node) {
     SinkDefinition getDefinition() {
       return node.getOperator().getSink().getSink();
+    }
+
+    /**
+     * Before the optimization ends, returns whether the input is that of {@link #requireCondition}.
+     */
+    boolean hasConditionColumn() {
+      return !node.getOperator().getSink().hasRowRemoval()
+          && node.getInput(0).getColumnCount() > getDefinition().getTable().getColumnsCount();
     }
   }
 
@@ -86,7 +96,7 @@ public final class WritePlanner {
     List<Field> columns =
         table.getColumnsCount() > 0
             ? TypeCodec.decodeFields(table.getColumnsList())
-            : nameColumns(name, columnNames, query).columns();
+            : ColumnAssignment.nameColumns(name, columnNames, query).columns();
     List<String> allNames = columns.stream().map(Field::name).toList();
     SinkDefinition declaration =
         SinkDefinition.newBuilder()
@@ -103,10 +113,13 @@ public final class WritePlanner {
                     .clearPartitionColumns()
                     .addAllPartitionColumns(
                         table.getPartitionColumnsList().stream()
-                            .map(column -> allNames.get(findColumn(name, allNames, column)))
+                            .map(
+                                column ->
+                                    allNames.get(
+                                        ColumnAssignment.findColumn(name, allNames, column)))
                             .toList()))
             .build();
-    LogicalNode rows = assignColumns(name, columns, columnNames, query);
+    LogicalNode rows = ColumnAssignment.assignColumns(name, columns, columnNames, query);
     TableSink declaredSink = name.reportErrors(() -> connectors.createSink(declaration));
     if (!declaredSink.keepsRowOrder() && SinkOrdering.hasUnlimitedOrder(rows)) {
       throw name.createError(
@@ -128,18 +141,38 @@ public final class WritePlanner {
                                 && columnNames.stream()
                                     .map(Token::value)
                                     .noneMatch(key::equalsIgnoreCase))
-                    .map(key -> findColumn(name, allNames, key))
+                    .map(key -> ColumnAssignment.findColumn(name, allNames, key))
                     .toList())
             .setTable(
                 name.reportErrors(() -> declaredSink.resolveColumnNames(declaration.getTable())))
             .build();
     String identity = name.reportErrors(declaredSink::getTableIdentity);
     Sink earlier = sinks.get(identity);
+    if (earlier != null
+        && earlier.getDefinition().getMode() == Mode.ROW_CHANGES
+        && mode == Mode.APPEND
+        && table.getPrimaryKeyCount() > 0) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "Line %d corrects %s, so this INSERT cannot upsert it; use INSERT INTO ... REPLACE WHERE, or two scripts"
+              .formatted(earlier.name().line(), identity));
+    }
     if (earlier == null) {
-      SinkNode.Builder sink = SinkNode.newBuilder().setSinkIndex(sinks.size()).setSink(definition);
-      LogicalNode node = LogicalNode.create(PlanNode.newBuilder().setSink(sink), List.of(), rows);
-      sinks.put(identity, new Sink(name, node.setName(name.value())));
-      roots.add(node);
+      addNode(
+          name,
+          identity,
+          SinkNode.newBuilder().setSinkIndex(sinks.size()).setSink(definition),
+          rows);
+    } else if (earlier.node().getOperator().getSink().hasRowRemoval()
+        && (mode == Mode.APPEND || mode == Mode.ROW_CHANGES)) {
+      // Both nodes have one sink index, so their writes are one commit.
+      addNode(
+          name,
+          identity,
+          earlier.node().getOperator().getSink().toBuilder()
+              .clearRowRemoval()
+              .setSink(definition.toBuilder().setMode(Mode.ROW_CHANGES)),
+          rows);
     } else if (mode == Mode.APPEND
         && earlier.getDefinition().getTable().equals(definition.getTable())) {
       if (earlier.getDefinition().getMode() == Mode.OVERWRITE) {
@@ -161,14 +194,68 @@ public final class WritePlanner {
       PlanNode.Builder operator = earlier.node().getOperator().toBuilder();
       mergeDefaultedColumns(operator.getSinkBuilder().getSinkBuilder(), definition);
       earlier.node().setOperator(operator);
-      earlier.node().setInput(0, Nodes.createUnion(List.of(earlier.node().getInput(0), rows)));
+      LogicalNode earlierRows = earlier.node().getInput(0);
+      // The condition of an earlier REPLACE WHERE does not apply to these rows.
+      LogicalNode addedRows =
+          earlier.hasConditionColumn()
+              ? rows.addProject(Nodes.concatenate(rows.getColumns(), List.of(Expressions.TRUE)))
+              : rows;
+      earlier.node().setInput(0, Nodes.createUnion(List.of(earlierRows, addedRows)));
     } else {
-      throw name.createError(
-          ErrorCode.INVALID_SQL,
-          "Line %d already writes %s; only INSERT INTO the same table can follow"
-              .formatted(earlier.name().line(), identity));
+      throw createSecondWriteError(name, earlier, identity);
     }
     return new View(columns, rows);
+  }
+
+  /**
+   * Removes the rows with the {@link RowIds} {@code rowIds} from {@code storedTable}. Insertions
+   * can follow.
+   */
+  public void addRemoval(Token name, TableDefinition storedTable, LogicalNode rowIds) {
+    SinkDefinition definition =
+        SinkDefinition.newBuilder().setMode(Mode.ROW_CHANGES).setTable(storedTable).build();
+    String identity = name.reportErrors(() -> connectors.createSink(definition).getTableIdentity());
+    if (sinks.get(identity) instanceof Sink earlier) {
+      throw createSecondWriteError(name, earlier, identity);
+    }
+    addNode(
+        name,
+        identity,
+        SinkNode.newBuilder()
+            .setSinkIndex(sinks.size())
+            .setSink(definition)
+            .setRowRemoval(RowRemoval.getDefaultInstance()),
+        rowIds);
+  }
+
+  /**
+   * Makes the job fail unless a condition is true for each row of the sink that was added last.
+   *
+   * @param rows the rows of that sink, followed by the value of the condition
+   */
+  public void requireCondition(LogicalNode rows) {
+    roots.getLast().setInput(0, rows);
+  }
+
+  /** Returns the position of a statement that corrects a table. */
+  public Optional<Token> findCorrection() {
+    return sinks.values().stream()
+        .filter(sink -> sink.getDefinition().getMode() == Mode.ROW_CHANGES)
+        .map(Sink::name)
+        .findFirst();
+  }
+
+  private void addNode(Token name, String identity, SinkNode.Builder sink, LogicalNode input) {
+    LogicalNode node = LogicalNode.create(PlanNode.newBuilder().setSink(sink), List.of(), input);
+    sinks.put(identity, new Sink(name, node.setName(name.value())));
+    roots.add(node);
+  }
+
+  private static SqlException createSecondWriteError(Token name, Sink earlier, String identity) {
+    return name.createError(
+        ErrorCode.INVALID_SQL,
+        "Line %d already writes %s; only INSERT INTO the same table can follow"
+            .formatted(earlier.name().line(), identity));
   }
 
   private static void mergeDefaultedColumns(SinkDefinition.Builder sink, SinkDefinition statement) {
@@ -201,70 +288,27 @@ public final class WritePlanner {
         .toList();
   }
 
-  /** Applies a column list, if there is one, and refuses duplicate names. */
-  public static View nameColumns(Token name, List<Token> columnNames, View query) {
-    View named =
-        columnNames.isEmpty()
-            ? query
-            : name.reportErrors(
-                () -> query.renameColumns(columnNames.stream().map(Token::value).toList()));
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (Field column : named.columns()) {
-      if (!names.add(column.name())) {
-        throw name.createError(
-            ErrorCode.INVALID_SQL,
-            "%s has more than one column named %s".formatted(name.value(), column.name()));
+  /**
+   * In an optimized plan, adds the checks of {@link #requireCondition}. The optimizer could have
+   * moved a check to rows that a later operator drops.
+   */
+  public void applyRequiredConditions() {
+    for (Sink sink : sinks.values()) {
+      if (sink.hasConditionColumn()) {
+        LogicalNode rows = sink.node().getInput(0);
+        List<Expression> columns = rows.getColumns();
+        String message =
+            "The query of line %d gives a row for which the REPLACE WHERE condition or the PARTITION clause of %s is false or NULL; filter the query by the same condition"
+                .formatted(sink.name().line(), sink.name().value());
+        Expression check =
+            Expressions.createCall(
+                BuiltInScalar.REQUIRE_TRUE,
+                Expressions.BOOLEAN,
+                columns.removeLast(),
+                Expressions.createString(message));
+        sink.node().setInput(0, rows.addProject(List.of(check), columns));
       }
     }
-    return named;
-  }
-
-  private static LogicalNode assignColumns(
-      Token name, List<Field> columns, List<Token> columnNames, View query) {
-    List<String> allNames = columns.stream().map(Field::name).toList();
-    List<Integer> targets =
-        columnNames.isEmpty()
-            ? Nodes.listRange(0, columns.size())
-            : columnNames.stream()
-                .map(column -> findColumn(column, allNames, column.value()))
-                .distinct()
-                .toList();
-    if (targets.size() != query.columns().size()) {
-      throw name.createError(
-          ErrorCode.SCHEMA_MISMATCH,
-          "The query has %d columns; expected %d for %s"
-              .formatted(query.columns().size(), targets.size(), name.value()));
-    }
-    List<Expression> values = new ArrayList<>();
-    for (Field column : columns) {
-      int sourceIndex = targets.indexOf(values.size());
-      values.add(
-          sourceIndex < 0
-              ? Expressions.createNull(TypeCodec.encodeType(column.type()))
-              : castToColumn(name, query.node().getColumn(sourceIndex), column));
-    }
-    return query.node().addProject(values);
-  }
-
-  private static Expression castToColumn(Token name, Expression value, Field column) {
-    DataType type = Coercions.getType(value);
-    if (!Coercions.isAssignable(type, column.type())) {
-      throw name.createError(
-          ErrorCode.SCHEMA_MISMATCH,
-          "Column %s of %s has type %s, but the query gives %s"
-              .formatted(column.name(), name.value(), column.type(), type));
-    }
-    return Coercions.castImplicitly(value, TypeCodec.encodeType(column.type()));
-  }
-
-  private static int findColumn(Token position, List<String> names, String name) {
-    for (int index = 0; index < names.size(); index++) {
-      if (names.get(index).equalsIgnoreCase(name)) {
-        return index;
-      }
-    }
-    throw position.createError(
-        ErrorCode.INVALID_SQL, "Column %s is unknown; expected one of %s".formatted(name, names));
   }
 
   /** In an optimized batch job, makes INSERT INTO a table with a primary key an upsert. */
@@ -278,7 +322,7 @@ public final class WritePlanner {
       List<String> names = table.getColumnsList().stream().map(FieldDescriptor::getName).toList();
       List<Integer> keyColumns =
           table.getPrimaryKeyList().stream()
-              .map(key -> findColumn(sink.name(), names, key))
+              .map(key -> ColumnAssignment.findColumn(sink.name(), names, key))
               .toList();
       if (!UniqueKeys.isUnique(rows, keyColumns)) {
         throw sink.name()

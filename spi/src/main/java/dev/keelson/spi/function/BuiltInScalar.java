@@ -55,9 +55,11 @@ public enum BuiltInScalar implements BuiltInFunction {
   TRUE_OR_FAILING(declareInternal()),
   /** Takes a value and its column's name, and is true or fails. */
   REQUIRE_NOT_NULL(declareInternal()),
+  /** Takes a condition and a message, and is true or fails with the message. */
+  REQUIRE_TRUE(declareInternal()),
   /** Takes a string, a maximum length and its column's name, and is true or fails. */
   REQUIRE_MAX_LENGTH(declareInternal()),
-  /** Fails with its argument as the message, unless that is NULL. */
+  /** Fails with its argument as the message, unless that is NULL. Only stored plans call it. */
   RAISE_UNSUPPORTED(declareInternal().setProperties(PARTIAL)),
 
   // Conversions

@@ -11,6 +11,11 @@ public interface SinkWriter extends BatchConsumer, AutoCloseable {
   default void setMemoryReservation(MemoryReservation memory) {}
 
   /**
+   * In a batch task, does the computation that needs all rows, while the task still has its slot.
+   */
+  default void finishInput() {}
+
+  /**
    * Ends the rows added since the previous call: once in a batch task, and at every barrier in a
    * stream task.
    *

@@ -54,6 +54,11 @@ final class SinkOperator implements Operator {
     writer.addBatch(batch);
   }
 
+  @Override
+  public void finishInput(int inputIndex) {
+    writer.finishInput();
+  }
+
   long estimateBufferedBytes() {
     return Math.min(inputBytes, MAX_UNRESERVED_BYTES) + writerMemory.getReservedBytes();
   }

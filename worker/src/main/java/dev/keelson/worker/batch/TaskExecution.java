@@ -21,11 +21,13 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.WriterNames;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.write.SinkWriter;
+import dev.keelson.spi.write.TaskServices;
 import dev.keelson.worker.runtime.WorkerServices;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.ExchangeWriter;
@@ -209,11 +211,16 @@ final class TaskExecution implements AttemptBody {
                 specification.nodeIndex()));
     return switch (node.getKindCase()) {
       case SINK -> {
+        TableSink sink = services.connectors().createSink(node.getSink().getSink());
         SinkWriter writer =
-            services
-                .connectors()
-                .createSink(node.getSink().getSink())
-                .createWriter(getJobId(), name);
+            node.getSink().hasRowRemoval()
+                ? sink.createRowRemover(
+                    getJobId(),
+                    name,
+                    new TaskServices(
+                        () -> specification.context().createReservation("File rewrite"),
+                        specification.context()::checkCancellation))
+                : sink.createWriter(getJobId(), name);
 
         sinks.add(
             new SinkOperator(

@@ -10,6 +10,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -27,7 +28,8 @@ public record DeltaTarget(
     DeltaRetention retention,
     ReadSet readSet,
     boolean skipsLostFiles,
-    boolean hasQueryColumnNames) {
+    boolean hasQueryColumnNames,
+    Map<String, String> resumableUpsertJobIdsByOwner) {
 
   private static final String REWRITE_PIN_SUFFIX = "#rewrite";
 

@@ -43,6 +43,7 @@ final class CommitAttempt implements AutoCloseable {
   private final ReplacedFiles replacedFiles;
   private final RowConstraints constraints;
   private long lastFileId;
+  private boolean removesLastStreamFile;
 
   /** Throws if the table's schema or properties rule out {@code commit}. */
   CommitAttempt(
@@ -61,6 +62,7 @@ final class CommitAttempt implements AutoCloseable {
             ? target.mode()
             : Mode.APPEND;
     checkMode();
+    ConflictDetector.checkSchema(target, snapshot);
     // An overwrite that omits a column would erase its values.
     boolean allowsOmittedColumns = SinkModes.isIncremental(mode);
     tableLayout =
@@ -94,6 +96,7 @@ final class CommitAttempt implements AutoCloseable {
         constraints.filterFile(file, _ -> {});
       }
     }
+    checkDuplicateKeys();
   }
 
   void writeEntries(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
@@ -102,6 +105,14 @@ final class CommitAttempt implements AutoCloseable {
     if (commit.isStream()
         && (lastFileId != 0 || mode == Mode.UPSERT || commit.sequenceNumber() <= 1)) {
       output.accept(DeltaTransactions.createLastFileEntry(lastFileId));
+    } else if (removesLastStreamFile && mode == Mode.ROW_CHANGES) {
+      // Without a successor, a stream job that resumes after the log has expired would suspect a
+      // rollback.
+      output.accept(
+          DeltaTransactions.createLastFileEntry(
+              lastFileId != 0
+                  ? lastFileId
+                  : DeltaTransactions.findNewestFileId(replacedFiles::forEachKeptFile)));
     }
   }
 
@@ -137,7 +148,14 @@ final class CommitAttempt implements AutoCloseable {
       return;
     }
     Iterable<StagedFile> stagedFiles = verifyStagedFiles();
-    replacedFiles.forEachFile(file -> output.accept(file.createRemoveEntry(true, false)));
+    checkDuplicateKeys();
+    long lastStreamFileId = DeltaTransactions.getLastFileId(snapshot);
+    replacedFiles.forEachFile(
+        file -> {
+          removesLastStreamFile |= DeltaTransactions.computeFileId(file.uri()) == lastStreamFileId;
+          output.accept(file.createRemoveEntry(true, false));
+        });
+    replacedFiles.listRestoredFiles().forEach(file -> output.accept(file.createEntry()));
     for (StagedFile file : stagedFiles) {
       if (constraints.acceptsFile(file)) {
         addedFiles.accept(file);
@@ -148,6 +166,28 @@ final class CommitAttempt implements AutoCloseable {
         }
       }
     }
+  }
+
+  private void checkDuplicateKeys() {
+    if (target.keyIndexes().isEmpty() || !replacedFiles.replacesPartOfTable()) {
+      return;
+    }
+    DuplicateKeyCheck.checkKeys(
+        target,
+        selectStagedFiles(false),
+        output -> {
+          replacedFiles.forEachKeptFile(output);
+          replacedFiles.listRestoredFiles().forEach(output);
+          selectStagedFiles(true).forEach(output);
+        });
+  }
+
+  private Iterable<FileAction> selectStagedFiles(boolean hasRemainingRows) {
+    return Iterables.transform(
+        Iterables.filter(
+            StagedFiles.parseFiles(commit.pendingWrites()),
+            file -> file.getHasRemainingRows() == hasRemainingRows),
+        file -> FileAction.ofStagedFile(target.tableUri(), file, true));
   }
 
   String getOperation() {
@@ -173,7 +213,7 @@ final class CommitAttempt implements AutoCloseable {
    * some.
    */
   private Iterable<StagedFile> verifyStagedFiles() {
-    replacedFiles.checkEmptiedPartitions();
+    replacedFiles.checkUnwrittenPartitions();
     Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
     try {
       fileVerifier.verifyFiles(commit);
@@ -225,7 +265,7 @@ final class CommitAttempt implements AutoCloseable {
         && switch (mode) {
           case OVERWRITE -> true;
           case REPLACE -> DeltaCompatibility.hasSameLayout(snapshot, target.layout());
-          case APPEND, CREATE, UPSERT -> false;
+          case APPEND, CREATE, UPSERT, ROW_CHANGES -> false;
           case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
         };
   }
@@ -244,6 +284,14 @@ final class CommitAttempt implements AutoCloseable {
     }
     if (target.hasQueryColumnNames() && commit.sequenceNumber() <= 1 && !definesSchema()) {
       DeltaCompatibility.checkColumnOrder(snapshot, target.layout());
+    }
+    for (String ownerId : DeltaTransactions.getStreamOwnerIds(snapshot)) {
+      if (target.resumableUpsertJobIdsByOwner().get(ownerId) instanceof String jobId) {
+        throw new KeelsonException(
+            ErrorCode.SINK_CONFLICT,
+            "Cannot correct %s: stream job %s upserts it and can be resumed, and its next event for a key would undo the correction. Correct the job's input, or rewrite the table with CREATE OR REPLACE TABLE ... AS"
+                .formatted(tableName, jobId));
+      }
     }
     FencingChecks.checkStreamOwner(
         commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);

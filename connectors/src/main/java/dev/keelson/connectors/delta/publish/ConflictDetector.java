@@ -38,6 +38,7 @@ final class ConflictDetector implements AutoCloseable {
   private final List<RangeFilter> scanFilters;
   private final LongSummaryStatistics readVersions;
   private final Predicate<FileAction> isReplaced;
+  private final CorrectedFiles correctedFiles;
 
   /** The files in the job's partitions whose rows were appended after it read the table. */
   private final FingerprintMap laterFiles;
@@ -47,10 +48,15 @@ final class ConflictDetector implements AutoCloseable {
   /**
    * {@code isReplaced} matches the files of the partitions from which the commit may remove rows.
    */
-  ConflictDetector(DeltaTarget target, DeltaLog log, Predicate<FileAction> isReplaced) {
+  ConflictDetector(
+      DeltaTarget target,
+      DeltaLog log,
+      Predicate<FileAction> isReplaced,
+      CorrectedFiles correctedFiles) {
     this.target = target;
     this.log = log;
     this.isReplaced = isReplaced;
+    this.correctedFiles = correctedFiles;
     scans = target.readSet().getScansList();
     scanFilters = scans.stream().map(ConflictDetector::createFilter).toList();
     readVersions = scans.stream().mapToLong(ReadSet.Scan::getTableVersion).summaryStatistics();
@@ -62,19 +68,33 @@ final class ConflictDetector implements AutoCloseable {
         TypeCodec.decodeFields(scan.getColumnsList()), scan.getConditionsList());
   }
 
+  /**
+   * Throws {@code SINK_CONFLICT} unless the table is the one that the job has read, with the same
+   * schema.
+   */
+  static void checkSchema(DeltaTarget target, DeltaSnapshot snapshot) {
+    for (ReadSet.Scan scan : target.readSet().getScansList()) {
+      if (scan.getTableVersion() >= 0
+          && (snapshot.getVersion() < scan.getTableVersion()
+              || scan.getSchemaFingerprint() != snapshot.getSchemaFingerprint())) {
+        throw createConflictError(
+            target, scan.getTableVersion(), "deleted the table or changed its schema");
+      }
+    }
+  }
+
   /** Throws {@code SINK_CONFLICT} unless the commit can follow the log's snapshot. */
   void checkConflicts() {
     if (scans.isEmpty()) {
       return;
     }
     DeltaSnapshot snapshot = log.getSnapshot();
-    if (snapshot.getVersion() < readVersions.getMax()
-        || scans.stream()
-            .anyMatch(scan -> scan.getSchemaFingerprint() != snapshot.getSchemaFingerprint())) {
-      throw createConflictError("deleted the table or changed its schema");
-    }
+
     for (long version = readVersions.getMin() + 1; version <= snapshot.getVersion(); version++) {
       checkVersion(version);
+    }
+    if (!correctedFiles.areAllLive(snapshot)) {
+      throw createConflictError("rewritten a file from which this job removes rows");
     }
   }
 
@@ -96,7 +116,11 @@ final class ConflictDetector implements AutoCloseable {
     CommitSummary summary = new CommitSummary(commit);
     String description = "in version %d (%s)".formatted(version, summary.getOperation());
     if (!summary.changesData()) {
-      trackCompaction(commit, description);
+      if (target.mode() != Mode.ROW_CHANGES) {
+        trackCompaction(commit, description);
+      } else if (summary.isWrittenByKeelson()) {
+        correctedFiles.followCompaction(commit);
+      }
       return;
     }
     // This commit may have read the appended rows but not the job's, which no serial order allows.
@@ -120,7 +144,7 @@ final class ConflictDetector implements AutoCloseable {
   /** An upsert could replace an appended row, and a new layout would not fit the appended files. */
   private boolean canKeepAppends() {
     return switch (target.mode()) {
-      case APPEND, CREATE, OVERWRITE -> true;
+      case APPEND, CREATE, OVERWRITE, ROW_CHANGES -> true;
       case REPLACE -> DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout());
       case UPSERT -> false;
       case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
@@ -167,9 +191,14 @@ final class ConflictDetector implements AutoCloseable {
   }
 
   private KeelsonException createConflictError(String change) {
+    return createConflictError(target, readVersions.getMin(), change);
+  }
+
+  private static KeelsonException createConflictError(
+      DeltaTarget target, long readVersion, String change) {
     return new KeelsonException(
         ErrorCode.SINK_CONFLICT,
         "This job read version %d of %s, and a concurrent writer has %s. The job has not changed the table; run it again"
-            .formatted(readVersions.getMin(), target.getDisplayName(), change));
+            .formatted(readVersion, target.getDisplayName(), change));
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -109,6 +112,23 @@ final class DeltaTransactions {
   /** Returns a positive number that identifies a data file, wherever its table is. */
   static long computeFileId(String uri) {
     return RewrittenFiles.hashName(uri).asLong() >>> 1 | 1;
+  }
+
+  /**
+   * Returns the id of the newest of the files that {@code fileTraversal} emits, or 0 if there is
+   * none. A rollback that removes any of these files removes that one.
+   */
+  static long findNewestFileId(Consumer<Consumer<FileAction>> fileTraversal) {
+    AtomicLong fileId = new AtomicLong();
+    AtomicLong maxTimeMillis = new AtomicLong(Long.MIN_VALUE);
+    fileTraversal.accept(
+        file -> {
+          long timeMillis = file.action().path("modificationTime").asLong();
+          if (timeMillis >= maxTimeMillis.getAndAccumulate(timeMillis, Math::max)) {
+            fileId.set(computeFileId(file.uri()));
+          }
+        });
+    return fileId.get();
   }
 
   /** Records the file that a stream job has added last, or with 0 that it is unknown. */

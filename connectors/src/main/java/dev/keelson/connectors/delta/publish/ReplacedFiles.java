@@ -27,6 +27,7 @@ final class ReplacedFiles implements AutoCloseable {
   private final List<Field> partitionColumns;
   private final boolean replacesPartitions;
   private final FingerprintMap writtenPartitions;
+  private final CorrectedFiles correctedFiles;
   private final ConflictDetector conflicts;
 
   ReplacedFiles(DeltaTarget target, DeltaLog log, Mode mode) {
@@ -36,9 +37,8 @@ final class ReplacedFiles implements AutoCloseable {
     partitionColumns = target.layout().getPartitionColumns();
     replacesPartitions = mode == Mode.OVERWRITE && !partitionColumns.isEmpty();
     writtenPartitions = new FingerprintMap(target.context().createMemoryReservation(), 0);
-    conflicts =
-        new ConflictDetector(
-            target, log, file -> mode != Mode.APPEND && isInReplacedPartition(file));
+    correctedFiles = new CorrectedFiles(target);
+    conflicts = new ConflictDetector(target, log, this::isWrittenBlindly, correctedFiles);
   }
 
   /** Finds the files for {@code commit}, and throws if removing them would give a wrong result. */
@@ -50,15 +50,17 @@ final class ReplacedFiles implements AutoCloseable {
                 .getPartitionKey(partitionColumns));
       }
     }
+    if (mode == Mode.ROW_CHANGES) {
+      correctedFiles.addRemovals(commit);
+    }
     conflicts.checkConflicts();
   }
 
   /**
-   * An overwrite replaces only the partitions that it writes. If the query filters the table's own
-   * rows and leaves none of a partition, the rows that it was meant to erase would stay, so this
-   * refuses it.
+   * Refuses an overwrite that writes values of its table back and leaves a scanned partition
+   * unwritten. That partition would keep the rows that the query may be meant to erase.
    */
-  void checkEmptiedPartitions() {
+  void checkUnwrittenPartitions() {
     List<RangeFilter> filters =
         target.readSet().getScansList().stream()
             .filter(ReadSet.Scan::getIsFilteredCopy)
@@ -78,7 +80,7 @@ final class ReplacedFiles implements AutoCloseable {
                   && !conflicts.isAppendedLater(file)) {
                 throw new KeelsonException(
                     ErrorCode.UNSUPPORTED,
-                    "The query filters out every row of partition %s of %s, but INSERT OVERWRITE replaces only the partitions that it writes. To erase these rows, use CREATE OR REPLACE TABLE ... PARTITIONED BY ... AS; to keep them, exclude the partition in WHERE, or SET 'batch.overwrite.unwritten-partitions' = 'keep'"
+                    "The query reads partition %s of %s but writes no row to it, and INSERT OVERWRITE replaces only the partitions that it writes. To remove rows, use DELETE or INSERT INTO ... REPLACE WHERE; to keep them, compare the partition columns with literals in WHERE, or SET 'batch.overwrite.unwritten-partitions' = 'keep'"
                         .formatted(
                             PartitionPaths.formatDirectories(file.getPartitionValues()),
                             target.getDisplayName()));
@@ -87,22 +89,60 @@ final class ReplacedFiles implements AutoCloseable {
   }
 
   void forEachFile(Consumer<FileAction> output) {
-    if (SinkModes.replacesRows(mode)) {
-      snapshot
-          .getFiles()
-          .forEachFile(
-              file -> {
-                if (isInReplacedPartition(file) && !conflicts.isAppendedLater(file)) {
-                  output.accept(file);
-                }
-              });
+    if (SinkModes.replacesRows(mode) || mode == Mode.ROW_CHANGES) {
+      forEachLiveFile(true, output);
     }
+  }
+
+  /** Emits the live files that the commit does not remove. */
+  void forEachKeptFile(Consumer<FileAction> output) {
+    forEachLiveFile(false, output);
+  }
+
+  /** Returns the earlier files that the commit adds again; see {@link CorrectedFiles}. */
+  List<FileAction> listRestoredFiles() {
+    return correctedFiles.listRestoredFiles();
+  }
+
+  /** Returns whether the commit replaces a part of the table, whatever the keys of its rows. */
+  boolean replacesPartOfTable() {
+    return replacesPartitions || mode == Mode.ROW_CHANGES;
   }
 
   @Override
   public void close() {
     writtenPartitions.close();
     conflicts.close();
+    correctedFiles.close();
+  }
+
+  private void forEachLiveFile(boolean selectsRemovedFiles, Consumer<FileAction> output) {
+    snapshot
+        .getFiles()
+        .forEachFile(
+            file -> {
+              if (isRemoved(file) == selectsRemovedFiles) {
+                output.accept(file);
+              }
+            });
+  }
+
+  private boolean isRemoved(FileAction file) {
+    return SinkModes.replacesRows(mode)
+        ? isInReplacedPartition(file) && !conflicts.isAppendedLater(file)
+        : correctedFiles.isRemoved(file.uri());
+  }
+
+  /**
+   * Returns whether the commit may remove rows of the file's partition even if it has not scanned
+   * it.
+   */
+  private boolean isWrittenBlindly(FileAction file) {
+    return switch (mode) {
+      case APPEND, ROW_CHANGES -> false;
+      case CREATE, REPLACE, OVERWRITE, UPSERT -> isInReplacedPartition(file);
+      case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
+    };
   }
 
   private boolean isInReplacedPartition(FileAction file) {

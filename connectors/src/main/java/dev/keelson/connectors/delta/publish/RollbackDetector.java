@@ -84,26 +84,9 @@ final class RollbackDetector {
     }
     return Optional.of(
         DeltaTransactions.createLastFileEntry(
-            fileId.get() != 0 ? fileId.get() : findNewestFileId()));
-  }
-
-  /**
-   * A rollback that removes any of the remaining files removes the newest. Returns 0 for an empty
-   * table.
-   */
-  private long findNewestFileId() {
-    AtomicLong fileId = new AtomicLong();
-    AtomicLong maxTimeMillis = new AtomicLong(Long.MIN_VALUE);
-    log.getSnapshot()
-        .getFiles()
-        .forEachFile(
-            file -> {
-              long timeMillis = file.action().path("modificationTime").asLong();
-              if (timeMillis >= maxTimeMillis.getAndAccumulate(timeMillis, Math::max)) {
-                fileId.set(DeltaTransactions.computeFileId(file.uri()));
-              }
-            });
-    return fileId.get();
+            fileId.get() != 0
+                ? fileId.get()
+                : DeltaTransactions.findNewestFileId(log.getSnapshot().getFiles()::forEachFile)));
   }
 
   private void checkChanges(SinkCommit commit, List<Change> changes) {

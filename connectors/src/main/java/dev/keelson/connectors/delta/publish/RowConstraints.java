@@ -76,6 +76,9 @@ final class RowConstraints implements AutoCloseable {
   }
 
   boolean acceptsFile(StagedFile file) {
+    if (file.getHasRemainingRows()) {
+      return true;
+    }
     return !file.getMayViolateLengths()
         && Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
         && file.getPartitionValuesList().stream()

@@ -46,6 +46,7 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
       case OR -> arguments.stream().anyMatch(argument -> canBeTrue(argument, ranges));
       case IS_NULL -> getRange(arguments.getFirst(), ranges).mayHaveNulls();
       case IS_NOT_NULL -> getRange(arguments.getFirst(), ranges).mayHaveValues();
+      case NOT -> canBeFalse(arguments.getFirst(), ranges);
       case IN -> {
         ValueRange range = getRange(arguments.getFirst(), ranges);
         yield arguments.subList(1, arguments.size()).stream()
@@ -60,6 +61,17 @@ public record ConditionFilter(List<Field> columns, List<Expression> conditions)
                     getRange(arguments.getLast(), ranges), mirrored, arguments.getFirst()));
       }
     };
+  }
+
+  private boolean canBeFalse(Expression condition, Function<Field, ValueRange> ranges) {
+    if (BuiltInScalar.getFunction(condition.getCall()) != BuiltInScalar.IN) {
+      return true;
+    }
+    List<Expression> arguments = condition.getCall().getArgumentsList();
+    ValueRange range = getRange(arguments.getFirst(), ranges);
+    return arguments.stream()
+        .skip(1)
+        .allMatch(candidate -> canCompareTrue(range, BuiltInScalar.NOT_EQUAL, candidate));
   }
 
   private ValueRange getRange(Expression value, Function<Field, ValueRange> ranges) {

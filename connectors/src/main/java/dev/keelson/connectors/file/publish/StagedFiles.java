@@ -28,9 +28,19 @@ public final class StagedFiles {
 
   /** Returns a view that parses one file at a time. */
   public static Iterable<StagedFile> parseFiles(Iterable<ByteString> pendingWrites) {
+    return Iterables.filter(parseWrites(pendingWrites), file -> !file.getUri().isEmpty());
+  }
+
+  /** Returns a view of the table's files that {@code pendingWrites} remove. */
+  public static Iterable<String> parseRemovedUris(Iterable<ByteString> pendingWrites) {
+    return Iterables.filter(
+        Iterables.transform(parseWrites(pendingWrites), StagedFile::getRemovedUri),
+        uri -> !uri.isEmpty());
+  }
+
+  private static Iterable<StagedFile> parseWrites(Iterable<ByteString> pendingWrites) {
     return Iterables.transform(
-        Iterables.filter(pendingWrites, write -> !write.isEmpty()),
-        write -> Messages.parseMessage(StagedFile.parser(), write));
+        pendingWrites, write -> Messages.parseMessage(StagedFile.parser(), write));
   }
 
   /** Throws unless each of {@code files} exists with its recorded length, by one request each. */

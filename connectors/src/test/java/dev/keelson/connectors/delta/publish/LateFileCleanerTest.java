@@ -54,7 +54,8 @@ class LateFileCleanerTest {
             DeltaRetention.parseOptions(options),
             ReadSet.getDefaultInstance(),
             false,
-            false);
+            false,
+            Map.of());
     SinkCommit lastCommit = stageCommit(target, 2, "e2-x1-t0");
     SinkCommit nextCommit = stageCommit(target, 3, "e2-x1-t1");
     AtomicLong nowMillis = new AtomicLong();

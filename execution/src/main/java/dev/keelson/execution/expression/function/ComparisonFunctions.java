@@ -28,6 +28,7 @@ final class ComparisonFunctions {
       case GREATER_OR_EQUAL -> bindComparison(call, Comparison.GREATER_OR_EQUAL);
       case IS_DISTINCT_FROM -> bindIsDistinctFrom(call);
       case REQUIRE_NOT_NULL -> bindNullCheck(call);
+      case REQUIRE_TRUE -> bindConditionCheck(call);
       case IS_NULL -> bindNullTest(call, 0);
       case IS_NOT_NULL -> bindNullTest(call, 1);
       case NOT -> (SpeculativeKernel) ComparisonFunctions::negateBooleans;
@@ -266,6 +267,17 @@ final class ComparisonFunctions {
             throw new KeelsonException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Column %s is declared NOT NULL, but the query gives NULL".formatted(columnName));
+          }
+          return 1;
+        });
+  }
+
+  private static Kernel bindConditionCheck(CallSignature call) {
+    String message = call.getConstantString(1);
+    return RowKernels.computeLongsWithNulls(
+        (arguments, row) -> {
+          if (arguments[0].isNull(row) || ((LongColumn) arguments[0]).getLong(row) == 0) {
+            throw new KeelsonException(ErrorCode.ROW_REJECTED, message);
           }
           return 1;
         });

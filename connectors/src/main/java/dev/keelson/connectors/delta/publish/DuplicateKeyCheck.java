@@ -1,0 +1,56 @@
+package dev.keelson.connectors.delta.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.connector.PartitionValue;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Refuses a commit that replaces a part of a table and writes a primary key that the rest holds.
+ */
+final class DuplicateKeyCheck {
+  private DuplicateKeyCheck() {}
+
+  /** {@code keptFiles} passes each file with earlier rows that the commit keeps to its argument. */
+  static void checkKeys(
+      DeltaTarget target,
+      Iterable<FileAction> writtenFiles,
+      Consumer<Consumer<FileAction>> keptFiles) {
+    DeltaFileReader reader =
+        new DeltaFileReader(target.getStore(), target.format(), target.layout().columns());
+    try (ChangedRowFinder finder = new ChangedRowFinder(target, keptFiles)) {
+      for (FileAction file : writtenFiles) {
+        reader.readFiles(
+            List.of(DeltaFileReader.describeFile(file)),
+            target.context().createMemoryReservation(),
+            finder::addKeys);
+      }
+      Optional<ChangedRowFinder.ChangedFile> duplicate =
+          finder.findChangedFiles().stream().findFirst();
+      if (duplicate.isPresent()) {
+        throw createError(target, duplicate.get().file());
+      }
+    }
+  }
+
+  private static KeelsonException createError(DeltaTarget target, FileAction file) {
+    List<PartitionValue> partition = file.getPartitionValues();
+    return new KeelsonException(
+        ErrorCode.ROW_REJECTED,
+        "The job writes a value of the primary key %s that %s also holds in a row that the job keeps, in %s. Use INSERT INTO, which replaces the row of each key"
+            .formatted(
+                target.keyIndexes().stream()
+                    .map(index -> target.layout().columns().get(index).name())
+                    .toList(),
+                target.getDisplayName(),
+                partition.isEmpty()
+                    ? "file " + file.uri()
+                    : "partition " + PartitionPaths.formatDirectories(partition)));
+  }
+}

@@ -1,0 +1,226 @@
+package dev.keelson.planner.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.LocalJobRunner;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The syntax, refusals and special cases of the statements that correct a Delta table. */
+class CorrectionTest {
+  private static final String OPTIONS = " WITH ('connector' = 'delta', 'path' = 't');\n";
+  private static final String TABLE =
+      "CREATE TABLE t (id INT, email VARCHAR, day INT) PARTITIONED BY (day)" + OPTIONS;
+  private static final String KEYED_TABLE =
+      TABLE.replace("id INT", "id INT PRIMARY KEY NOT ENFORCED");
+  private static final String INITIAL_ROWS = "1,a,1 2,b,1 3,null,2";
+
+  private LocalTables tables;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    tables = new LocalTables(directory);
+    tables.runScript(TABLE + "INSERT INTO t VALUES (1, 'a', 1), (2, 'b', 1), (3, NULL, 2)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          DELETE FROM t | ~~
+          DELETE FROM T AS x WHERE x.email <> 'a' -- comment | 1,a,1 3,null,2
+          DELETE FROM t "a b" WHERE EXISTS (SELECT * FROM t WHERE id = "a b".id + 1) | 3,null,2
+          TRUNCATE TABLE t; INSERT INTO t (id, day) VALUES (4, 4); INSERT INTO t VALUES (5, 'e', 5) | 4,null,4 5,e,5
+          EXPLAIN DELETE FROM t | 1,a,1 2,b,1 3,null,2
+          EXPLAIN INSERT INTO t REPLACE WHERE id = 1 VALUES (1, 'x', 1); DELETE FROM t WHERE id > 1 | 1,a,1
+          UPDATE t x SET id = day, day = x.id, email = ARRAY['p', 'q'][2] WHERE id = 3 | 1,a,1 2,b,1 2,q,3
+          INSERT INTO t (day, id) REPLACE WHERE day = 1 WITH n AS (SELECT 1, 7) SELECT * FROM n | 3,null,2 7,null,1
+          INSERT INTO t REPLACE WHERE day = 1 SELECT id * 10, email, day FROM t WHERE day = 1 | 10,a,1 20,b,1 3,null,2
+          INSERT INTO t REPLACE WHERE day = 1 VALUES (7, 'x', 1); INSERT INTO t VALUES (8, 'y', 9) | 3,null,2 7,x,1 8,y,9
+          INSERT INTO t REPLACE WHERE day = 1 SELECT t.* FROM t JOIN (VALUES 2) v (k) ON k = id | 2,b,1 3,null,2
+          INSERT INTO t REPLACE WHERE day = 1 SELECT * FROM t ORDER BY id LIMIT 1 | 1,a,1 3,null,2
+          INSERT INTO t REPLACE WHERE day = 1 SELECT * FROM t WHERE id = 2 ORDER BY email | 2,b,1 3,null,2
+          INSERT OVERWRITE TABLE t PARTITION (DAY = '1') (id) VALUES (7) | 3,null,2 7,null,1
+          INSERT OVERWRITE t PARTITION (day = 1) SELECT id, email FROM t WHERE FALSE | 3,null,2
+          INSERT OVERWRITE t PARTITION (day = (SELECT MAX(day) FROM t)) (SELECT 7, 'x') | 1,a,1 2,b,1 7,x,2
+          """)
+  void appliesStatement(String script, String expectedRows) {
+    tables.runScript(TABLE + script);
+
+    assertThat(readTable()).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          DELETE FROM t is_cancelled | expected WHERE
+          DELETE FROM t WHERE | expected an expression
+          DELETE FROM t WHERE id = 1) OR (TRUE | column 27
+          DELETE FROM t WHERE (id = 1 | a closing parenthesis
+          DELETE FROM t WHERE id > 0 LIMIT 1 | ine 2
+          DELETE FROM t WHERE id > 0 ORDER BY id | ine 2
+          DELETE FROM t WHERE id = 1 RETURNING id | column 28
+          DELETE FROM t USING t u WHERE id = 1 | expected WHERE
+          DELETE FROM t WHERE id = 1 AND absent = 1 | column 32
+          DELETE FROM t WHERE email | BOOLEAN
+          DELETE FROM t WHERE 1 / (id - 3) < 9 | zero
+          DELETE FROM t WHERE id = 1; DELETE FROM t WHERE id = 2 | line 2 writes
+          DELETE FROM t WHERE id = 1; SELECT * FROM t | line 2 writes
+          INSERT INTO t VALUES (4, 'd', 1); DELETE FROM t WHERE id = 4 | line 2 writes
+          DELETE FROM t WHERE id = 1; INSERT OVERWRITE t VALUES (4, 'd', 1) | already writes
+          CREATE VIEW v AS SELECT * FROM t; DELETE FROM v | is not a table
+          CREATE TABLE u (id INT) WITH ('connector' = 'delta', 'path' = 'u'); DELETE FROM u | does not exist
+          CREATE OR REPLACE TABLE t WITH ('connector' = 'delta', 'path' = 't'); DELETE FROM t | both replaces and corrects
+          CREATE TABLE u (id INT) WITH ('connector' = 'filesystem', 'path' = 'u', 'format' = 'csv'); DELETE FROM u | does not support DELETE
+          CREATE TABLE u (id INT) WITH ('connector' = 'kafka'); INSERT INTO u REPLACE WHERE id = 1 VALUES (1) | does not support DELETE
+          CREATE TABLE u (id INT) WITH ('connector' = 'jdbc'); UPDATE u SET id = 1 | does not support DELETE
+          CREATE TABLE s (id INT) WITH ('connector' = 'filesystem', 'path' = 's', 'format' = 'json', 'source.monitor-interval' = '1 s'); DELETE FROM t WHERE id IN (SELECT id FROM s) | A stream job cannot remove rows
+          UPDATE t SET id = 1, ID = 2 | more than one value
+          UPDATE t SET absent = 1 | Column absent is unknown
+          UPDATE t SET id = 1.5 | 1.5
+          UPDATE t SET id = DATE '2027-01-01' | has type INTEGER
+          UPDATE t SET id = k FROM (VALUES 1) v (k) | ine 2
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE | Found MERGE
+          INSERT INTO t REPLACE WHERE day = 1 VALUES (7, 'x', 1), (8, 'y', 2) | is false or NULL
+          INSERT INTO t REPLACE WHERE email = 'a' VALUES (7, NULL, 1) | is false or NULL
+          INSERT INTO t REPLACE WHERE id IN (SELECT id FROM t) SELECT * FROM t ORDER BY id | remove the ORDER BY
+          INSERT INTO t REPLACE WHERE id IN (SELECT 1) | expected a query
+          INSERT OVERWRITE t PARTITION (id = 1) VALUES ('x', 1) | not in the PARTITIONED BY clause
+          INSERT OVERWRITE t PARTITION (day) VALUES (7, 'x', 1) | expected =
+          INSERT OVERWRITE t PARTITION (day = 1) VALUES (7, 'x', 1) | the PARTITION clause supplies [day]
+          INSERT OVERWRITE t PARTITION (day = day) SELECT day, email FROM t | column 37
+          INSERT OVERWRITE t PARTITION (day = 1.5) VALUES (7, 'x') | 1.5
+          INSERT INTO t PARTITION (day = 1) VALUES (7, 'x') | ine 2
+          DELETE FROM t; CREATE TABLE u PARTITIONED BY (p) WITH ('connector' = 'delta', 'path' = 'u') AS SELECT 1 AS id, '' AS p | empty string
+          """)
+  void refusesStatementAndKeepsRows(String script, String expectedMessage) {
+    assertThatThrownBy(() -> tables.runScript(TABLE + script))
+        .isInstanceOf(KeelsonException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("$");
+    assertThat(readTable()).isEqualTo(INITIAL_ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "(ID INT)", "(day INT, email VARCHAR(1) NOT NULL, id INT)"})
+  void keepsStoredColumnsWhateverDeletionDeclares(String columns) {
+    tables.runScript(TABLE + "INSERT INTO t VALUES (4, NULL, 3), (5, 'long', 3), (6, 'f', 3)");
+
+    tables.runScript("CREATE TABLE t " + columns + OPTIONS + "DELETE FROM t WHERE id IN (1, 6)");
+
+    assertThat(readTable()).isEqualTo("2,b,1 3,null,2 4,null,3 5,long,3");
+  }
+
+  @Test
+  void refusesUpdateThatWouldEraseUndeclaredColumn() {
+    assertThatThrownBy(
+            () ->
+                tables.runScript(
+                    "CREATE TABLE t (id INT, day INT)" + OPTIONS + "UPDATE t SET id = 0"))
+        .hasMessageContaining("email VARCHAR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INTO u REPLACE WHERE day = 1 SELECT 7 AS id, 1 AS day",
+        "OVERWRITE u PARTITION (day = 1) SELECT 7 AS id"
+      })
+  void createsMissingTableAndRepeatsLoad(String load) {
+    String table =
+        "CREATE TABLE u PARTITIONED BY (day) WITH ('connector' = 'delta', 'path' = 'u');";
+    LocalJobRunner.JobResult concurrentLoad = tables.runTasks(table + "INSERT " + load);
+
+    tables.runScript(table + "INSERT " + load);
+    assertThatThrownBy(() -> tables.commitJob(concurrentLoad))
+        .hasMessageContaining("concurrent writer");
+    tables.runScript(table + "INSERT " + load);
+
+    assertThat(tables.readRows(table + "SELECT * FROM u")).containsExactly("7,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t VALUES (1, 'x', 2)",
+        "INSERT OVERWRITE t PARTITION (day = 2) VALUES (1, 'x')",
+        "INSERT INTO t REPLACE WHERE email = 'a' VALUES (2, 'a', 1)",
+        "UPDATE t SET id = 2 WHERE id = 1"
+      })
+  void refusesSecondRowOfPrimaryKey(String script) {
+    assertThatThrownBy(() -> tables.runScript(KEYED_TABLE + script))
+        .hasMessageContaining("primary key");
+    assertThat(readTable()).isEqualTo(INITIAL_ROWS);
+  }
+
+  @Test
+  void refusesKeyThatConcurrentOverwriteHasAdded() {
+    LocalJobRunner.JobResult job =
+        tables.runTasks(KEYED_TABLE + "INSERT OVERWRITE t VALUES (7, 'x', 7)");
+    tables.runScript(KEYED_TABLE + "INSERT OVERWRITE t VALUES (7, 'y', 8)");
+
+    assertThatThrownBy(() -> tables.commitJob(job)).hasMessageContaining("partition day=8");
+  }
+
+  @Test
+  void movesKeyWithinReplacedRows() {
+    tables.runScript(KEYED_TABLE + "INSERT INTO t REPLACE WHERE id = 1 VALUES (1, 'x', 2)");
+    tables.runScript(KEYED_TABLE + "UPDATE t SET day = 3 WHERE id = 2");
+
+    assertThat(readTable()).isEqualTo("1,x,2 2,b,3 3,null,2");
+    assertThatThrownBy(
+            () ->
+                tables.runScript(
+                    KEYED_TABLE + "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (2, 'y', 1)"))
+        .hasMessageContaining("cannot upsert");
+  }
+
+  @Test
+  void updatesRandomRowsExactlyOnce() {
+    String numbers = "CREATE TABLE n WITH ('connector' = 'range', 'end' = '1000');";
+    tables.runScript(TABLE + numbers + "INSERT INTO t SELECT id + 4, 'old', id % 5 FROM n");
+
+    tables.runScript(
+        TABLE
+            + "SET 'batch.shuffle.partitions' = '3'; UPDATE t SET email = 'new' WHERE RAND() < 0.5");
+
+    assertThat(
+            tables.readRows(
+                TABLE
+                    + "SELECT COUNT(*), COUNT(DISTINCT id), COUNT_IF(email = 'new') BETWEEN 300 AND 700 FROM t"))
+        .containsExactly("1003,1003,true");
+  }
+
+  @Test
+  void rewritesFilesInParallelAlthoughFewRowsMatch() {
+    String table =
+        "CREATE TABLE u (id BIGINT, day BIGINT) PARTITIONED BY (day) WITH ('connector' = 'delta', 'path' = 'u');";
+    tables.runScript(
+        table
+            + "CREATE TABLE n WITH ('connector' = 'range', 'end' = '800000'); INSERT INTO u SELECT id, id % 16 FROM n");
+
+    LocalJobRunner.JobResult job = tables.runTasks(table + "DELETE FROM u WHERE id < 16");
+    tables.commitJob(job);
+
+    assertThat(job.sinkInputs().stream().filter(input -> !input.batches().isEmpty()))
+        .hasSizeGreaterThan(1);
+    assertThat(tables.readRows(table + "SELECT COUNT(*), MIN(id) FROM u"))
+        .containsExactly("799984,16");
+  }
+
+  private String readTable() {
+    return String.join(" ", tables.readRows(TABLE + "SELECT * FROM t"));
+  }
+}
