@@ -86,6 +86,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Stream operators](stream-operators.md)
 - [Keyed state of stream operators](stream-state.md)
 - [Event time: watermarks per partition](event-time.md)
+- [Watermarks follow arrival times](arrival-times.md)
 - [Resuming a stream job across versions](resuming-streams.md)
 - [A warm standby against a restart of all tasks](stream-standby.md)
 - [CPU time and state size per event](stream-cpu.md)

@@ -128,7 +128,7 @@ final class StreamPlanTest {
           .containsExactlyInAnyOrder(
               "truncated",
               "the event time t is NULL",
-              "the event time t is 2021-01-04 23:59:00; expected at least 2021-01-05 00:58:55");
+              "the event time t is 2021-01-04 23:59:00; expected at least 2021-01-05 00:58:55 (the watermark passed that time before the job read partition partition, or under an earlier release, which stored no cause)");
     }
   }
 

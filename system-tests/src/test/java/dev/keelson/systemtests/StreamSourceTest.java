@@ -16,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks what stream jobs on real processes do and report when their Kafka input is irregular. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
@@ -54,8 +58,8 @@ final class StreamSourceTest extends ServiceClusterFixture {
       transaction.beginTransaction();
       for (String time :
           List.of("2021-01-04 10:00:00", "2099-01-01 00:00:00", "2021-01-04 10:00:10")) {
-        sendTimedEvent(transaction, 0, time);
-        sendTimedEvent(producer, 1, time);
+        sendTimedEvent(transaction, "timed", 0, time);
+        sendTimedEvent(producer, "timed", 1, time);
       }
       submitJob(
           defineTopic("timed", "t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '1' SECOND", "")
@@ -78,12 +82,126 @@ final class StreamSourceTest extends ServiceClusterFixture {
 
       transaction.commitTransaction();
       waitForEvents(6);
-      sendTimedEvent(producer, 1, "2021-01-04 10:00:20");
+      sendTimedEvent(producer, "timed", 1, "2021-01-04 10:00:20");
     }
 
     waitForStatus(_ -> cluster.getRunner().runQuery(sink + "SELECT * FROM counts").size() == 2);
     assertThat(cluster.getRunner().runQuery(sink + "SELECT * FROM counts ORDER BY 1"))
         .hasToString("[[0, 2], [10, 2]]");
+  }
+
+  /** The second event's clock is 30 minutes fast, and the partition pauses after it. */
+  @ParameterizedTest
+  @CsvSource({"replay, true, 0, 1", "west, true, -5, 1", "copied, false, 0, 2"})
+  void keepsWindowOpenAfterAWrongTimeInThePast(
+      String topic, boolean hasOriginalTimestamps, int zoneHours, int confirmingEventCount)
+      throws Exception {
+    kafka.createTopic(topic, 1);
+    String sink = defineDelta(topic + "_counts", "(event_count BIGINT)");
+    LocalDateTime start = LocalDateTime.parse("2021-01-04T10:00:00");
+    submitJob(
+        sink
+            + countEventsPerMinute(topic)
+            + "SET 'stream.watermark.max-clock-skew' = '%d h'; SET 'stream.watermark.confirming-events' = '%d';"
+                .formatted(zoneHours, confirmingEventCount));
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      for (int seconds : List.of(0, 1, 2, 70)) {
+        LocalDateTime time = start.plusSeconds(seconds);
+        Long timestampMillis =
+            hasOriginalTimestamps
+                ? time.toInstant(ZoneOffset.ofHours(zoneHours)).toEpochMilli()
+                : null;
+        String value = "{\"t\":\"%1$tF %1$tT\"}".formatted(time.plusMinutes(seconds == 1 ? 30 : 0));
+        producer.send(new ProducerRecord<>(topic, 0, timestampMillis, null, value)).get();
+        if (seconds == 1) {
+          waitForEvents(2);
+          waitForCheckpoints(10);
+        }
+      }
+    }
+
+    waitForStatus(
+        _ -> !cluster.getRunner().runQuery(sink + "SELECT * FROM " + topic + "_counts").isEmpty());
+    assertThat(cluster.getRunner().runQuery(sink + "SELECT * FROM " + topic + "_counts"))
+        .hasToString("[[2]]");
+  }
+
+  @Test
+  void namesTheEventOrTheIdleTimeoutThatMadeAnEventLateAlsoAfterAResume() throws Exception {
+    kafka.createTopic("causes", 2);
+    String tables = defineDelta("causes_counts", "(event_count BIGINT)") + defineDelta("late", "");
+    String script =
+        tables
+            + "SET 'stream.dead-letter-table' = 'late'; SET 'table.exec.source.idle-timeout' = '200 ms';"
+            + countEventsPerMinute("causes");
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      sendTimedEvent(producer, "causes", 0, "2021-01-04 10:00:10");
+      sendTimedEvent(producer, "causes", 0, "2021-01-04 10:01:05");
+      sendTimedEvent(producer, "causes", 1, "2021-01-04 10:00:20");
+      submitJob(script);
+      waitForEvents(3);
+      waitForStatus(
+          _ -> !cluster.getRunner().runQuery(tables + "SELECT * FROM causes_counts").isEmpty());
+      client.stopJob(jobId);
+      assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+      sendTimedEvent(producer, "causes", 0, "2021-01-04 10:00:30");
+      sendTimedEvent(producer, "causes", 1, "2021-01-04 10:00:30");
+    }
+    jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+    waitForEvents(5);
+
+    assertThat(cluster.getRunner().runQuery(tables + "SELECT * FROM causes_counts"))
+        .hasToString("[[2]]");
+    assertThat(
+            cluster
+                .getRunner()
+                .runQuery(tables + "SELECT reason FROM late ORDER BY source_partition"))
+        .satisfiesExactly(
+            row ->
+                assertThat(row.toString())
+                    .contains("2021-01-04 10:01:05 in partition causes-0 at offset 1"),
+            row ->
+                assertThat(row.toString())
+                    .contains("causes-1 was idle, after 200 ms", "table.exec.source.idle-timeout"));
+  }
+
+  @Test
+  void failsAtATombstoneWithAdviceThatAppliesTheDeletion() throws Exception {
+    kafka.createTopic("deletions", 1);
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("deletions", "a", "{\"id\":1}")).get();
+      producer.send(new ProducerRecord<>("deletions", "b", "{\"id\":2}")).get();
+      producer.send(new ProducerRecord<>("deletions", "a", null)).get();
+    }
+    submitJob(
+        defineTopic("deletions", "id BIGINT", "")
+            + defineDelta("undeleted", "(id BIGINT)")
+            + "INSERT INTO undeleted SELECT id FROM deletions");
+    assertThat(client.waitForJob(jobId, _ -> {}).error().message())
+        .contains("offset 2", "PRIMARY KEY", "scan.bounded.mode")
+        .doesNotContain("dead-letter");
+
+    kafka.createTopic("lookups", 2);
+    String sink = defineDelta("matches", "(id BIGINT)");
+    String script =
+        defineTopic(
+                "deletions",
+                "id BIGINT, PRIMARY KEY (id) NOT ENFORCED",
+                ", 'scan.bounded.mode' = 'latest-offset'")
+            + defineTopic("lookups", "id BIGINT", "")
+            + sink
+            + "SET 'stream.snapshot-tables' = 'deletions'; INSERT INTO matches SELECT d.id FROM lookups CROSS JOIN deletions d";
+    sendIds("lookups", 0, 1);
+    submitJob(script);
+    waitForEvents(1);
+    client.stopJob(jobId);
+    assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+    sendIds("lookups", 1, 2);
+    jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+    waitForEvents(2);
+
+    assertThat(cluster.getRunner().runQuery(sink + "SELECT id FROM matches"))
+        .hasToString("[[2], [2]]");
   }
 
   @Test
@@ -215,9 +333,19 @@ final class StreamSourceTest extends ServiceClusterFixture {
 
   /** Waits until the sinks show {@code eventCount} events. Two checkpoints may be unpublished. */
   private void waitForEvents(long eventCount) throws InterruptedException {
-    long checkpointId =
-        waitForStatus(status -> status.stream().eventCount() == eventCount).stream().checkpointId();
-    waitForStatus(status -> status.stream().checkpointId() >= checkpointId + 2);
+    waitForStatus(status -> status.stream().eventCount() == eventCount);
+    waitForCheckpoints(2);
+  }
+
+  private void waitForCheckpoints(int checkpointCount) throws InterruptedException {
+    long checkpointId = client.getJob(jobId).stream().checkpointId();
+    waitForStatus(status -> status.stream().checkpointId() >= checkpointId + checkpointCount);
+  }
+
+  private String countEventsPerMinute(String topic) {
+    return defineTopic(topic, "t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '1' SECOND", "")
+        + "INSERT INTO %1$s_counts SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE %1$s, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY window_start;"
+            .formatted(topic);
   }
 
   private JobStatus waitForStatus(Predicate<JobStatus> condition) throws InterruptedException {
@@ -246,8 +374,9 @@ final class StreamSourceTest extends ServiceClusterFixture {
   }
 
   private static void sendTimedEvent(
-      KafkaProducer<String, String> producer, int partition, String time) throws Exception {
-    producer.send(new ProducerRecord<>("timed", partition, null, "{\"t\":\"" + time + "\"}")).get();
+      KafkaProducer<String, String> producer, String topic, int partition, String time)
+      throws Exception {
+    producer.send(new ProducerRecord<>(topic, partition, null, "{\"t\":\"" + time + "\"}")).get();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

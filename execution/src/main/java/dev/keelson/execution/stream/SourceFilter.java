@@ -10,6 +10,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.stream.watermark.WatermarkTracker;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.TaskSnapshot;
@@ -17,13 +18,13 @@ import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
+import dev.keelson.spi.read.RowOrigins;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final WatermarkTracker watermarks;
   private final TimeRanges expiredTimes;
   private final boolean hasExpiredTimes;
-  private IntFunction<Optional<RecordLocation>> rowLocator = _ -> Optional.empty();
+
   private long effectiveWatermarkMicros = NO_TIME;
   private long deadLetterCount;
 
@@ -94,25 +95,20 @@ public final class SourceFilter implements MalformedRecordHandler {
     return source;
   }
 
-  /** {@code rowLocator} locates a row of the batch that is being added. */
-  public void setRowLocator(IntFunction<Optional<RecordLocation>> rowLocator) {
-    this.rowLocator = rowLocator;
-  }
-
   public void setEffectiveWatermark(long effectiveWatermarkMicros) {
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
+    watermarks.recordEffectiveWatermark(effectiveWatermarkMicros);
   }
 
   public WatermarkTracker getWatermarkTracker() {
     return watermarks;
   }
 
-  /** Adds rows, whose partitions {@code partitionNames} gives by row index. */
-  public void addBatch(RowBatch batch, IntFunction<String> partitionNames) {
+  public void addBatch(RowBatch batch, RowOrigins origins) {
     if (source.hasTimeColumn()) {
-      watermarks.addEventTimes(getEventTimes(batch), partitionNames);
+      watermarks.addEventTimes(getEventTimes(batch), origins);
     }
-    fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch) : batch);
+    fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch, origins) : batch);
   }
 
   /** Returns microseconds. The event time of a DATE is its midnight. */
@@ -126,7 +122,7 @@ public final class SourceFilter implements MalformedRecordHandler {
     return new LongColumn(micros.length, micros, times.getNulls());
   }
 
-  private RowBatch removeLateRows(RowBatch batch) {
+  private RowBatch removeLateRows(RowBatch batch, RowOrigins origins) {
     LongColumn times = getEventTimes(batch);
     int firstLateIndex = 0;
     while (firstLateIndex < batch.getRowCount() && !isLate(times, firstLateIndex)) {
@@ -139,7 +135,7 @@ public final class SourceFilter implements MalformedRecordHandler {
     int rowCount = 0;
     for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
       if (isLate(times, rowIndex)) {
-        rejectLateRow(batch, times, rowIndex);
+        rejectLateRow(batch, times, rowIndex, origins);
       } else {
         rowIndexes[rowCount++] = rowIndex;
       }
@@ -186,12 +182,12 @@ public final class SourceFilter implements MalformedRecordHandler {
         0);
   }
 
-  private void rejectLateRow(RowBatch batch, LongColumn times, int rowIndex) {
+  private void rejectLateRow(RowBatch batch, LongColumn times, int rowIndex, RowOrigins origins) {
     String timeColumnName = columns.get(source.getTimeColumn()).name();
     String reason =
         times.isNull(rowIndex)
             ? "the event time %s is NULL".formatted(timeColumnName)
-            : "the event time %s is %s; expected at least %s%s"
+            : "the event time %s is %s; expected at least %s (%s)"
                 .formatted(
                     timeColumnName,
                     formatTime(times.getLong(rowIndex)),
@@ -201,8 +197,12 @@ public final class SourceFilter implements MalformedRecordHandler {
                             expiredTimes.findRangeEnd(times.getLong(rowIndex)).orElse(NO_TIME))),
                     describeFutureWatermark()
                         .or(() -> describeExpiredRange(times.getLong(rowIndex)))
-                        .map(" (%s)"::formatted)
-                        .orElse(""));
+                        .orElseGet(
+                            () ->
+                                watermarks.describeCause(
+                                    origins.getPartitionName(rowIndex),
+                                    times.getLong(rowIndex),
+                                    micros -> String.valueOf(formatTime(micros)))));
     StringJoiner record = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Field column = columns.get(index);
@@ -212,7 +212,10 @@ public final class SourceFilter implements MalformedRecordHandler {
               + ColumnValues.getText(column.type(), batch.getColumn(index), rowIndex));
     }
     addDeadLetter(
-        "late", rowLocator.apply(rowIndex).orElse(null), record.toString().getBytes(UTF_8), reason);
+        "late",
+        origins.locateRow(rowIndex).orElse(null),
+        record.toString().getBytes(UTF_8),
+        reason);
   }
 
   @Override
@@ -281,7 +284,7 @@ public final class SourceFilter implements MalformedRecordHandler {
   public void handleBarrier(Barrier barrier) {
     flushDeadLetters();
     if (barrier.hasEffectiveWatermarkMicros()) {
-      effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
+      setEffectiveWatermark(barrier.getEffectiveWatermarkMicros());
     }
   }
 

@@ -39,9 +39,14 @@ public final class StreamOptions {
   public static final JobOption<Optional<Duration>> IDLE_TIMEOUT =
       declareOption("table.exec.source.idle-timeout", STREAM, POSITIVE_DURATION).markTuning();
 
-  /** How far a plausible event time may be ahead of UTC. */
+  /** How far a plausible event time may be ahead of its arrival time in UTC. */
   public static final JobOption<Duration> MAX_CLOCK_SKEW =
       declareOption("stream.watermark.max-clock-skew", STREAM, SIGNED_DURATION, Duration.ZERO)
+          .markTuning();
+
+  /** How many events of a partition must have reached a time before its watermark follows. */
+  public static final JobOption<Integer> CONFIRMING_EVENTS =
+      declareOption("stream.watermark.confirming-events", STREAM, createIntegerParser(1, 1000), 1)
           .markTuning();
 
   public static final JobOption<Optional<Long>> WATERMARK_RESET =

@@ -70,6 +70,8 @@ public record ReaderStatus(
     UNWRITABLE,
     /** The partition may have more records, all of which were appended after the emitted ones. */
     BEHIND,
+    /** Like {@link #BEHIND}, and no open transaction or incomplete record is known to come next. */
+    BACKLOGGED,
     /** The partition may have more records that were appended before some emitted ones. */
     BEHIND_UNORDERED
   }

@@ -3,7 +3,7 @@ package dev.keelson.worker.stream;
 import com.google.protobuf.ByteString;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StreamFragment;
-import dev.keelson.execution.stream.WatermarkTracker;
+import dev.keelson.execution.stream.watermark.WatermarkTracker;
 import dev.keelson.protocol.StreamTopology;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.PartitionWatermarks;
@@ -16,6 +16,7 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
@@ -77,6 +78,10 @@ final class SourceInput implements TaskInput {
                 .getCheckpoint()
                 .getPartitionWatermarksOrDefault(
                     source.getSourceId(), PartitionWatermarks.getDefaultInstance()));
+    filter
+        .getWatermarkTracker()
+        .setConfirmingEventCount(
+            StreamOptions.CONFIRMING_EVENTS.getValue(deployment.getSettings()));
     this.reader =
         ((TableSource.Unbounded) connectors.createSource(source.getTable()))
             .openReader(
@@ -86,7 +91,6 @@ final class SourceInput implements TaskInput {
                     .getTaskCount(task.getStageId()),
                 findPositions(deployment, source.getSourceId()),
                 filter);
-    filter.setRowLocator(reader::locateRow);
   }
 
   private static Map<String, ByteString> findPositions(StreamDeployment deployment, String id) {
@@ -117,8 +121,7 @@ final class SourceInput implements TaskInput {
       Thread.sleep(POLL_TIMEOUT);
       return Optional.empty();
     }
-    int polledCount =
-        reader.pollRecords(POLL_TIMEOUT, batch -> filter.addBatch(batch, reader::getPartitionName));
+    int polledCount = reader.pollRecords(POLL_TIMEOUT, batch -> filter.addBatch(batch, reader));
     recordCount += polledCount;
     if (polledCount == 0 && hasPolledRecords) {
       // The reader may be at the end of its input only until the next poll.

@@ -76,6 +76,11 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   @Override
+  public long getArrivalTimeMillis(int rowIndex) {
+    return reader.getArrivalTimeMillis(rowIndex);
+  }
+
+  @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
     return Optional.of(reader.locateRow(rowIndex));
   }

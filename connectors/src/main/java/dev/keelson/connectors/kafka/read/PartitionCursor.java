@@ -137,6 +137,10 @@ final class PartitionCursor {
         : OptionalLong.of(Math.max(0, latestEnd.offset() - nextOffset));
   }
 
+  boolean mayHaveCommittedRecords() {
+    return stableOffset < 0 || nextOffset < stableOffset;
+  }
+
   boolean isBlockedByTransaction() {
     return nextOffset >= stableOffset && nextOffset < highWatermark;
   }

@@ -83,6 +83,10 @@ public final class TopicReader implements AutoCloseable {
     return decoder.getRowPartition(rowIndex);
   }
 
+  long getArrivalTimeMillis(int rowIndex) {
+    return decoder.getRowArrivalTimeMillis(rowIndex);
+  }
+
   void requestMetadata() {
     fetcher.requestMetadata();
   }
@@ -167,7 +171,11 @@ public final class TopicReader implements AutoCloseable {
       } else if (state == PartitionState.CAUGHT_UP) {
         observationTimeMillis = Math.min(observationTimeMillis, cursor.getCompleteTimeMillis());
       }
-      states.put(cursor.getName(), state);
+      states.put(
+          cursor.getName(),
+          cursor.mayHaveCommittedRecords() && state == PartitionState.BEHIND
+              ? PartitionState.BACKLOGGED
+              : state);
       completeTimeMillis = Math.min(completeTimeMillis, cursor.getCompleteTimeMillis());
       backlog += partitionBacklog.orElse(0);
       isBacklogKnown &= partitionBacklog.isPresent();

@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream;
+package dev.keelson.execution.stream.watermark;
 
 import com.google.common.math.LongMath;
 import dev.keelson.columnar.LongColumn;
@@ -6,30 +6,29 @@ import dev.keelson.protocol.control.EventTimeProgress;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.PartitionWatermarks;
 import dev.keelson.protocol.control.PendingEventTimes;
+import dev.keelson.protocol.control.WatermarkCause;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
+import dev.keelson.spi.read.RowOrigins;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the watermark and the idleness of each partition of one reader. The leader combines the
  * partitions of all readers. Only the source task's thread calls it.
  *
- * <p>journal/event-time.md lists the failure that each rule prevents.
+ * <p>journal/event-time.md and journal/arrival-times.md list the failure that each rule prevents.
  */
 public final class WatermarkTracker {
   private static final long NO_TIME = Long.MIN_VALUE;
   private static final long DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS = 60_000;
-
-  /** An event that is further ahead of the clock never advances the watermark. */
-  private static final long MAX_DEFERRAL_MICROS = TimeUnit.DAYS.toMicros(1);
 
   /** Event times that are deferred for less than this are not reported as a wait cause. */
   private static final long MIN_REPORTED_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
@@ -43,13 +42,9 @@ public final class WatermarkTracker {
   private static final long MIN_CLOCK_STEP_MILLIS = 500;
 
   private static final class Partition {
-    /** Gets the event times that are not ahead of the clock. */
-    final EventTimeOutliers outliers;
-
-    /** The event times that were ahead of the clock since the last event that was not. */
-    final DeferredEventTimes deferredTimes = new DeferredEventTimes();
-
-    long lastTimeMicros = NO_TIME;
+    final PartitionEventTimes eventTimes;
+    final WatermarkCause.Builder cause;
+    WatermarkCause.@Nullable Event sampledEvent;
 
     /** The watermark at {@code sampleTimeMillis}, which a partition discovery has to confirm. */
     long sampledWatermarkMicros = NO_TIME;
@@ -62,52 +57,32 @@ public final class WatermarkTracker {
     /** The last time at which the partition was seen to be writable and empty. */
     long emptyTimeMillis = NO_TIME;
 
-    Partition(long activeTimeMillis, EventTimeOutliers outliers) {
-      this.outliers = outliers;
+    Partition(long activeTimeMillis, PartitionEventTimes eventTimes, WatermarkCause cause) {
       this.activeTimeMillis = activeTimeMillis;
+      this.eventTimes = eventTimes;
+      this.cause = cause.toBuilder();
     }
 
-    void addEventTimes(
-        LongColumn times,
-        int start,
-        int end,
-        long clockMicros,
-        long delayMicros,
-        long monotonicMillis) {
-      long firstDeferredMicros = NO_TIME;
-      long maxDeferredMicros = NO_TIME;
-      boolean hasPlausibleTime = false;
-      for (int rowIndex = start; rowIndex < end; rowIndex++) {
-        if (times.isNull(rowIndex)) {
-          continue;
-        }
-        long timeMicros = times.getLong(rowIndex);
-        lastTimeMicros = timeMicros;
-        if (timeMicros <= clockMicros) {
-          // A late event is no evidence against another one.
-          if (timeMicros >= sampledWatermarkMicros) {
-            outliers.addTime(timeMicros, monotonicMillis);
-          }
-          hasPlausibleTime = true;
-          maxDeferredMicros = NO_TIME;
-        } else if (timeMicros - clockMicros <= MAX_DEFERRAL_MICROS) {
-          firstDeferredMicros = maxDeferredMicros == NO_TIME ? timeMicros : firstDeferredMicros;
-          maxDeferredMicros = Math.max(maxDeferredMicros, timeMicros);
-        }
+    void confirmSample() {
+      watermarkMicros = sampledWatermarkMicros;
+      if (sampledEvent != null) {
+        cause.setEvent(sampledEvent);
       }
-      // A plausible event shows that the future times before it came from a wrong clock. A deferred
-      // event shows that for the times that would make it late.
-      if (hasPlausibleTime) {
-        deferredTimes.removeTimesAfter(NO_TIME);
+    }
+
+    void recordEffectiveWatermark(long effectiveMicros) {
+      if (effectiveMicros <= watermarkMicros) {
+        return;
       }
-      if (maxDeferredMicros != NO_TIME) {
-        deferredTimes.addTime(firstDeferredMicros, clockMicros);
-        deferredTimes.addTime(maxDeferredMicros, clockMicros);
-        if (lastTimeMicros <= maxDeferredMicros) {
-          deferredTimes.removeTimesAfter(LongMath.saturatedAdd(lastTimeMicros, delayMicros));
-          deferredTimes.addTime(lastTimeMicros, clockMicros);
-        }
+      if (!isSkipped(watermarkMicros)) {
+        cause.getSkippedRangeBuilder().setStartMicros(watermarkMicros);
       }
+      cause.getSkippedRangeBuilder().setEndMicros(effectiveMicros);
+    }
+
+    boolean isSkipped(long timeMicros) {
+      return timeMicros >= cause.getSkippedRange().getStartMicros()
+          && timeMicros < cause.getSkippedRange().getEndMicros();
     }
   }
 
@@ -116,6 +91,8 @@ public final class WatermarkTracker {
   private final LongSupplier monotonicNanos;
   private final Map<String, Partition> partitions = new TreeMap<>();
   private PartitionWatermarks restoredWatermarks = PartitionWatermarks.getDefaultInstance();
+  private int confirmingEventCount = 1;
+  private long effectiveWatermarkMicros = NO_TIME;
   private boolean isIdlenessOutdated;
   private long clockOffsetMillis;
   private int tablePartitionCount;
@@ -123,7 +100,7 @@ public final class WatermarkTracker {
   private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private long recoveryTimeMillis = NO_TIME;
 
-  WatermarkTracker(SourceNode source, InstantSource clock, LongSupplier monotonicNanos) {
+  public WatermarkTracker(SourceNode source, InstantSource clock, LongSupplier monotonicNanos) {
     this.source = source;
     this.clock = clock;
     this.monotonicNanos = monotonicNanos;
@@ -162,29 +139,59 @@ public final class WatermarkTracker {
     restoredWatermarks = watermarks;
   }
 
-  /** Returns the latest event time that is plausible now. */
-  long getClockMicros() {
-    return toEventTimeMicros(clock.millis());
+  /**
+   * Sets how many events must have reached a time before it counts. It precedes any event or
+   * status.
+   */
+  public void setConfirmingEventCount(int confirmingEventCount) {
+    this.confirmingEventCount = confirmingEventCount;
   }
 
-  /** Records event times, whose partitions {@code partitionNames} gives by row index. */
-  void addEventTimes(LongColumn times, IntFunction<String> partitionNames) {
+  public void recordEffectiveWatermark(long watermarkMicros) {
+    effectiveWatermarkMicros = watermarkMicros;
+    partitions.values().forEach(partition -> partition.recordEffectiveWatermark(watermarkMicros));
+  }
+
+  /** Names the event or the timeout that let the effective watermark pass a late event's time. */
+  public String describeCause(
+      String partitionName, long timeMicros, LongFunction<String> timeFormatter) {
+    Partition partition = getPartition(partitionName);
+    if (partition.isSkipped(timeMicros)) {
+      return partition.cause.getIdleTimeoutMillis() == 0
+          ? "the watermark passed that time before the job read partition %s, or under an earlier release, which stored no cause"
+              .formatted(partitionName)
+          : "the watermark passed that time while partition %s was idle, after %d ms without events; raise 'table.exec.source.idle-timeout' to wait longer"
+              .formatted(partitionName, partition.cause.getIdleTimeoutMillis());
+    }
+    // The checkpoints of earlier releases name no event, but the watermark implies its time.
+    WatermarkCause.Event event = partition.cause.getEvent();
+    return "the watermark passed that time after the event with the time %s in partition %s"
+        .formatted(
+            timeFormatter.apply(
+                partition.cause.hasEvent()
+                    ? event.getTimeMicros()
+                    : partition.watermarkMicros + source.getWatermarkDelayMicros()),
+            event.getPartition().isEmpty()
+                ? partitionName
+                : "%s at offset %d".formatted(event.getPartition(), event.getOffset()));
+  }
+
+  /** Returns the latest event time that is plausible now. */
+  public long getClockMicros() {
+    return toEventTimeMicros(source, clock.millis());
+  }
+
+  public void addEventTimes(LongColumn times, RowOrigins origins) {
     long nowMillis = clock.millis();
     for (int start = 0, end; start < times.getRowCount(); start = end) {
-      String name = partitionNames.apply(start);
+      String name = origins.getPartitionName(start);
       end = start + 1;
-      while (end < times.getRowCount() && partitionNames.apply(end).equals(name)) {
+      while (end < times.getRowCount() && origins.getPartitionName(end).equals(name)) {
         end++;
       }
       Partition partition = getPartition(name);
       partition.activeTimeMillis = nowMillis;
-      partition.addEventTimes(
-          times,
-          start,
-          end,
-          toEventTimeMicros(nowMillis),
-          source.getWatermarkDelayMicros(),
-          getMonotonicMillis());
+      partition.eventTimes.addEvents(times, start, end, origins, nowMillis, getMonotonicMillis());
     }
   }
 
@@ -205,15 +212,12 @@ public final class WatermarkTracker {
               Partition partition = getPartition(name);
               if (state == PartitionState.CAUGHT_UP) {
                 partition.emptyTimeMillis = Math.min(nowMillis, status.observationTimeMillis());
+                partition.eventTimes.recordSilence(nowMillis, getMonotonicMillis());
               } else {
                 partition.activeTimeMillis = nowMillis;
               }
             });
-    partitions.forEach(
-        (name, partition) ->
-            partition.outliers.recordState(
-                status.partitions().getOrDefault(name, PartitionState.CAUGHT_UP),
-                getMonotonicMillis()));
+
     isIdlenessOutdated =
         status.discoveryTimeMillis() < nowMillis - IDLE_DISCOVERY_INTERVAL_MILLIS
             && partitions.values().stream().anyMatch(partition -> isIdle(partition, nowMillis));
@@ -221,9 +225,7 @@ public final class WatermarkTracker {
       sampleWatermarks(status, nowMillis);
     }
     if (sampleTimeMillis != NO_TIME && status.discoveryTimeMillis() >= sampleTimeMillis) {
-      partitions
-          .values()
-          .forEach(partition -> partition.watermarkMicros = partition.sampledWatermarkMicros);
+      partitions.values().forEach(Partition::confirmSample);
       sampleTimeMillis = NO_TIME;
     }
   }
@@ -237,45 +239,45 @@ public final class WatermarkTracker {
   }
 
   private boolean isIdle(Partition partition, long emptyTimeMillis) {
-    long timeoutMillis =
-        source.getIdleTimeoutMillis() > 0
-            ? source.getIdleTimeoutMillis()
-            : DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS;
-    return emptyTimeMillis >= LongMath.saturatedAdd(partition.activeTimeMillis, timeoutMillis);
+    return emptyTimeMillis
+        >= LongMath.saturatedAdd(partition.activeTimeMillis, getIdleTimeoutMillis());
+  }
+
+  private long getIdleTimeoutMillis() {
+    return source.getIdleTimeoutMillis() > 0
+        ? source.getIdleTimeoutMillis()
+        : DEFAULT_PARTITION_IDLE_TIMEOUT_MILLIS;
   }
 
   private void sampleWatermarks(ReaderStatus status, long nowMillis) {
-    long clockMicros = toEventTimeMicros(nowMillis);
     partitions.forEach(
         (name, partition) -> {
-          partition
-              .deferredTimes
-              .removeReachedTimes(clockMicros)
-              .ifPresent(partition.outliers::confirmTime);
-          long maxTimeMicros = partition.outliers.getConfirmedMicros();
-          if (maxTimeMicros == NO_TIME
-              || status.partitions().get(name) == PartitionState.BEHIND_UNORDERED) {
+          PartitionState state = status.partitions().get(name);
+          long maxTimeMicros =
+              partition.eventTimes.getConfirmedMicros(state == PartitionState.BACKLOGGED);
+          if (maxTimeMicros == NO_TIME || state == PartitionState.BEHIND_UNORDERED) {
             return;
           }
           long watermarkMicros = maxTimeMicros - source.getWatermarkDelayMicros();
           if (watermarkMicros > partition.sampledWatermarkMicros) {
+            partition.sampledEvent = partition.eventTimes.getLatestEvent();
             partition.sampledWatermarkMicros = watermarkMicros;
             sampleTimeMillis = nowMillis;
           }
         });
   }
 
-  EventTimeProgress getProgress() {
+  public EventTimeProgress getProgress() {
     long nowMillis = clock.millis();
     EventTimeProgress.Builder progress =
         EventTimeProgress.newBuilder()
             .setSourceId(source.getSourceId())
             .setTablePartitionCount(tablePartitionCount)
             .setCanTableBeIdle(source.getIdleTimeoutMillis() > 0)
-            .setClockMicros(toEventTimeMicros(nowMillis));
+            .setClockMicros(toEventTimeMicros(source, nowMillis));
     if (completeTimeMillis != ReaderStatus.UNKNOWN_TIME) {
       progress.setMaxWatermarkMicros(
-          toEventTimeMicros(completeTimeMillis) - source.getWatermarkDelayMicros());
+          toEventTimeMicros(source, completeTimeMillis) - source.getWatermarkDelayMicros());
     }
     partitions.forEach(
         (name, partition) -> {
@@ -287,43 +289,26 @@ public final class WatermarkTracker {
           if (partition.watermarkMicros != NO_TIME) {
             entry.setWatermarkMicros(partition.watermarkMicros);
           }
-          long maxTimeMicros = partition.outliers.getConfirmedMicros();
-          if (maxTimeMicros != NO_TIME
-              && maxTimeMicros - source.getWatermarkDelayMicros() > partition.watermarkMicros) {
-            entry.getPendingTimesBuilder().setUnconfirmedMicros(maxTimeMicros);
+          if (entry.getIsIdle()) {
+            partition.cause.setIdleTimeoutMillis(getIdleTimeoutMillis());
           }
-          partition
-              .outliers
-              .findWithheldTime()
-              .ifPresent(micros -> entry.getPendingTimesBuilder().setOutlierMicros(micros));
-          if (partition.outliers.isBusy()) {
-            entry.getPendingTimesBuilder().setIsBusy(true);
-          }
-          partition
-              .deferredTimes
-              .findLatestTime()
-              .ifPresent(micros -> entry.getPendingTimesBuilder().setDeferredMicros(micros));
+          entry.setPendingTimes(
+              partition
+                  .eventTimes
+                  .getPendingTimes(partition.watermarkMicros)
+                  .setCause(partition.cause));
         });
     return progress.build();
   }
 
-  /** Names a partition whose latest events are well ahead of the clock or of most of its events. */
-  Optional<String> findWaitCause() {
-    long clockMicros = getClockMicros();
+  /** Names a partition whose latest events are well ahead of their arrival time. */
+  public Optional<String> findWaitCause() {
     for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
-      long timeMicros = entry.getValue().lastTimeMicros;
-      if (timeMicros >= clockMicros + MIN_REPORTED_LEAD_MICROS) {
+      long leadMicros = entry.getValue().eventTimes.getLeadMicros();
+      if (leadMicros >= MIN_REPORTED_LEAD_MICROS) {
         return Optional.of(
-            "the latest events of partition %s are %d s ahead of the worker's UTC clock and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
-                .formatted(
-                    entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(timeMicros - clockMicros)));
-      }
-      OptionalLong leadMicros = entry.getValue().outliers.findOutlierLeadMicros();
-      if (leadMicros.isPresent()) {
-        return Optional.of(
-            "some events of partition %s are up to %d s ahead of the others and do not advance the watermark; check the producers' clocks and the WATERMARK delay"
-                .formatted(
-                    entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(leadMicros.getAsLong())));
+            "the latest events of partition %s are %d s ahead of their arrival time in UTC (the record timestamp or the file's modification time) and do not advance the watermark; if their times are right, set 'stream.watermark.max-clock-skew'"
+                .formatted(entry.getKey(), TimeUnit.MICROSECONDS.toSeconds(leadMicros)));
       }
     }
     return Optional.empty();
@@ -334,12 +319,14 @@ public final class WatermarkTracker {
   }
 
   private Partition createPartition(String name) {
+    PendingEventTimes times =
+        restoredWatermarks.getPendingTimesOrDefault(name, PendingEventTimes.getDefaultInstance());
     Partition partition =
         new Partition(
             clock.millis(),
-            new EventTimeOutliers(source.getWatermarkDelayMicros(), getMonotonicMillis()));
-    PendingEventTimes times =
-        restoredWatermarks.getPendingTimesOrDefault(name, PendingEventTimes.getDefaultInstance());
+            new PartitionEventTimes(
+                source, confirmingEventCount, times, clock.millis(), getMonotonicMillis()),
+            times.getCause());
     long clockMicros = getClockMicros();
     long watermarkMicros = restoredWatermarks.getWatermarksOrDefault(name, NO_TIME);
     long maxTimeMicros = LongMath.saturatedAdd(watermarkMicros, source.getWatermarkDelayMicros());
@@ -347,24 +334,12 @@ public final class WatermarkTracker {
     if (watermarkMicros != NO_TIME && maxTimeMicros <= clockMicros) {
       partition.watermarkMicros = watermarkMicros;
       partition.sampledWatermarkMicros = watermarkMicros;
-      partition.outliers.confirmTime(maxTimeMicros);
     }
-    if (times.hasUnconfirmedMicros() && times.getUnconfirmedMicros() <= clockMicros) {
-      partition.outliers.confirmTime(times.getUnconfirmedMicros());
-    }
-    if (times.hasOutlierMicros() && times.getOutlierMicros() <= clockMicros) {
-      partition.outliers.restoreWithheldTime(times.getOutlierMicros());
-    }
-    if (times.getIsBusy()) {
-      partition.outliers.restoreBusyState();
-    }
-    if (times.hasDeferredMicros()) {
-      partition.deferredTimes.addTime(times.getDeferredMicros(), clockMicros);
-    }
+    partition.recordEffectiveWatermark(effectiveWatermarkMicros);
     return partition;
   }
 
-  private long toEventTimeMicros(long timeMillis) {
+  static long toEventTimeMicros(SourceNode source, long timeMillis) {
     return TimeUnit.MILLISECONDS.toMicros(timeMillis + source.getMaxClockSkewMillis());
   }
 }

@@ -1,20 +1,24 @@
-package dev.keelson.execution.stream;
+package dev.keelson.execution.stream.watermark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.protocol.control.PartitionProgress;
 import dev.keelson.protocol.control.PartitionWatermarks;
+import dev.keelson.protocol.control.PendingEventTimes;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +29,7 @@ final class WatermarkTrackerTest {
 
   private long nowSeconds = 1000;
   private long clockStepSeconds;
+  private int confirmingEventCount = 1;
   private WatermarkTracker tracker = createTracker(0);
 
   @ParameterizedTest
@@ -86,62 +91,94 @@ final class WatermarkTrackerTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"100 1900 101 1901", "100 101 1900", "1900 100 101", "100 101 1900 1901 1902"})
-  void ignoresFastClockInReplay(String times) {
+  void ignoresFastClockInReplayWithOriginalArrivalTimes(String times) {
     nowSeconds = 10_000;
-    addEvents(Arrays.stream(times.split(" ")).mapToLong(Long::parseLong).toArray());
-    recordStatus(PartitionState.BEHIND);
-    assertThat(getWatermarkSeconds()).isEqualTo(99);
-
-    addLiveEvents(102, 110);
+    addArrivedEvents(101_000, Arrays.stream(times.split(" ")).mapToLong(Long::parseLong).toArray());
     nowSeconds += 600;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(99);
+    restartTracker();
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    addArrivedEvents(110_000, 110);
+    nowSeconds += 6000;
     recordStatus(PartitionState.CAUGHT_UP);
     assertThat(getWatermarkSeconds()).isEqualTo(108);
   }
 
   @Test
-  void ignoresFastClockThatOnlyOutOfOrderEventsFollow() {
-    nowSeconds = 100_000;
-    addLiveEvents(0, 0);
-    addEvents(980, 981, 86_400, 940, 941, 942);
+  void ignoresFastClockInReplayWithConfirmingEventsAlsoAfterRestart() {
+    nowSeconds = 10_000;
+    confirmingEventCount = 3;
+    tracker = createTracker(0);
+    addEvents(100, 1900, 101, 1901);
     recordStatus(PartitionState.CAUGHT_UP);
-    addLiveEvents(1000, 1010);
-    nowSeconds += 600;
-    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(99);
+
+    restartTracker();
+    addLiveEvents(102, 102);
+    assertThat(getWatermarkSeconds()).isEqualTo(100);
+  }
+
+  @Test
+  void advancesDuringBacklogWithoutFollowingRareWrongTimes() {
+    nowSeconds = 10_000_000;
+    for (long startSeconds = 0; startSeconds < 100_000; startSeconds += 10_000) {
+      addEvents(
+          LongStream.range(startSeconds, startSeconds + 10_000)
+              .map(seconds -> seconds % 400 == 15 ? seconds + 1_000_000 : seconds)
+              .toArray());
+      recordStatus(PartitionState.BACKLOGGED);
+
+      assertThat(getWatermarkSeconds()).isBetween(startSeconds, startSeconds + 9997);
+    }
+  }
+
+  @Test
+  void followsSlightlyFastClockBesideAClockIn1970() {
+    for (nowSeconds = 1000; nowSeconds <= 1010; nowSeconds++) {
+      addEvents(nowSeconds + 1, 0);
+      recordStatus(PartitionState.CAUGHT_UP);
+    }
 
     assertThat(getWatermarkSeconds()).isEqualTo(1008);
   }
 
-  /** The model is the latest right time. Up to a quarter of the events come from a fast clock. */
-  @Test
-  void neverPassesRightTimesOfSeededReplays() {
-    for (int seed = 0; seed < 200; seed++) {
-      Random random = new Random(seed);
-      nowSeconds = 100_000_000;
-      tracker = createTracker(0);
-      long errorSeconds = random.nextLong(80, 1L << random.nextInt(7, 20));
-      double wrongFraction = random.nextDouble(0.25);
-      long timeSeconds = 0;
-      addLiveEvents(0, 0);
-      for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
-        long[] times = new long[random.nextInt(50, 1500)];
-        for (int index = 0; index < times.length; index++) {
-          boolean isWrong = random.nextDouble() < wrongFraction;
-          timeSeconds += isWrong ? 0 : random.nextInt(3);
-          times[index] = timeSeconds + (isWrong ? errorSeconds : 0);
-        }
-        nowSeconds += random.nextInt(2);
-        addEvents(times);
-        recordStatus(PartitionState.BEHIND);
-        assertThat(getWatermarkSeconds()).as("seed %d", seed).isEqualTo(timeSeconds - 2);
-        if (random.nextInt(10) == 0) {
-          restartTracker();
-        }
-      }
-      addLiveEvents(timeSeconds, timeSeconds + 20);
-      nowSeconds += 600;
-      recordStatus(PartitionState.CAUGHT_UP);
-      assertThat(getWatermarkSeconds()).as("seed %d", seed).isEqualTo(timeSeconds + 18);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheEventOrTheIdleTimeoutThatMakesAnEventLate(boolean isRestarted) {
+    addEvents(100, 500, 101);
+    recordStatus(PartitionState.CAUGHT_UP);
+    nowSeconds += 60;
+    recordStatus(PartitionState.CAUGHT_UP);
+    tracker.recordEffectiveWatermark(700_000_000);
+    if (isRestarted) {
+      restartTracker();
     }
+    assertThat(describeCause(102)).contains("time 500000000 in partition events-0 at offset 1");
+
+    addLiveEvents(900, 900);
+    tracker.recordEffectiveWatermark(800_000_000);
+    assertThat(describeCause(600))
+        .contains("idle, after 60000 ms", "table.exec.source.idle-timeout");
+    assertThat(describeCause(750)).contains("time 900000000");
+  }
+
+  @Test
+  void restoresPendingTimesOfAnEarlierReleaseWithoutItsOutlier() throws IOException {
+    // unconfirmed_micros = 3 s, outlier_micros = 4 s, is_busy = true
+    PendingEventTimes stored =
+        PendingEventTimes.parseFrom(HexFormat.of().parseHex("08c08db701188092f4012001"));
+    tracker.restorePendingTimes(
+        PartitionWatermarks.newBuilder()
+            .putWatermarks(PARTITION, 0)
+            .putPendingTimes(PARTITION, stored)
+            .build());
+    assertThat(describeCause(-1)).endsWith("time 2000000 in partition events-0");
+    nowSeconds += 600;
+    recordStatus(PartitionState.CAUGHT_UP);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(1);
   }
 
   /** The events have gaps, and are out of order by at most the delay. */
@@ -177,18 +214,6 @@ final class WatermarkTrackerTest {
   }
 
   @Test
-  void reportsMinorityThatStaysFarAhead() {
-    for (long timeSeconds = 0; timeSeconds < 30; timeSeconds++) {
-      nowSeconds++;
-      addEvents(timeSeconds, timeSeconds + 900, timeSeconds);
-      recordStatus(PartitionState.CAUGHT_UP);
-    }
-
-    assertThat(getWatermarkSeconds()).isEqualTo(27);
-    assertThat(tracker.findWaitCause().orElseThrow()).contains("900 s ahead of the others");
-  }
-
-  @Test
   void followsEventsThatAlternateWithLateOnes() {
     for (long timeSeconds = 900; timeSeconds <= 910; timeSeconds++) {
       nowSeconds++;
@@ -197,82 +222,6 @@ final class WatermarkTrackerTest {
     }
 
     assertThat(getWatermarkSeconds()).isEqualTo(908);
-  }
-
-  @Test
-  void discardsOutlierDuringLaterScansOfDirectory() {
-    addEvents(100, 900);
-    for (long timeSeconds = 101; timeSeconds <= 110; timeSeconds++) {
-      nowSeconds++;
-      addEvents(timeSeconds);
-      recordStatus(PartitionState.BEHIND_UNORDERED);
-      recordStatus(PartitionState.CAUGHT_UP);
-    }
-    nowSeconds += 9;
-    recordStatus(PartitionState.CAUGHT_UP);
-
-    assertThat(getWatermarkSeconds()).isEqualTo(108);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void ignoresFastClockAmongLiveEventsWestOfUtc(boolean isRestarted) {
-    nowSeconds = 18_000;
-    addLiveEvents(0, 60);
-    if (isRestarted) {
-      restartTracker();
-    }
-    addEvents(3660);
-    recordStatus(PartitionState.CAUGHT_UP);
-    addLiveEvents(61, 62);
-
-    assertThat(getWatermarkSeconds()).isEqualTo(60);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 120})
-  void ignoresCurrentTimeInBusyPartitionThatLagsAlsoAfterGap(long gapSeconds) {
-    addLiveEvents(0, 60);
-    addLiveEvents(gapSeconds + 61, gapSeconds + 75);
-    addEvents(nowSeconds);
-    recordStatus(PartitionState.CAUGHT_UP);
-    addLiveEvents(gapSeconds + 76, gapSeconds + 90);
-
-    assertThat(getWatermarkSeconds()).isEqualTo(gapSeconds + 88);
-  }
-
-  @Test
-  void followsGapAtOnceInQuietPartitionOrWithMajority() {
-    nowSeconds = 18_000;
-    addEvents(0, 1000);
-    recordStatus(PartitionState.CAUGHT_UP);
-    assertThat(getWatermarkSeconds()).isEqualTo(998);
-
-    addLiveEvents(1000, 1060);
-    addEvents(5000, 4990);
-    recordStatus(PartitionState.BEHIND);
-    assertThat(getWatermarkSeconds()).isEqualTo(1058);
-    addLiveEvents(4991, 4995);
-    assertThat(getWatermarkSeconds()).isEqualTo(4998);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void followsOutlierAtEndOfInputAlsoAfterRestart(boolean isLastEvent) {
-    addLiveEvents(0, 60);
-    addEvents(isLastEvent ? new long[] {61, 900} : new long[] {900, 61});
-    PartitionProgress progress = recordStatus(PartitionState.CAUGHT_UP);
-    assertThat(getWatermarkSeconds()).isEqualTo(59);
-
-    tracker = createTracker(0);
-    tracker.restorePendingTimes(
-        PartitionWatermarks.newBuilder()
-            .putPendingTimes(PARTITION, progress.getPendingTimes())
-            .build());
-    recordStatus(PartitionState.CAUGHT_UP);
-    nowSeconds += 5;
-    recordStatus(PartitionState.CAUGHT_UP);
-    assertThat(getWatermarkSeconds()).isEqualTo(898);
   }
 
   @Test
@@ -380,13 +329,16 @@ final class WatermarkTrackerTest {
   }
 
   private WatermarkTracker createTracker(long skewSeconds) {
-    return new WatermarkTracker(
-        SourceNode.newBuilder()
-            .setWatermarkDelayMicros(2_000_000)
-            .setMaxClockSkewMillis(skewSeconds * 1000)
-            .build(),
-        () -> Instant.ofEpochSecond(nowSeconds),
-        () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
+    WatermarkTracker created =
+        new WatermarkTracker(
+            SourceNode.newBuilder()
+                .setWatermarkDelayMicros(2_000_000)
+                .setMaxClockSkewMillis(skewSeconds * 1000)
+                .build(),
+            () -> Instant.ofEpochSecond(nowSeconds),
+            () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
+    created.setConfirmingEventCount(confirmingEventCount);
+    return created;
   }
 
   private void restartTracker() {
@@ -409,9 +361,19 @@ final class WatermarkTrackerTest {
     }
   }
 
+  private String describeCause(long timeSeconds) {
+    return tracker.describeCause(PARTITION, TimeUnit.SECONDS.toMicros(timeSeconds), Long::toString);
+  }
+
   private void addEvents(long... timesSeconds) {
+    addArrivedEvents(ReaderStatus.UNKNOWN_TIME, timesSeconds);
+  }
+
+  private void addArrivedEvents(long arrivalTimeMillis, long... timesSeconds) {
     long[] micros = Arrays.stream(timesSeconds).map(TimeUnit.SECONDS::toMicros).toArray();
-    tracker.addEventTimes(new LongColumn(micros.length, micros, null), _ -> PARTITION);
+    tracker.addEventTimes(
+        new LongColumn(micros.length, micros, null),
+        new FakeOrigins(PARTITION, _ -> arrivalTimeMillis));
   }
 
   private PartitionProgress recordStatus(PartitionState state) {
