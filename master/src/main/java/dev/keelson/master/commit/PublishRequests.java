@@ -2,6 +2,7 @@ package dev.keelson.master.commit;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import dev.keelson.master.migration.log.OversizedCommits;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.PublishRequest;
@@ -10,8 +11,6 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
-import dev.keelson.protocol.transport.Transport;
-import dev.keelson.spi.WriteManifests;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
 
 /** Creates the requests for publishers. Blocks if a commit's content is in storage. */
 public final class PublishRequests {
-  private static final int MAX_INLINE_BYTES = Transport.MAX_FRAME_BYTES / 4;
-
   private PublishRequests() {}
 
   public static PublishRequest createRequest(LeaderContext context, SinkOperation operation) {
@@ -168,25 +165,9 @@ public final class PublishRequests {
         .setIsResumedCommit(!content.stagingJobId().equals(operation.jobId()))
         .setOwnerId(content.ownerId())
         .setCheckpointId(commit.getCheckpointId())
-        .addAllWrites(moveLargeWritesToStorage(context, operation.jobId(), sinks));
-  }
-
-  /** A commit in log format 2 can hold more rows than fit in a frame. */
-  private static List<SinkWrites> moveLargeWritesToStorage(
-      LeaderContext context, String jobId, List<SinkWrites> sinks) {
-    return sinks.stream()
-        .map(
-            writes ->
-                writes.toBuilder()
-                    .clearPendingWrites()
-                    .mergeFrom(
-                        WriteManifests.storeWrites(
-                            context.connectorContext(),
-                            jobId,
-                            writes.getPendingWritesList(),
-                            MAX_INLINE_BYTES / sinks.size()))
-                    .build())
-        .toList();
+        .addAllWrites(
+            OversizedCommits.moveLargeWritesToStorage(
+                context.connectorContext(), operation.jobId(), sinks));
   }
 
   private static PublishRequest.Builder createBuilder(
@@ -204,13 +185,11 @@ public final class PublishRequests {
         .forEach(profile -> request.addTransactionGroups(profile.getTransactionGroup()));
     List<String> identities = JobRecords.listTableIdentities(submission);
     // A connector may pin a table under several names, which start with its identity.
-    // A job without profiles has not logged the canonical form of its paths, so it gets all pins.
     request.putAllOldestPinMillis(
         Maps.filterKeys(
             context.pinnedTables().getOldestPinMillisByTable(),
             name ->
-                submission.getSinkProfilesCount() == 0
-                    || identities.stream().anyMatch(name::startsWith)));
+                submission.getNeedsAllPins() || identities.stream().anyMatch(name::startsWith)));
     addDeclaredPinNames(submission, request);
     return request;
   }

@@ -111,10 +111,8 @@ public final class SinkProfiles {
   public static Set<String> listIdentities(Submission submission, int sinkIndex) {
     Set<String> identities = new LinkedHashSet<>();
     identities.add(submission.getTableIdentities(sinkIndex));
-    if (sinkIndex < submission.getCanonicalTableIdentitiesCount()) {
-      identities.add(submission.getCanonicalTableIdentities(sinkIndex));
-    }
-    identities.addAll(getProfile(submission, sinkIndex).getOverlapIdentitiesList());
+    identities.add(submission.getCanonicalTableIdentities(sinkIndex));
+    identities.addAll(submission.getSinkProfiles(sinkIndex).getOverlapIdentitiesList());
     return identities;
   }
 
@@ -126,27 +124,21 @@ public final class SinkProfiles {
   static Comparator<Integer> getPublicationOrder(Submission submission) {
     return Comparator.<Integer, Boolean>comparing(
             sinkIndex -> !submission.getSinks(sinkIndex).hasReadSet())
-        .thenComparingInt(sinkIndex -> getProfile(submission, sinkIndex).getPublicationRank());
+        .thenComparingInt(sinkIndex -> submission.getSinkProfiles(sinkIndex).getPublicationRank());
   }
 
   /** Returns {@code sinkIndex} and the indexes of the sinks that share its transaction. */
   static List<Integer> listGroupIndexes(Submission submission, int sinkIndex) {
-    String group = getProfile(submission, sinkIndex).getTransactionGroup();
+    String group = submission.getSinkProfiles(sinkIndex).getTransactionGroup();
     return group.isEmpty()
         ? List.of(sinkIndex)
         : IntStream.range(0, submission.getSinksCount())
-            .filter(index -> getProfile(submission, index).getTransactionGroup().equals(group))
+            .filter(index -> submission.getSinkProfiles(index).getTransactionGroup().equals(group))
             .boxed()
             .toList();
   }
 
   static List<String> listReferencedIdentities(Submission submission, int sinkIndex) {
-    return getProfile(submission, sinkIndex).getReferencedIdentitiesList();
-  }
-
-  private static SinkProfile getProfile(Submission submission, int sinkIndex) {
-    return sinkIndex < submission.getSinkProfilesCount()
-        ? submission.getSinkProfiles(sinkIndex)
-        : SinkProfile.getDefaultInstance();
+    return submission.getSinkProfiles(sinkIndex).getReferencedIdentitiesList();
   }
 }

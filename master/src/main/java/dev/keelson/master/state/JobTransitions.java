@@ -46,8 +46,7 @@ final class JobTransitions {
             .addAllPlanSteps(submission.getPlanStepsList())
             .setSubmitTimeMillis(record.getTimeMillis());
     addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
-    // Earlier releases, whose jobs have no profiles, started to write without a further record.
-    if (job.getPendingCommitsCount() > 0 && submission.getSinkProfilesCount() > 0) {
+    if (job.getPendingCommitsCount() > 0 && !submission.getStartsUnsuspended()) {
       job.getPublicationProgressBuilder()
           .setCheckpointId(job.getPendingCommits(0).getCheckpointId())
           .setIsSuspended(true);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.migration.log.LogMigration;
 import dev.keelson.master.raft.LogApplication;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
@@ -61,7 +62,8 @@ public final class ReplicatedState implements LogApplication {
       throw new IllegalArgumentException("the log record is malformed", e);
     }
     checkFormatVersion(record.getFormatVersion());
-    components.forEach(component -> component.applyRecord(record));
+    LogRecord converted = LogMigration.convertRecord(record);
+    components.forEach(component -> component.applyRecord(converted));
   }
 
   @Override
@@ -82,7 +84,8 @@ public final class ReplicatedState implements LogApplication {
       throw new IllegalArgumentException("the log snapshot is malformed", e);
     }
     checkFormatVersion(snapshot.getFormatVersion());
-    components.forEach(component -> component.restoreSnapshot(snapshot));
+    StateSnapshot converted = LogMigration.convertSnapshot(snapshot);
+    components.forEach(component -> component.restoreSnapshot(converted));
   }
 
   private static void checkFormatVersion(int formatVersion) {

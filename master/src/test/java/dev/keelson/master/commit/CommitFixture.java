@@ -177,7 +177,8 @@ public final class CommitFixture {
       new BlobStore(new ObjectStores(Map.of()), "", new EncryptionKey("key"))
           .writeSinks(
               List.of(SinkDefinition.newBuilder().setTable(table).build()),
-              submission.addTableIdentities(name));
+              submission.addTableIdentities(name).addCanonicalTableIdentities(name));
+      submission.addSinkProfilesBuilder();
     }
     return submission;
   }

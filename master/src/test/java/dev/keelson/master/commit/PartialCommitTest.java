@@ -430,9 +430,7 @@ class PartialCommitTest {
   void verifiedCommitBlocksTheWritersAtTheOtherEndOfAForeignKey(boolean isReferenced) {
     Submission.Builder submission = CommitFixture.createSubmission("job", false, "a", "b");
     Submission.Builder other = CommitFixture.createSubmission("other", false, "c");
-    submission.addSinkProfilesBuilder();
-    (isReferenced ? other : submission)
-        .addSinkProfilesBuilder()
+    (isReferenced ? other.getSinkProfilesBuilder(0) : submission.getSinkProfilesBuilder(1))
         .addReferencedIdentities(isReferenced ? "b" : "c");
     appendRecord(LogRecord.newBuilder().setSubmission(submission));
     fixture

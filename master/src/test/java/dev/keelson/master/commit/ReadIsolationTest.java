@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.master.commit.ReadIsolation.Priority;
 import dev.keelson.master.commit.ReadIsolation.ReadSession;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.SinkProfile;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TablePins;
@@ -23,6 +24,8 @@ class ReadIsolationTest {
               Submission.newBuilder()
                   .addAllSinks(Collections.nCopies(2, SinkDefinition.getDefaultInstance()))
                   .addAllTableIdentities(List.of("file:///a", "b at host"))
+                  .addAllCanonicalTableIdentities(List.of("file:///a", "b at host"))
+                  .addAllSinkProfiles(Collections.nCopies(2, SinkProfile.getDefaultInstance()))
                   .addAllCanonicalTableIdentities(List.of("file:///a", "b")))
           .build();
 

@@ -64,6 +64,6 @@ final class SimulatedTable {
 
   static void addSink(Submission.Builder submission, String tableName) {
     submission.addTableIdentities(tableName).addSinksBuilder().getTableBuilder().setName(tableName);
-    submission.addSinkProfilesBuilder();
+    submission.addCanonicalTableIdentities(tableName).addSinkProfilesBuilder();
   }
 }
