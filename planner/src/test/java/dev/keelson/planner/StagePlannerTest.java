@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.planner.LocalJobRunner.JobResult;
+import dev.keelson.planner.migration.StoredBatchPlan;
 import dev.keelson.planner.stage.StagePlanner;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ExchangeStatistics;
+import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
 import dev.keelson.protocol.plan.PlanStep;
@@ -628,11 +631,16 @@ class StagePlannerTest {
             .build();
     PlanStep newStep = StagePlanner.planNextStep(plainState, List.of(), CLUSTER).orElseThrow();
 
-    assertThat(StagePlanner.upgradeSteps(recursiveState, List.of(oldStep, oldStep)))
+    assertThat(upgradeSteps(recursiveState, List.of(oldStep, oldStep)))
         .extracting(step -> step.getStages(0).getFeedsRecursion())
         .containsExactly(true, false);
-    assertThat(StagePlanner.upgradeSteps(recursiveState, List.of(newStep)))
-        .containsExactly(newStep);
+    assertThat(upgradeSteps(recursiveState, List.of(newStep))).containsExactly(newStep);
+  }
+
+  private static List<PlanStep> upgradeSteps(ByteString state, List<PlanStep> steps) {
+    return new StoredBatchPlan(JobPlan.newBuilder().setBatchPlannerState(state).build(), steps)
+        .upgradePlan(Submission.getDefaultInstance())
+        .steps();
   }
 
   @Test

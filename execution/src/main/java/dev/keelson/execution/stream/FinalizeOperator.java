@@ -4,10 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
-import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -16,6 +13,7 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.stream.migration.FinalRowRepair;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
@@ -23,22 +21,13 @@ import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the rows of a changing relation until the effective watermark proves that they cannot
  * change, and then emits them as an append-only relation. Its state maps each row to its count.
  */
 final class FinalizeOperator implements Operator {
-  /** A last final time this long before that of a row states that no sink has the row. */
-  private static final long ABSENCE_OFFSET_MICROS = 1000;
-
   private final List<DataType> types;
   private final TimeBound bound;
   private final OperatorState state;
@@ -66,69 +55,10 @@ final class FinalizeOperator implements Operator {
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.output = specification.output();
     if (state.getRestoredTimes().hasUnverifiedWatermarkMicros()) {
-      discardEmittedRows(state.getRestoredTimes().getUnverifiedWatermarkMicros(), settings);
+      new FinalRowRepair(store, types, bound, this::getFinalTimeMicros)
+          .findEmittedRows(
+              state.getRestoredTimes().getUnverifiedWatermarkMicros(), settings, this::deleteKeys);
     }
-  }
-
-  /**
-   * Repairs a checkpoint of an earlier release. Its {@code watermarkMicros} was yet to take effect,
-   * so only the sink shows whether a row that is final at that time has been emitted.
-   */
-  private void discardEmittedRows(long watermarkMicros, StreamSettings settings) {
-    LongSummaryStatistics finalTimes = new LongSummaryStatistics();
-    NavigableMap<Long, Long> undecidedTimesByFinalTime = new TreeMap<>();
-    long maxMicros =
-        settings.hasLastFinalTimeMicros()
-            ? Math.min(watermarkMicros, settings.getLastFinalTimeMicros())
-            : watermarkMicros;
-    store.scanUncoveredKeys(
-        types,
-        bound.getColumnIndex(),
-        keys -> {
-          RowBatch rows = RowCodec.decodeRows(types, keys);
-          int[] rowIndexes =
-              IntStream.range(0, rows.getRowCount())
-                  .filter(row -> getFinalTimeMicros(rows, row) <= maxMicros)
-                  .toArray();
-          for (int row = 0; row < rows.getRowCount(); row++) {
-            long finalMicros = getFinalTimeMicros(rows, row);
-            long timeMicros = finalMicros - bound.getOffsetMicros();
-            if (timeMicros <= maxMicros
-                && maxMicros < finalMicros
-                && finalMicros <= watermarkMicros) {
-              undecidedTimesByFinalTime.put(finalMicros, timeMicros);
-            }
-          }
-          IntStream.of(rowIndexes).forEach(row -> finalTimes.accept(getFinalTimeMicros(rows, row)));
-          deleteKeys(StateKeys.encodeKeys(rows.gather(rowIndexes, 0, rowIndexes.length)));
-        });
-    if (finalTimes.getCount() > 0 && !settings.hasLastFinalTimeMicros()) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_OPTION,
-          ("An earlier release wrote the checkpoint, and may already have appended some of its rows that are final from %s on."
-                  + " Resume the job with 'stream.resume.last-final-time' set to the end of the latest window in its sinks; see docs/streaming.md")
-              .formatted(formatTime(finalTimes.getMin())));
-    }
-    // A row can become final after the end of its window, because a bound gives every month 31
-    // days.
-    Map.Entry<Long, Long> undecided = undecidedTimesByFinalTime.firstEntry();
-    if (undecided != null
-        && (maxMicros < undecided.getKey() - ABSENCE_OFFSET_MICROS
-            || bound.getOffsetMicros() < ABSENCE_OFFSET_MICROS)) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_OPTION,
-          "'stream.resume.last-final-time' is %s, but the rows whose window or event time is %s became final later. If the sinks have those rows, resume with the value %s, and otherwise with %s"
-              .formatted(
-                  formatTime(maxMicros),
-                  formatTime(undecided.getValue()),
-                  formatTime(undecided.getKey()),
-                  formatTime(undecided.getKey() - ABSENCE_OFFSET_MICROS)));
-    }
-  }
-
-  private static @Nullable String formatTime(long micros) {
-    return ColumnValues.getText(
-        DataType.TIMESTAMP, new LongColumn(1, new long[] {micros}, null), 0);
   }
 
   @Override

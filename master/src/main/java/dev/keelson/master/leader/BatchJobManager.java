@@ -40,11 +40,7 @@ final class BatchJobManager {
   private static final int MAX_LOGGED_FAILURE_COUNT = 10;
 
   /** The logged state of a live batch job, with its blobs read. */
-  record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {
-    BatchJob {
-      steps = StagePlanner.upgradeSteps(plan.getBatchPlannerState(), steps);
-    }
-  }
+  record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
 
   private static final class AdmittedJob {
     final ByteString initialPlannerState;

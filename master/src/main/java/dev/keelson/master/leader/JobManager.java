@@ -6,6 +6,7 @@ import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.migration.StoredBatchPlan;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -125,14 +126,20 @@ public final class JobManager {
 
   private BatchJobManager.BatchJob readBatchJob(JobRecord job) {
     BlobStore blobs = context.blobs();
+    StoredBatchPlan stored =
+        new StoredBatchPlan(
+                readPlan(job),
+                job.getPlanStepsList().stream()
+                    .gather(
+                        Gatherers.mapConcurrent(
+                            MAX_CONCURRENT_READ_COUNT,
+                            step ->
+                                blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
+                    .toList())
+            .upgradePlan(job.getSubmission());
     return new BatchJobManager.BatchJob(
-        readPlan(job),
-        job.getPlanStepsList().stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_READ_COUNT,
-                    step -> blobs.takePrefetchedBlob(step, PlanStep.class, PlanStep.parser())))
-            .toList(),
+        stored.plan(),
+        stored.steps(),
         job.getSchedulerDecisionsList().stream()
             .map(decision -> blobs.readBlob(decision, SchedulerDecision.parser()))
             .toList());

@@ -30,7 +30,12 @@ final class ConnectorChanges {
               "final-rows-after-reset",
               Release.THIRD,
               "If the job or a predecessor had 'stream.watermark.reset-to' under 272d3c3b, its state can hold final rows that the sink already has, and they will be appended again",
-              ConnectorChanges::mayHoldAppendedRows));
+              ConnectorChanges::mayHoldAppendedRows),
+          declareForJobs(
+              "joined-topic-tombstones",
+              Release.FOURTH,
+              "A bounded read of a topic no longer ignores tombstones. If a joined topic had any, the job holds the rows that they deleted",
+              job -> job.hasScan("kafka", _ -> true)));
 
   private ConnectorChanges() {}
 

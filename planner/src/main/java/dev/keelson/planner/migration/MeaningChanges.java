@@ -78,13 +78,14 @@ public final class MeaningChanges {
    * is never stored, so the former kernels do not prevent an edit of the script.
    */
   public static StreamPlan selectFormerKernels(StreamPlan plan, Collection<String> suppressedIds) {
-    List<MeaningChange> changes = getChanges(suppressedIds);
-    if (changes.isEmpty()) {
-      return plan;
-    }
+    return suppressedIds.isEmpty()
+        ? plan
+        : createKernelSelector(getChanges(suppressedIds)).rewritePlan(plan);
+  }
+
+  static PlanRewriter createKernelSelector(List<MeaningChange> changes) {
     return PlanRewriter.createForCalls(
-            call -> selectKernel(call, changes), call -> selectKernel(call, changes))
-        .rewritePlan(plan);
+        call -> selectKernel(call, changes), call -> selectKernel(call, changes));
   }
 
   private static Expression selectKernel(Expression call, List<MeaningChange> changes) {

@@ -27,13 +27,21 @@ public record StoredJob(
     return submission.getScriptDigest() == 0;
   }
 
-  /** Returns the release whose meaning of SQL the job has. */
-  public Release getRelease() {
+  /**
+   * Returns the release whose meaning of SQL {@code submission} records. The first two record the
+   * same.
+   */
+  static Release getSubmittedRelease(Submission submission) {
     if (submission.getReleaseNumber() != 0) {
       return Release.getByNumber(submission.getReleaseNumber());
     }
-    if (submission.getSqlVersion() > SqlVersions.INITIAL) {
-      return Release.THIRD;
+    return submission.getSqlVersion() > SqlVersions.INITIAL ? Release.THIRD : Release.SECOND;
+  }
+
+  /** Returns the release whose meaning of SQL the job has. */
+  public Release getRelease() {
+    if (getSubmittedRelease(submission) != Release.SECOND) {
+      return getSubmittedRelease(submission);
     }
     boolean startedInFirstRelease =
         isFromFirstRelease(submission) || submission.getSqlVersion() == SqlVersions.FIRST_RELEASE;

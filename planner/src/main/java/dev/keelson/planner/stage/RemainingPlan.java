@@ -74,7 +74,7 @@ public final class RemainingPlan {
   }
 
   /** Accepts a state of any version. */
-  static PlannerState decodeState(ByteString stateBytes) {
+  public static PlannerState decodeState(ByteString stateBytes) {
     try {
       return PlannerState.parseFrom(stateBytes);
     } catch (InvalidProtocolBufferException e) {

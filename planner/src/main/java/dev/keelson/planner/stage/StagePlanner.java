@@ -3,12 +3,9 @@ package dev.keelson.planner.stage;
 import com.google.protobuf.ByteString;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.plan.ExchangeStatistics;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.planner.PlannerState;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 
 /** Adds stages to a batch job as the sizes of its earlier stages become known. */
@@ -27,27 +24,6 @@ public final class StagePlanner {
       ByteString plannerState, Collection<ExchangeStatistics> statistics, ClusterShape cluster) {
     return StepPlanner.planStep(RemainingPlan.decodeState(plannerState, statistics), cluster)
         .map(step -> step.toBuilder().setMarksRecursionInputs(true).build());
-  }
-
-  /**
-   * Returns the logged {@code steps} of a job. Releases up to 272d3c3b did not mark the stages that
-   * feed a recursion, so in their steps this marks each stage that was planned while a recursion
-   * remained.
-   */
-  public static List<PlanStep> upgradeSteps(ByteString initialState, List<PlanStep> steps) {
-    List<PlanStep> upgradedSteps = new ArrayList<>();
-    ByteString state = initialState;
-    for (PlanStep step : steps) {
-      PlanStep.Builder upgraded = step.toBuilder();
-      if (!step.getMarksRecursionInputs()
-          && RemainingPlan.decodeState(state).getPlan().getNodesList().stream()
-              .anyMatch(PlanNode::hasRecursion)) {
-        upgraded.getStagesBuilderList().forEach(stage -> stage.setFeedsRecursion(true));
-      }
-      upgradedSteps.add(upgraded.build());
-      state = step.getPlannerState();
-    }
-    return upgradedSteps;
   }
 
   /**

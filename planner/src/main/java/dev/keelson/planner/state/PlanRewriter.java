@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Replaces the expressions and the calls of a physical stream plan, including those inside its
- * stateful operators.
+ * Replaces the expressions and the calls of a physical plan, including those inside its stateful
+ * operators.
  *
  * @param expressionRewriter gets each whole expression
  * @param aggregateRewriter gets each call of a window, and each call of an aggregation as a {@link
@@ -47,7 +47,7 @@ public record PlanRewriter(
     return result.build();
   }
 
-  private Fragment rewriteFragment(Fragment fragment) {
+  public Fragment rewriteFragment(Fragment fragment) {
     Fragment.Builder result = fragment.toBuilder();
     result.getNodesBuilderList().forEach(this::rewriteNode);
     return result.build();
@@ -73,6 +73,8 @@ public record PlanRewriter(
       List<WindowCall> calls =
           node.getWindow().getCallsList().stream().map(aggregateRewriter).toList();
       node.getWindowBuilder().clearCalls().addAllCalls(calls);
+    } else if (node.hasRecursion()) {
+      node.getRecursionBuilder().setStep(rewriteFragment(node.getRecursion().getStep()));
     } else if (node.hasStream()) {
       rewriteStreamNode(node.getStreamBuilder());
     }

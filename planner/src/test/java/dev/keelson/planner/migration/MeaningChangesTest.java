@@ -7,6 +7,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.io.IOException;
@@ -105,6 +106,23 @@ final class MeaningChangesTest {
             StateDependence.needsFormerResults(
                 plan, MeaningChanges.getChanges(List.of("day-names")).getFirst()))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, :b", "1, b"})
+  void unfinishedBatchJobKeepsKernelsOfItsRelease(int sqlVersion, String expected) {
+    JobPlan plan =
+        LocalJobRunner.planScript(
+            "CREATE TABLE n WITH ('connector' = 'range', 'end' = '1'); SELECT SUBSTRING_INDEX(id || ':::b', '::', -1) FROM n",
+            Map.of(),
+            directory);
+
+    StoredBatchPlan upgraded =
+        new StoredBatchPlan(plan, List.of())
+            .upgradePlan(Submission.newBuilder().setSqlVersion(sqlVersion).build());
+
+    assertThat(LocalJobRunner.runPlan(upgraded.plan(), directory).getRows())
+        .containsExactly(List.of(expected));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,8 +46,13 @@ final class UpgradeTest {
   private static final Pattern ACCEPT_OPTION =
       Pattern.compile("(stream\\.resume\\.accept-changes)=(\\S+)");
 
+  /** The changes in 6661d097 that stop a running job of an earlier release. */
+  private static final Map<UpgradeJob, String> CHANGED_AGGREGATE_IDS =
+      Map.of(UpgradeJob.UPDATES, "floating-point-averages", UpgradeJob.REPLANNED, "percentiles");
+
   @Parameter String releaseName;
 
+  private final Set<String> changedJobIds = new HashSet<>();
   private UpgradeFixture fixture;
   private UpgradeServices services;
   private ProcessCluster cluster;
@@ -112,12 +118,24 @@ final class UpgradeTest {
     for (UpgradeJob job : UpgradeJob.values()) {
       resumeJob(job, JobState.STOPPED, Map.of());
     }
+    // The last job is logged, but has yet to replace the earlier release's checkpoint.
+    cluster.killNodes(List.of("master-1"));
+    cluster.restartNode("master-1");
     services.writeEvents(2);
     for (UpgradeJob job : UpgradeJob.values()) {
       String jobId = fixture.getJobId(job.getInstanceName(JobState.RUNNING));
-      UpgradeFixtureGenerator.waitForFiles(client, Set.of(jobId), 3);
-      client.stopJob(jobId);
-      client.waitForJob(jobId, _ -> {});
+      if (!releaseName.equals("6661d097")
+          && CHANGED_AGGREGATE_IDS.get(job) instanceof String changeId) {
+        assertThat(client.waitForJob(jobId, _ -> {}).error())
+            .asString()
+            .contains("UNACCEPTED_CHANGE", changeId);
+        assertNoWriteSinceUpgrade(job);
+        changedJobIds.add(jobId);
+      } else {
+        UpgradeFixtureGenerator.waitForFiles(client, Set.of(jobId), 3);
+        client.stopJob(jobId);
+        client.waitForJob(jobId, _ -> {});
+      }
       resumeJob(job, JobState.RUNNING, RECOVERY_OPTIONS);
     }
     services.writeEvents(3);
@@ -194,6 +212,17 @@ final class UpgradeTest {
         () -> HashMultiset.create(runQuery(sinkScript)).equals(expectedRows));
   }
 
+  private void assertNoWriteSinceUpgrade(UpgradeJob job) {
+    UpgradeJob.Output output = job.getOutputs().getFirst();
+    String fixtureEvents =
+        "(SELECT * FROM events ORDER BY t LIMIT %d)".formatted(2 * UpgradeServices.EVENTS_PER_FILE);
+
+    assertThat(
+            listSortedRows(
+                job.declareOutput(JobState.RUNNING, output) + "SELECT * FROM " + output.name()))
+        .isEqualTo(listSortedRows(INPUTS + output.query().replace("events", fixtureEvents)));
+  }
+
   private void resumeJob(UpgradeJob job, JobState state, Map<String, String> options) {
     List<String> changeIds =
         resumeJob(fixture.getJobId(job.getInstanceName(state)), job.formatScript(state), options);
@@ -238,7 +267,11 @@ final class UpgradeTest {
           () -> {
             assertThat(client.listJobs())
                 .filteredOn(
-                    status -> !status.id().equals(fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS)))
+                    status ->
+                        !changedJobIds.contains(status.id())
+                            && !status
+                                .id()
+                                .equals(fixture.getJobId(InterruptedJobs.UNCOVERED_ROWS)))
                 .extracting(JobStatus::error)
                 .containsOnlyNulls();
             return listSortedRows(script).equals(expectedRows);

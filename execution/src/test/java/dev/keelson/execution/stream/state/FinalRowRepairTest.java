@@ -79,11 +79,11 @@ final class FinalRowRepairTest {
   }
 
   /**
-   * An expected failure. A full merge leaves a run like the older one, in which the emitted time 1
-   * is a valid entry.
+   * A full merge leaves a run like the older one, in which the emitted time 1 is a valid entry. The
+   * upgrade therefore stops such a job with the change final-rows-after-reset.
    */
   @Test
-  void knownIssueRepeatsRowThatFullMergeKeptAfterReset() {
+  void cannotDetectEmittedRowThatFullMergeKeptAfterReset() {
     StreamCheckpoint.Builder checkpoint = writeCheckpoint(true);
     checkpoint
         .getOperatorsBuilder(0)
@@ -92,7 +92,6 @@ final class FinalRowRepairTest {
         .setUnverifiedWatermarkMicros(Long.MAX_VALUE);
 
     assertThat(emitRows(checkpoint, StreamSettings.newBuilder().setLastFinalTimeMicros(1)))
-        .as("known issue stream-1; remove it from README.md if time 1 is absent")
         .containsExactlyInAnyOrder(1L, 2L);
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,7 +37,7 @@ final class OperatorIdMatcher {
           .getFragmentBuilder()
           .getNodesBuilder(operator.nodeIndex())
           .getStreamBuilder()
-          .setOperatorId(storedIdsByNewId.get(operator.getId()));
+          .setOperatorId(Objects.requireNonNull(storedIdsByNewId.get(operator.getId())));
     }
     return new Predecessor(
         predecessor.job(),
