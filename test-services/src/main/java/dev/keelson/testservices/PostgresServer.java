@@ -51,6 +51,14 @@ public final class PostgresServer implements AutoCloseable {
     return DriverManager.getConnection(getJdbcUrl(), USERNAME, PASSWORD);
   }
 
+  /** Runs a client such as {@code pg_dump} on the database, in the server's directory. */
+  public void runClient(String program, String... arguments) throws IOException {
+    List<String> command = buildCommand(program, arguments);
+    command.add(
+        "--dbname=postgresql://%s:%s@127.0.0.1:%d/postgres".formatted(USERNAME, PASSWORD, port));
+    process.runCommand(command);
+  }
+
   /** Stops the server without a checkpoint, as in a crash, and keeps its data. */
   public void kill() throws IOException {
     // SIGKILL would leak the server's shared memory segments.

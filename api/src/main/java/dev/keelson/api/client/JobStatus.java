@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param endTimeMillis null until {@code state} is terminal
  * @param error the cause when {@code state} is {@code FAILED}
  * @param waitCauses one sentence for each condition that currently delays the job
+ * @param warnings the current problems that do not delay the job, such as another client's change
+ *     of a sink
  * @param hasResult whether the script ends in a query, whose rows are available once it succeeds
  * @param stages empty in a job list
  * @param stream null for a batch job
@@ -25,6 +27,7 @@ public record JobStatus(
     @Nullable Long endTimeMillis,
     @Nullable ApiError error,
     List<String> waitCauses,
+    List<String> warnings,
     boolean hasResult,
     TaskTotals tasks,
     List<StageStatus> stages,

@@ -90,6 +90,9 @@ public final class JobReport {
             : "Job " + job.id() + " " + formatProgress(job));
     job.waitCauses()
         .forEach(cause -> output.println("Waiting: " + TextTable.escapeControlCharacters(cause)));
+    job.warnings()
+        .forEach(
+            warning -> output.println("Warning: " + TextTable.escapeControlCharacters(warning)));
     StreamStatus stream = job.stream();
     if (stream != null) {
       output.printf(

@@ -54,6 +54,7 @@ class ClientFailureTest {
           1L,
           null,
           List.of(),
+          List.of(),
           true,
           null,
           List.of(),

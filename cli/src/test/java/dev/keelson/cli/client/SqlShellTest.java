@@ -147,6 +147,7 @@ class SqlShellTest {
               1L,
               null,
               List.of(),
+              List.of(),
               false,
               null,
               List.of(),

@@ -14,6 +14,7 @@ import dev.keelson.columnar.FixedReservation;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.publish.PostgresCommitter;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
@@ -46,7 +47,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -353,16 +353,28 @@ class PostgresCommitTest {
 
   @ParameterizedTest
   @EnumSource(names = {"UPSERT", "APPEND"})
-  void restoredMarkerOfADroppedTableOwnsNoOtherRows(Mode mode) throws SQLException {
+  void restoredMarkerWithoutATableRefusesANewJobUntilTheUserRulesItOut(Mode mode)
+      throws SQLException {
     publish(stageStreamCommit(defineTable("target"), mode, 1, 1));
     execute(
         "DROP TABLE target; CREATE TABLE other (id bigint PRIMARY KEY, name text); INSERT INTO other VALUES (1, 'other');"
             + RESTORE_MARKERS);
     GroupMember member = stageStreamCommit(defineTable("other"), mode, 1, 2);
 
-    member
+    SinkCommit commit = new SinkCommit("second", 1, true, member.commit().pendingWrites());
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> member.committer().publishCommit(commit),
+        "stream job job",
+        "'sink.last-applied-commit' = '0'");
+    stageStreamCommit(
+            defineTable("other").toBuilder().putOptions("sink.last-applied-commit", "0").build(),
+            mode,
+            1,
+            2)
         .committer()
-        .publishCommit(new SinkCommit("second", 1, true, member.commit().pendingWrites()));
+        .publishCommit(commit);
 
     assertThat(execute("SELECT id FROM other")).hasSize(2);
   }
@@ -371,8 +383,9 @@ class PostgresCommitTest {
   @CsvSource({
     "target, true, false",
     "alias, true, false",
-    "target, id <> 2, true",
-    "alias, id <> 2, true"
+    "target, id <> 2, false",
+    "target, id <> 0, true",
+    "alias, id <> 0, true"
   })
   void detectsADeletionOfAllRowsThatSpansCommits(String name, String condition, boolean isAccepted)
       throws Exception {
@@ -423,8 +436,8 @@ class PostgresCommitTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "SELECT 1|DELETE FROM target WHERE id < 3",
-        "UPDATE target SET name = 'invoiced'|SELECT 1",
+        "SELECT 1|DELETE FROM target WHERE id < 2",
+        "UPDATE target SET name = 'invoiced' WHERE id = 1|SELECT 1",
         "INSERT INTO target VALUES (9)|DELETE FROM target WHERE id = 1",
         // VACUUM takes this lock.
         "LOCK target IN SHARE UPDATE EXCLUSIVE MODE|ALTER TABLE target ALTER id TYPE numeric(24, 2)"
@@ -453,15 +466,16 @@ class PostgresCommitTest {
         "ALTER TABLE target ALTER id TYPE numeric(24, 2)|true",
         "DELETE FROM target; INSERT INTO target TABLE old_rows|false",
         "UPDATE old_rows SET attempt_count = 0; TRUNCATE target; INSERT INTO target TABLE old_rows|false",
-        "UPDATE target SET name = 'commit 1'; GRANT SELECT ON target TO PUBLIC|true",
-        "UPDATE target SET name = 'commit 1'; ALTER TABLE target ALTER id TYPE numeric|true",
-        "TRUNCATE target|true",
-        "TRUNCATE target; INSERT INTO target VALUES (9)|true",
+        "UPDATE target SET name = 'commit 1'; GRANT SELECT ON target TO PUBLIC|false",
+        "UPDATE target SET name = 'commit 1'; ALTER TABLE target ALTER id TYPE numeric|false",
+        "TRUNCATE target|false",
+        "TRUNCATE target; INSERT INTO target VALUES (9)|false",
         "DELETE FROM target WHERE id = 2|true",
-        "UPDATE target SET name = 'processed'|true",
-        "UPDATE target SET attempt_count = 1; DELETE FROM target WHERE id = 2|true"
+        "UPDATE target SET attempt_count = 1|true",
+        "UPDATE target SET name = 'processed'|false",
+        "UPDATE target SET attempt_count = 1; DELETE FROM target WHERE id = 2|false"
       })
-  void appendsContinueAfterAConsumerButNotOnOlderRows(String change, boolean isAccepted)
+  void appendsContinueAfterARewriteOnlyOnTheJobsRows(String change, boolean isAccepted)
       throws SQLException {
     execute("CREATE TABLE target (id bigint, name text, attempt_count int)");
     publish(stageStreamCommit(defineTable("target"), Mode.APPEND, 1, 1));
@@ -473,68 +487,94 @@ class PostgresCommitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", RESTORE_MARKERS})
-  void appendsContinueAfterRepeatedUpdatesOfAllRows(String markerRestore) throws SQLException {
-    for (int sequenceNumber = 1; sequenceNumber <= 2; sequenceNumber++) {
-      publish(
-          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber));
-      execute("UPDATE target SET name = 'billed'");
-    }
-    if (!markerRestore.isEmpty()) {
-      execute(markerRestore);
-      execute(
-          "CREATE TABLE current_rows AS TABLE target; TRUNCATE target; INSERT INTO target TABLE current_rows");
+  @EnumSource(names = {"UPSERT", "APPEND"})
+  void continuesAfterAnyChangeOfRowsIfTheTableAllowsIt(Mode mode) throws SQLException {
+    TableDefinition table =
+        defineTable("target").toBuilder().putOptions("sink.outside-changes", "allow").build();
+    publish(stageStreamCommit(defineTable("target"), mode, 1, 1));
+    long sequenceNumber = 2;
+
+    for (String change :
+        List.of(
+            "UPDATE target SET name = 'billed'",
+            "UPDATE target SET name = 'billed'; INSERT INTO target VALUES (9, 'manual'); ALTER TABLE target ADD line_number bigserial",
+            "INSERT INTO target VALUES (8, 'manual'); ALTER TABLE target SET UNLOGGED; ALTER TABLE target SET LOGGED",
+            RESTORE_MARKERS + "DELETE FROM target WHERE id = 1",
+            "TRUNCATE target")) {
+      execute(change);
+      publish(stageStreamCommit(table, mode, sequenceNumber, 10 * sequenceNumber));
+      sequenceNumber++;
     }
 
-    GroupMember member = stageStreamCommit(defineTable("target"), Mode.APPEND, 3, 3);
-    assertThatCode(() -> member.committer().verifySubmission(member.commit()))
-        .doesNotThrowAnyException();
+    // Without the option, the job computes the checksum again.
+    publish(stageStreamCommit(defineTable("target"), mode, 7, 70));
+    assertThat(findOutsideChange(defineTable("target"))).isEmpty();
+    execute("TRUNCATE target");
+    assertCommitOutcome(defineTable("target"), mode, 8, false);
   }
 
-  /** The job has to stop at exactly the reloads that lack a commit. */
   @ParameterizedTest
-  @CsvSource({"1, 0, true", "2, 0, false", "3, 100, true", "4, 9990, false", "5, 12000, false"})
-  void appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance(
-      long seed, int initialRowCount, boolean deletesOldRows) throws SQLException {
+  @CsvSource({
+    "SELECT 1, true",
+    "DELETE FROM target, false",
+    "UPDATE target SET name = name, false"
+  })
+  void markerWithoutAChecksumGetsOneUnlessItsTableWasRewritten(String change, boolean isAccepted)
+      throws SQLException {
+    publish(stageUpserts(defineTable("target"), 1, 1, 2));
     execute(
-        "CREATE TABLE target (id bigint, name text, attempt_count int); INSERT INTO target SELECT generate_series(%d, 0), 'billed'"
-            .formatted(1 - initialRowCount));
-    List<String> changes =
-        new ArrayList<>(
-            List.of(
-                "VACUUM FULL target",
-                "GRANT SELECT ON target TO PUBLIC",
-                "ALTER TABLE target ALTER id TYPE numeric USING id + 0",
-                "UPDATE target SET name = 'billed'",
-                "UPDATE target SET attempt_count = coalesce(attempt_count, 0) + 1",
-                "CREATE TABLE copy AS TABLE target; TRUNCATE target; INSERT INTO target TABLE copy; DROP TABLE copy"));
-    if (deletesOldRows) {
-      changes.add("DELETE FROM target WHERE ctid IN (SELECT ctid FROM target LIMIT 1)");
-    }
-    Random random = new Random(seed);
-    for (long sequenceNumber = 1; sequenceNumber <= 20; sequenceNumber++) {
-      boolean restoresBackup =
-          sequenceNumber % 5 == 0 && !execute("SELECT 1 FROM target LIMIT 1").isEmpty();
-      if (restoresBackup) {
-        execute("CREATE TABLE old_rows AS TABLE target");
-      }
-      GroupMember member =
-          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber);
-      publish(member);
-      if (restoresBackup) {
-        execute(
-            "CREATE TABLE current_rows AS TABLE target; %s target; INSERT INTO target TABLE old_rows"
-                .formatted(random.nextBoolean() ? "TRUNCATE" : "DELETE FROM"));
-        SinkCommit next = new SinkCommit("job", sequenceNumber + 1, true, List.of());
-        assertFailure(
-            ErrorCode.SINK_CONFLICT, () -> member.committer().publishCommit(next), "restored");
-        execute(
-            "TRUNCATE target; INSERT INTO target TABLE current_rows; DROP TABLE old_rows, current_rows");
-      }
-      member.committer().close();
-      for (int count = random.nextInt(4); count > 0; count--) {
-        execute(changes.get(random.nextInt(changes.size())));
-      }
+        "UPDATE keelson_commits_v1 SET kind = 'sample target', owner_id = '{1};{2};{3}' WHERE kind = 'checksum target'");
+    execute(change);
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 2, isAccepted);
+
+    assertThat(execute("SELECT kind FROM keelson_commits_v1"))
+        .contains("checksum target")
+        .doesNotContain("sample target");
+    assertThat(findOutsideChange(defineTable("target"))).isEmpty();
+  }
+
+  @Test
+  void batchJobsRowsAndANewPartitionAreNoOutsideChange() throws SQLException {
+    execute(CREATE_PARTITIONS);
+    publish(stageUpserts(defineTable("target"), 1, 1, 11));
+    publish(stageBatch("target", Mode.APPEND, 2));
+    assertThat(findOutsideChange(defineTable("target"))).isEmpty();
+
+    execute("DELETE FROM target WHERE id = 1; CREATE TABLE higher PARTITION OF target DEFAULT");
+    publish(stageUpserts(defineTable("target"), 2, 21));
+    assertThat(findOutsideChange(defineTable("target")).orElseThrow()).contains("1 too low");
+
+    execute("TRUNCATE high");
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "blind|GRANT INSERT, SELECT (id) ON target TO blind|lacks SELECT",
+        "tenant|GRANT ALL ON target TO tenant; ALTER TABLE target ENABLE ROW LEVEL SECURITY; CREATE POLICY writer ON target FOR INSERT WITH CHECK (true)|too low"
+      })
+  void appendsRowsThatTheRoleCannotReadUntilTheTableIsRewritten(
+      String role, String grants, String expectedWarning) throws SQLException {
+    execute(
+        "CREATE TABLE target (id bigint, name text); CREATE ROLE %1$s LOGIN PASSWORD '%2$s'; GRANT ALL ON SCHEMA public TO %1$s;"
+                .formatted(role, PostgresServer.PASSWORD)
+            + grants);
+    TableDefinition table = defineTable("target").toBuilder().putOptions("username", role).build();
+
+    publish(stageStreamCommit(table, Mode.APPEND, 1, 1));
+    publish(stageStreamCommit(table, Mode.APPEND, 2, 2));
+
+    assertThat(findOutsideChange(table).orElseThrow()).contains(expectedWarning);
+    execute("TRUNCATE target");
+    assertCommitOutcome(table, Mode.APPEND, 3, false);
+  }
+
+  private Optional<String> findOutsideChange(TableDefinition table) {
+    try (SinkCommitter committer = tables.createSink(table, Mode.APPEND).createCommitter(TOKEN)) {
+      return ((PostgresCommitter) committer).findOutsideChange();
     }
   }
 
@@ -729,15 +769,14 @@ class PostgresCommitTest {
         .committer()
         .publishAcceptedRows(
             new SinkCommit("job", 2, true, member.commit().pendingWrites()), rejectedRows::addAll);
-    execute("UPDATE target SET name = 'commit 1'");
+    execute("UPDATE target SET name = name");
 
     assertThat(rejectedRows).hasSize(1);
     assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, true);
   }
 
-  /** The rejected rows would fill the sample, and are absent from every backup. */
   @Test
-  void samplesNoRowOfARolledBackSavepoint() throws SQLException {
+  void detectsAReloadAfterACommitOfMostlyRejectedRows() throws SQLException {
     execute(
         "CREATE TABLE parents (id bigint PRIMARY KEY); INSERT INTO parents VALUES (0), (3);"
             + "CREATE TABLE target (id bigint PRIMARY KEY REFERENCES parents DEFERRABLE, name text)");
@@ -752,29 +791,6 @@ class PostgresCommitTest {
     execute("TRUNCATE target; INSERT INTO target VALUES (0, 'old')");
 
     assertCommitOutcome(defineTable("target"), Mode.UPSERT, 2, false);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "0, ADD line_number bigserial",
-    "0, ALTER id TYPE numeric",
-    "12000, ADD line_number bigserial"
-  })
-  void appendsContinueAfterAnUpdateAnInsertionAndARewrite(int initialRowCount, String action)
-      throws SQLException {
-    execute(
-        "CREATE TABLE target (id bigint, name text); INSERT INTO target SELECT generate_series(%d, 0), 'billed'"
-            .formatted(1 - initialRowCount));
-    for (int sequenceNumber = 1; sequenceNumber <= 2; sequenceNumber++) {
-      publish(
-          stageStreamCommit(defineTable("target"), Mode.APPEND, sequenceNumber, sequenceNumber));
-      execute("UPDATE target SET name = 'billed' WHERE name <> 'billed'");
-    }
-
-    execute("INSERT INTO target VALUES (9, 'manual')");
-    execute("ALTER TABLE target " + action);
-
-    assertCommitOutcome(defineTable("target"), Mode.APPEND, 3, true);
   }
 
   @ParameterizedTest
@@ -1068,7 +1084,17 @@ class PostgresCommitTest {
     execute(CREATE_TARGET);
     publish(stageUpserts(defineTable("target"), 1, 1, 2));
 
-    runWhileBlocked(change, () -> assertSecondCommitIsRefused("target"), _ -> true).join();
+    GroupMember member = stageUpserts(defineTable("target"), 2, 1);
+
+    runWhileBlocked(
+            change,
+            () ->
+                assertFailure(
+                    ErrorCode.SINK_CONFLICT,
+                    () -> publish(member),
+                    "'sink.last-applied-commit' = '1'"),
+            _ -> true)
+        .join();
   }
 
   @Test
@@ -1078,14 +1104,13 @@ class PostgresCommitTest {
     GroupMember member = stageUpserts(defineTable("target"), 2, 2);
     FutureTask<List<String>> deletion = new FutureTask<>(() -> execute("DELETE FROM target"));
 
-    assertFailure(
-        ErrorCode.SINK_CONFLICT,
-        () ->
-            member
-                .committer()
-                .publishAcceptedRows(
-                    member.commit(), _ -> waitUntilBlocked(CompletableFuture.runAsync(deletion))),
-        "emptied");
+    member
+        .committer()
+        .publishAcceptedRows(
+            member.commit(), _ -> waitUntilBlocked(CompletableFuture.runAsync(deletion)));
+    deletion.get();
+
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, false);
   }
 
   @ParameterizedTest
@@ -1098,7 +1123,9 @@ class PostgresCommitTest {
         "TRUNCATE target; INSERT INTO target TABLE current_rows|true",
         "VACUUM FULL target|true",
         "ALTER TABLE target ALTER id TYPE numeric(24, 2)|true",
-        "DELETE FROM target WHERE id = 2|true",
+        "UPDATE target SET name = NULL WHERE id = 2|true",
+        "DELETE FROM target WHERE id = 1|false",
+        "DROP TABLE target; " + CREATE_TARGET + "; INSERT INTO target TABLE current_rows|true",
         // This is the effect of restoring a dump that lacks the table of a batch job.
         "DROP TABLE report, target; "
             + CREATE_TARGET
@@ -1173,6 +1200,7 @@ class PostgresCommitTest {
                 "job", 2, true, stageBatch("target", Mode.APPEND, 3).commit().pendingWrites()));
 
     assertThat(execute("SELECT id FROM target")).containsExactlyInAnyOrder("2", "3");
+    assertThat(findOutsideChange(defineTable("target"))).isEmpty();
   }
 
   @Test
@@ -1215,9 +1243,8 @@ class PostgresCommitTest {
     assertThat(execute("SELECT id FROM target")).containsExactly("1");
   }
 
-  /** Without the privilege, this is the expected failure of the known issue recheck-3. */
   @Test
-  void movedTableRefusesANewJobOnlyIfThatCanReadItsMarker() throws SQLException {
+  void movedTableRefusesANewJobThatCannotReadItsMarker() throws SQLException {
     publish(stageUpserts(defineTable("target"), 1, 1));
     execute(
         """
@@ -1230,7 +1257,10 @@ class PostgresCommitTest {
                 defineTable("other.target").toBuilder().putOptions("username", "mover").build(), 1)
             .committer();
     SinkCommit commit = new SinkCommit("second", 1, true, List.of());
-    committer.verifySubmission(commit);
+    assertFailure(
+        ErrorCode.SINK_CONFLICT,
+        () -> committer.verifySubmission(commit),
+        "cannot read public.keelson_commits_v1");
 
     execute("GRANT SELECT ON keelson_commits_v1 TO mover");
 
@@ -1238,9 +1268,8 @@ class PostgresCommitTest {
         ErrorCode.ACCESS_DENIED, () -> committer.verifySubmission(commit), "keelson_commits_v1");
   }
 
-  /** This is the expected failure of the known issue recheck-2. */
   @Test
-  void missesADeletionOfAllRowsOfAnEarlierSnapshot() throws SQLException {
+  void detectsADeletionOfAllRowsOfAnEarlierSnapshot() throws SQLException {
     publish(stageUpserts(defineTable("target"), 1, 1));
     try (Connection connection = postgres.getServer().openConnection()) {
       connection.setAutoCommit(false);
@@ -1251,7 +1280,7 @@ class PostgresCommitTest {
       connection.commit();
     }
 
-    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, true);
+    assertCommitOutcome(defineTable("target"), Mode.UPSERT, 3, false);
   }
 
   @Test

@@ -309,7 +309,7 @@ class PostgresSinkTest extends SinkContract {
     assertFailure(
         ErrorCode.SINK_CONFLICT,
         () -> committer.publishCommit(new SinkCommit("first", 2, true, writes)),
-        "holds commit 0");
+        "does not match commit 1");
     committer.publishCommit(new SinkCommit("second", 1, true, writes));
     assertThat(readCommittedRows()).hasSize(1);
   }

@@ -59,6 +59,7 @@ public final class CommitCoordinator {
   // A job keeps its publisher, and with it the connections to its sinks, between operations.
   private final Map<String, PublisherAssignment> idlePublishersByJobId = new LinkedHashMap<>();
   private final Map<String, Long> endRequestMillisByJobId = new HashMap<>();
+  private final Map<String, List<String>> sinkWarningsByJobId = new HashMap<>();
 
   /**
    * Creates a coordinator that continues the pending commits of {@code jobs}. Batch commits hold
@@ -123,6 +124,7 @@ public final class CommitCoordinator {
         .forEach(commit -> addPublication(createPublication(job, commit, false)));
     if (JobRecords.isFinished(job)) {
       endRequestMillisByJobId.remove(jobId);
+      sinkWarningsByJobId.remove(jobId);
       Optional.ofNullable(idlePublishersByJobId.remove(jobId)).ifPresent(pool::closePublisher);
     } else if (job.hasEndRequestTimeMillis()) {
       // Each new leader adds an event, whose time shows how long ago the request was made.
@@ -258,6 +260,7 @@ public final class CommitCoordinator {
         idlePublishersByJobId.put(jobId, publisher);
         long checkpointId = publication.commit().getCheckpointId();
         commands.add(new CommitCommand.ReportPublication(jobId, checkpointId));
+        setSinkWarnings(jobId, response.getSinkWarningsList());
         appendRecord(
             record
                 .setPublishedCheckpointId(checkpointId)
@@ -265,6 +268,20 @@ public final class CommitCoordinator {
       }
     }
     queued.markEnded();
+  }
+
+  /** Logs only the start of a period with warnings, because their numbers may keep changing. */
+  private void setSinkWarnings(String jobId, List<String> warnings) {
+    if (warnings.isEmpty()) {
+      sinkWarningsByJobId.remove(jobId);
+    } else if (sinkWarningsByJobId.put(jobId, warnings) == null) {
+      warnings.forEach(warning -> appendRecord(DecisionLog.createWarning(jobId, warning)));
+    }
+  }
+
+  /** Returns what the sinks of each job have reported at its last publication, by job id. */
+  public Map<String, List<String>> getSinkWarnings() {
+    return Map.copyOf(sinkWarningsByJobId);
   }
 
   private void handleFailure(

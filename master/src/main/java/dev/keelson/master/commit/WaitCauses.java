@@ -7,10 +7,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Why the leader's work for a job is not advancing, for the job's status. Thread-safe. */
+/**
+ * Why the leader's work for a job is not advancing, and its sinks' warnings, for the job's status.
+ * Thread-safe.
+ */
 public final class WaitCauses {
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private volatile Map<String, String> commitCausesByJobId = Map.of();
+  private volatile Map<String, List<String>> sinkWarningsByJobId = Map.of();
 
   /** One wait of one thread. It is invisible until it has a cause, and again once it is closed. */
   final class Wait implements AutoCloseable {
@@ -46,6 +50,14 @@ public final class WaitCauses {
   /** Replaces the causes that {@link CommitCoordinator#getWaitCauses} returned earlier. */
   public void setCommitCauses(Map<String, String> causesByJobId) {
     commitCausesByJobId = causesByJobId;
+  }
+
+  public void setSinkWarnings(Map<String, List<String>> warningsByJobId) {
+    sinkWarningsByJobId = warningsByJobId;
+  }
+
+  public List<String> listSinkWarnings(String jobId) {
+    return sinkWarningsByJobId.getOrDefault(jobId, List.of());
   }
 
   public List<String> listCauses(String jobId) {

@@ -236,6 +236,7 @@ final class CommitManager {
       }
     }
     context.waitCauses().setCommitCauses(commits.getWaitCauses(streamLoop.getNowMillis()));
+    context.waitCauses().setSinkWarnings(commits.getSinkWarnings());
     return commits.hasWaitingOperations() ? POLL_INTERVAL_MILLIS : Long.MAX_VALUE;
   }
 

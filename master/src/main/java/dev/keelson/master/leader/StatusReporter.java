@@ -130,6 +130,7 @@ public final class StatusReporter {
             ? new ApiError(job.getFailure().getCode(), job.getFailure().getMessage())
             : null,
         waitCauses,
+        state.isTerminal() ? List.of() : context.waitCauses().listSinkWarnings(job.getJobId()),
         job.getSubmission().getResultsCount() > 0,
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),

@@ -210,6 +210,7 @@ components:
         endTimeMillis: { type: [integer, "null"] }
         error: { oneOf: [{ $ref: "#/components/schemas/ApiError" }, { type: "null" }] }
         waitCauses: { type: array, items: { type: string } }
+        warnings: { type: array, items: { type: string }, description: Current problems that do not delay the job. }
         hasResult: { type: boolean }
         tasks: { $ref: "#/components/schemas/TaskTotals" }
         stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }

@@ -73,6 +73,14 @@ public interface SinkCommitter extends AutoCloseable {
   default void renewMarker(SinkCommit lastCommit) {}
 
   /**
+   * Returns the table's current problems that do not stop a stream job, for the job's status. It is
+   * called after each checkpoint, and must not block.
+   */
+  default List<String> pollWarnings() {
+    return List.of();
+  }
+
+  /**
    * Ends the writes of a job that has finished without its decided commit. It is repeated until the
    * table is reachable, which may be in the middle of its restore.
    *

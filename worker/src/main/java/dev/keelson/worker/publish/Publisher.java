@@ -234,6 +234,12 @@ final class Publisher implements AutoCloseable {
             .getCommitter(request, writes.getSinkIndex())
             .renewMarker(createCommit(request, writes, progress, WriteTracker.NONE));
       }
+      if (request.getIsStream()) {
+        for (SinkWrites writes : request.getWritesList()) {
+          progress.addSinkWarnings(
+              committers.getCommitter(request, writes.getSinkIndex()).pollWarnings());
+        }
+      }
     }
   }
 

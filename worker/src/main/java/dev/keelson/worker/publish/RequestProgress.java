@@ -81,6 +81,10 @@ final class RequestProgress {
     response.setRejectedRowCount(response.getRejectedRowCount() + rowCount).addWarnings(warning);
   }
 
+  synchronized void addSinkWarnings(List<String> warnings) {
+    response.addAllSinkWarnings(warnings);
+  }
+
   /** Attributes {@code error} to the current sink. The first failure is the one reported. */
   synchronized void recordFailure(Throwable error) {
     if (!response.hasFailure()) {

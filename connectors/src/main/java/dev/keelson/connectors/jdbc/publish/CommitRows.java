@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.spi.publish.GroupMember;
@@ -12,7 +13,6 @@ import java.io.ByteArrayInputStream;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** The staged rows of one commit, of which one staged file is in memory at a time. */
 final class CommitRows {
@@ -25,17 +25,21 @@ final class CommitRows {
   private final RowStatements statements;
   private final Iterable<ByteString> pendingWrites;
   private final Optional<RejectedRowHandler> rejectedRowHandler;
-  private AppliedRows appliedRows = new AppliedRows(0, Optional.empty());
-
-  /** {@code sample} is empty if no row has been applied. */
-  record AppliedRows(long rowCount, Optional<RowBatch> sample) {}
+  private final Optional<RowHash> rowHash;
+  private RowChecksum change = RowChecksum.ZERO;
 
   @FunctionalInterface
   interface BatchAction {
     void applyBatch(RowBatch batch) throws SQLException;
   }
 
-  CommitRows(PostgresSinkDefinition sink, RowStatements statements, GroupMember member) {
+  /** With {@code rowHash}, the rows' effect on the checksum is recorded. */
+  CommitRows(
+      PostgresSinkDefinition sink,
+      RowStatements statements,
+      GroupMember member,
+      Optional<RowHash> rowHash) {
+    this.rowHash = rowHash;
     this.sink = sink;
     this.statements = statements;
     pendingWrites = member.commit().pendingWrites();
@@ -52,22 +56,17 @@ final class CommitRows {
 
   /** After {@code ROW_REJECTED}, the caller must roll the batch back. */
   void applyBatch(RowBatch batch) throws SQLException {
-    statements.applyBatch(batch);
-    int rowCount = Math.min(batch.getRowCount(), RowSample.MAX_KEY_COUNT);
-    Optional<RowBatch> sample = appliedRows.sample;
-    if (rowCount > sample.map(RowBatch::getRowCount).orElse(0)) {
-      sample = Optional.of(batch.gather(IntStream.range(0, rowCount).toArray(), 0, rowCount));
-    }
-    appliedRows = new AppliedRows(appliedRows.rowCount + batch.getRowCount(), sample);
+    change = change.addRows(statements.applyBatch(batch, rowHash));
   }
 
-  AppliedRows getAppliedRows() {
-    return appliedRows;
+  /** Returns the rows that have been written, minus those that have been replaced or deleted. */
+  RowChecksum getChange() {
+    return change;
   }
 
-  /** Follows a rollback to the savepoint at which {@code appliedRows} was current. */
-  void resetAppliedRows(AppliedRows appliedRows) {
-    this.appliedRows = appliedRows;
+  /** Follows a rollback to the savepoint at which {@code change} was current. */
+  void resetChange(RowChecksum change) {
+    this.change = change;
   }
 
   List<TargetColumn> listWrittenColumns() {

@@ -2,6 +2,7 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.connectors.jdbc.migration.MarkerMigration;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The epochs and commit markers of a sink, within one transaction. They are rows of one table in
@@ -29,8 +31,7 @@ final class CommitTable {
   /** A master log that is restored within this time does not repeat a batch commit. */
   private static final Duration BATCH_MARKER_RETENTION = Duration.ofDays(30);
 
-  private static final List<Kind> STREAM_KINDS =
-      List.of(Kind.STREAM, Kind.ORIGIN, Kind.SAMPLE, Kind.APPEND, Kind.PREFIX, Kind.BASELINE);
+  private static final List<Kind> STREAM_KINDS = List.of(Kind.STREAM, Kind.ORIGIN, Kind.CHECKSUM);
 
   private final SqlSession session;
   private final TargetTable target;
@@ -51,14 +52,11 @@ final class CommitTable {
      * #readOrigin}.
      */
     ORIGIN,
-    /** The owner and the counter are the {@link RowSample} of an upsert. */
-    SAMPLE,
-    /** The owner and the counter are the {@link RowSample} of an append. */
-    APPEND,
-    /** The table's state for an {@link AppendHistory}. */
-    PREFIX,
-    /** The owner and the counter are the baseline of a {@link DeletionDetector}. */
-    BASELINE
+    /**
+     * The counter is the row count, the digest the hash sum, and the owner the rest of a {@code
+     * TableState}.
+     */
+    CHECKSUM
   }
 
   /** The marker table of one schema. */
@@ -74,7 +72,17 @@ final class CommitTable {
    * @param hadRows whether the sink had rows after the commit
    * @param transactionId the transaction that wrote the row
    */
-  record Entry(String ownerId, long counter, long digest, boolean hadRows, String transactionId) {
+  record Entry(String ownerId, long counter, long digest, boolean hadRows, long transactionId) {
+    /** Parses a row of {@link #createEntryQuery}. */
+    static Entry parseRow(List<String> row) {
+      return new Entry(
+          row.get(0),
+          Long.parseLong(row.get(1)),
+          Long.parseLong(row.get(2)),
+          row.get(3).startsWith("t"),
+          Long.parseLong(row.get(4)));
+    }
+
     CommitMarker toMarker() {
       return new CommitMarker(counter, digest);
     }
@@ -105,6 +113,20 @@ final class CommitTable {
                     Long.parseLong(row.get(2)),
                     row.get(3).startsWith("t")))
         .toList();
+  }
+
+  /** Returns the name of a marker table of the database that the session's role may not read. */
+  static Optional<String> findUnreadableTable(SqlSession session) throws SQLException {
+    return session
+        .execute(
+            """
+            SELECT format('%s.%I', CAST(relnamespace AS regnamespace), relname) FROM pg_class WHERE relname = CAST(? AS name) AND relkind = 'r'
+              AND NOT (has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT'))
+            """,
+            NAME)
+        .stream()
+        .map(List::getFirst)
+        .findFirst();
   }
 
   /** Returns whether the table was missing. The caller then commits, because others wait for it. */
@@ -217,6 +239,7 @@ final class CommitTable {
    */
   void moveStreamEntriesFrom(CommitTable source) throws SQLException {
     releaseStreamOwner();
+    source.deleteEntries();
     for (Kind kind : STREAM_KINDS) {
       session.execute(
           """
@@ -237,11 +260,16 @@ final class CommitTable {
     deleteEntries(STREAM_KINDS.toArray(Kind[]::new));
   }
 
+  /** Also deletes the row samples of an earlier release. */
   void deleteEntries(Kind... kinds) throws SQLException {
     session.execute(
         "DELETE FROM %s WHERE table_id = 0 AND kind = ANY (CAST(? AS text[]))"
             .formatted(qualifiedName),
-        (Object) Arrays.stream(kinds).map(this::formatKind).toArray(String[]::new));
+        (Object)
+            Stream.concat(
+                    Arrays.stream(kinds).map(Kind::name), MarkerMigration.SAMPLE_KINDS.stream())
+                .map(this::formatKindName)
+                .toArray(String[]::new));
   }
 
   /**
@@ -264,28 +292,32 @@ final class CommitTable {
         .collect(Collectors.toSet());
   }
 
-  private String formatKind(Kind kind) {
-    return kind.name().toLowerCase(Locale.ROOT) + " " + target.name().table();
+  String formatKind(Kind kind) {
+    return formatKindName(kind.name());
+  }
+
+  private String formatKindName(String kindName) {
+    return kindName.toLowerCase(Locale.ROOT) + " " + target.name().table();
+  }
+
+  /** Returns a query whose parameters are the result of {@link #formatKind}, and an owner. */
+  String createEntryQuery() {
+    return "SELECT owner_id, counter, digest, had_rows, xmin FROM %s WHERE table_id = 0 AND kind = ? AND ? IN (owner_id, '')"
+        .formatted(qualifiedName);
   }
 
   /** An empty {@code ownerId} matches every owner. */
   Optional<Entry> findEntry(Kind kind, String ownerId) throws SQLException {
-    return session
-        .execute(
-            "SELECT owner_id, counter, digest, had_rows, xmin FROM %s WHERE table_id = 0 AND kind = ? AND ? IN (owner_id, '')"
-                .formatted(qualifiedName),
-            formatKind(kind),
-            ownerId)
-        .stream()
-        .map(
-            row ->
-                new Entry(
-                    row.get(0),
-                    Long.parseLong(row.get(1)),
-                    Long.parseLong(row.get(2)),
-                    row.get(3).startsWith("t"),
-                    row.get(4)))
+    return session.execute(createEntryQuery(), formatKind(kind), ownerId).stream()
+        .map(Entry::parseRow)
         .findFirst();
+  }
+
+  /** Replaces the entries of {@code kind} of all owners. */
+  void replaceEntry(Kind kind, String ownerId, long counter, long digest, boolean hadRows)
+      throws SQLException {
+    deleteEntries(kind);
+    insertEntry(counter, digest, hadRows, formatKind(kind), ownerId);
   }
 
   /**
@@ -300,10 +332,14 @@ final class CommitTable {
                 .formatted(qualifiedName),
             parameters)
         == 0) {
-      session.execute(
-          "INSERT INTO %s (counter, digest, had_rows, table_id, kind, owner_id) VALUES (?, ?, ?, 0, ?, ?)"
-              .formatted(qualifiedName),
-          parameters);
+      insertEntry(parameters);
     }
+  }
+
+  private void insertEntry(Object... parameters) throws SQLException {
+    session.execute(
+        "INSERT INTO %s (counter, digest, had_rows, table_id, kind, owner_id) VALUES (?, ?, ?, 0, ?, ?)"
+            .formatted(qualifiedName),
+        parameters);
   }
 }

@@ -1,10 +1,9 @@
 package dev.keelson.connectors.jdbc.publish;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.checksum.PacedScan;
 import dev.keelson.connectors.jdbc.metadata.ConnectionPool;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
@@ -35,6 +34,7 @@ public final class PostgresCommitter implements SinkCommitter {
 
   private final PostgresSinkDefinition sink;
   private final FencingToken token;
+  private final PacedScan checksumScan;
   private ConnectionPool.@Nullable Lease lease;
 
   @FunctionalInterface
@@ -46,6 +46,7 @@ public final class PostgresCommitter implements SinkCommitter {
   public PostgresCommitter(PostgresSinkDefinition sink, FencingToken token) {
     this.sink = sink;
     this.token = token;
+    checksumScan = new PacedScan(this::findOutsideChange);
   }
 
   @Override
@@ -117,14 +118,7 @@ public final class PostgresCommitter implements SinkCommitter {
 
   @Override
   public void publishGroup(List<GroupMember> members) {
-    if (!tryPublishGroup(members, false)) {
-      checkState(tryPublishGroup(members, true));
-    }
-  }
-
-  /** Returns false, after a rollback, if another writer is running although none was expected. */
-  private boolean tryPublishGroup(List<GroupMember> members, boolean expectsOtherWriters) {
-    return runTransaction(
+    runTransaction(
         Lists.transform(members, PostgresCommitter::getSink),
         (session, targets) -> {
           new TableLocks(session, token).lockTables(targets, true);
@@ -139,18 +133,30 @@ public final class PostgresCommitter implements SinkCommitter {
             // writes.
             new CommitTable(targets.getFirst()).writeToken(token);
           }
-          for (TableCommit table : tables) {
-            table.beginPublication(expectsOtherWriters);
-          }
           applyCommits(session, tables, false);
           for (TableCommit table : tables) {
-            if (!table.endPublication()) {
-              return false;
-            }
+            table.writeChecksum();
           }
           members.forEach(member -> member.commit().writeTracker().beginWrite());
           return true;
         });
+  }
+
+  @Override
+  public List<String> pollWarnings() {
+    return sink.options().allowsOutsideChanges()
+        ? List.of()
+        : checksumScan.pollWarning().stream().toList();
+  }
+
+  /** Scans the table on another connection, and describes how it differs from its checksum. */
+  public Optional<String> findOutsideChange() {
+    return sink.database()
+        .runQuery(
+            "verify " + sink.getTableIdentity(),
+            session ->
+                TableIntegrity.findOutsideChange(
+                    new SqlSession(session.connection(), Optional.of(sink.database())), sink));
   }
 
   /**
@@ -254,8 +260,7 @@ public final class PostgresCommitter implements SinkCommitter {
     }
   }
 
-  /** Returns whether the transaction was committed. */
-  private boolean runTransaction(List<PostgresSinkDefinition> sinks, TransactionBody body) {
+  private void runTransaction(List<PostgresSinkDefinition> sinks, TransactionBody body) {
     boolean hasEnded = false;
     try {
       if (lease == null) {
@@ -270,7 +275,7 @@ public final class PostgresCommitter implements SinkCommitter {
         session.connection().rollback();
       }
       hasEnded = true;
-      return isCommitted;
+
     } catch (SQLException e) {
       throw PostgresDatabase.translateFailure(
           "write "
@@ -320,6 +325,8 @@ public final class PostgresCommitter implements SinkCommitter {
   private void configureTransaction(SqlSession session) throws SQLException {
     // Each statement must see what the previous holder of the lock has committed.
     session.beginTransaction("ISOLATION LEVEL READ COMMITTED");
+    // After a change of a column's type, the cached plans of PL/pgSQL triggers fail.
+    session.execute("DISCARD PLANS");
     // A decided commit that exceeds a time limit of the role would be retried forever.
     session.execute(
         """

@@ -2,19 +2,17 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
-import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
 /**
  * Moves stream markers, which are stored by table name, after a table has changed its name or its
- * schema. The OID identifies the table. After a restore from a dump, only the row sample does.
+ * schema. The OID identifies the table. After a restore from a dump, only the checksum does.
  */
 final class RenameResolver {
   /** The table is locked, or it or its schema has just been dropped. */
@@ -41,7 +39,7 @@ final class RenameResolver {
 
   private final SqlSession session;
   private final Map<TableName, TableName> storedNamesByCurrentName = new HashMap<>();
-  // The restored markers whose names no table has.
+
   private final List<TableName> orphanNames = new ArrayList<>();
 
   /**
@@ -119,17 +117,9 @@ final class RenameResolver {
     return true;
   }
 
-  /**
-   * Gives the table {@code name} a restored marker without a table, if it has that marker's rows.
-   */
-  void adoptOrphan(TableName name, RowSampler sampler) throws SQLException {
-    for (TableName orphanName : orphanNames) {
-      Optional<Entry> sample = locateEntries(orphanName).findEntry(sampler.getEntryKind(), "");
-      if (sample.isPresent() && sampler.containsSample(RowSample.parseEntry(sample.get()))) {
-        locateEntries(name).moveStreamEntriesFrom(locateEntries(orphanName));
-        return;
-      }
-    }
+  /** Returns the restored markers whose names no table has. */
+  List<CommitTable> listOrphans() {
+    return orphanNames.stream().map(this::locateEntries).toList();
   }
 
   private CommitTable locateEntries(TableName name) {

@@ -2,6 +2,7 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import java.sql.SQLException;
@@ -29,8 +30,7 @@ record RowSavepoints(SqlSession session, List<CommitRows> tables) {
 
   private Optional<KeelsonException> runAction(SqlAction action, boolean isProbe)
       throws SQLException {
-    List<CommitRows.AppliedRows> appliedRows =
-        tables.stream().map(CommitRows::getAppliedRows).toList();
+    List<RowChecksum> changes = tables.stream().map(CommitRows::getChange).toList();
     Savepoint savepoint = session.connection().setSavepoint();
     Optional<KeelsonException> error = Optional.empty();
     try {
@@ -44,7 +44,7 @@ record RowSavepoints(SqlSession session, List<CommitRows> tables) {
     if (isProbe || error.isPresent()) {
       session.connection().rollback(savepoint);
       for (int index = 0; index < tables.size(); index++) {
-        tables.get(index).resetAppliedRows(appliedRows.get(index));
+        tables.get(index).resetChange(changes.get(index));
       }
     }
     session.connection().releaseSavepoint(savepoint);

@@ -9,6 +9,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
@@ -107,25 +108,72 @@ final class RowStatements {
     }
   }
 
-  /** Applies staged rows. After {@code ROW_REJECTED}, the caller must roll the batch back. */
-  void applyBatch(RowBatch batch) throws SQLException {
+  /**
+   * Applies staged rows. After {@code ROW_REJECTED}, the caller must roll the batch back.
+   *
+   * @return the change of the table's checksum; zero without {@code rowHash}
+   */
+  RowChecksum applyBatch(RowBatch batch, Optional<RowHash> rowHash) throws SQLException {
     try {
-      if (isUpsert) {
-        deleteRows(RowChanges.selectRows(batch, true));
+      RowBatch insertedRows = isUpsert ? RowChanges.selectRows(batch, false) : batch;
+      RowBatch deletedRows = isUpsert ? RowChanges.selectRows(batch, true) : batch.slice(0, 0);
+      checkValues(insertedRows);
+      if (rowHash.isPresent()) {
+        return applyHashedRows(insertedRows, deletedRows, rowHash.get());
       }
-      insertRows(isUpsert ? RowChanges.selectRows(batch, false) : batch);
+      deleteRows(deletedRows);
+      insertRows(insertedRows);
+      return RowChecksum.ZERO;
     } catch (SQLException e) {
       throwIfRowError(e);
       throw e;
     }
   }
 
-  boolean isUpsert() {
-    return isUpsert;
+  private RowChecksum applyHashedRows(RowBatch insertedRows, RowBatch deletedRows, RowHash rowHash)
+      throws SQLException {
+    RowChecksum oldRows = hashStoredRows(deletedRows, rowHash);
+    deleteRows(deletedRows);
+    RowChecksum change;
+    if (rowHash.isReturnable()
+        && !(isUpsert && keys.stream().anyMatch(key -> hasNull(insertedRows, key)))) {
+      change = insertReturningChange(insertedRows, rowHash);
+    } else if (isUpsert) {
+      oldRows = oldRows.addRows(hashStoredRows(insertedRows, rowHash));
+      insertRows(insertedRows);
+      change = hashStoredRows(insertedRows, rowHash);
+    } else {
+      insertRows(insertedRows);
+      change =
+          hashRows(
+              rowHash,
+              "(%s) staged".formatted(createSelect(columns)),
+              formatValues(columns, insertedRows));
+    }
+    return change.subtractRows(oldRows);
   }
 
-  List<TargetColumn> getKeys() {
-    return keys;
+  /** Returns the checksum of the table's rows that have a key of {@code batch}. */
+  private RowChecksum hashStoredRows(RowBatch batch, RowHash rowHash) throws SQLException {
+    RowChecksum checksum = RowChecksum.ZERO;
+    for (KeyFilter filter : createKeyFilters(batch)) {
+      checksum =
+          checksum.addRows(
+              hashRows(
+                  rowHash,
+                  qualifiedName + " WHERE " + filter.condition,
+                  filter.parameters.toArray()));
+    }
+    return checksum;
+  }
+
+  private RowChecksum hashRows(RowHash rowHash, String fromClause, Object[] parameters)
+      throws SQLException {
+    return RowChecksum.parseAggregates(
+        session
+            .execute(
+                "SELECT %s FROM %s".formatted(rowHash.createAggregates(), fromClause), parameters)
+            .getFirst());
   }
 
   List<TargetColumn> listWrittenColumns() {
@@ -133,17 +181,52 @@ final class RowStatements {
   }
 
   private void insertRows(RowBatch rows) throws SQLException {
-    checkValues(rows);
-    String sql =
-        "INSERT INTO %s (%s) %s%s"
-            .formatted(
-                qualifiedName,
-                joinNames(columns),
-                createSelect(columns),
-                isUpsert ? createConflictClause() : "");
-    long rowCount = session.executeUpdate(sql, formatValues(columns, rows));
+    checkInsertedCount(rows, session.executeUpdate(createInsert(), formatValues(columns, rows)));
+  }
+
+  private RowChecksum insertReturningChange(RowBatch rows, RowHash rowHash) throws SQLException {
+    // The subquery has the statement's snapshot, so it sees the row that the upsert replaces.
+    String oldHash =
+        isUpsert
+            ? "concat((SELECT %s FROM %s stored WHERE %s))"
+                .formatted(
+                    rowHash.expression(),
+                    qualifiedName,
+                    keys.stream()
+                        .map(key -> "stored.%1$s = written.%1$s".formatted(key.name()))
+                        .collect(Collectors.joining(" AND ")))
+            : "''";
+    // The server cannot add the hashes, because WITH refuses an INSERT into a table with rules.
+    List<List<String>> hashes =
+        session.execute(
+            "%s RETURNING %s, %s".formatted(createInsert(), rowHash.expression(), oldHash),
+            formatValues(columns, rows));
+    checkInsertedCount(rows, hashes.size());
+    long addedRowCount = 0;
+    long hashSum = 0;
+    for (List<String> row : hashes) {
+      hashSum += Long.parseLong(row.getFirst());
+      if (row.getLast().isEmpty()) {
+        addedRowCount++;
+      } else {
+        hashSum -= Long.parseLong(row.getLast());
+      }
+    }
+    return new RowChecksum(addedRowCount, hashSum);
+  }
+
+  private String createInsert() {
+    return "INSERT INTO %s AS written (%s) %s%s"
+        .formatted(
+            qualifiedName,
+            joinNames(columns),
+            createSelect(columns),
+            isUpsert ? createConflictClause() : "");
+  }
+
+  private void checkInsertedCount(RowBatch rows, long insertedCount) throws SQLException {
     // An upsert that changes nothing may be skipped, as long as the table has the key.
-    if (rowCount < rows.getRowCount()
+    if (insertedCount < rows.getRowCount()
         && (!isUpsert || countStoredKeys(rows) < rows.getRowCount())) {
       throw createRejection("a trigger or rule discarded it, or moved it to another table");
     }
@@ -252,12 +335,12 @@ final class RowStatements {
     return rowCount;
   }
 
-  record KeyFilter(String condition, List<Object> parameters) {}
+  private record KeyFilter(String condition, List<Object> parameters) {}
 
   /**
    * Returns one filter per set of NULL key columns, because no index serves IS NOT DISTINCT FROM.
    */
-  List<KeyFilter> createKeyFilters(RowBatch rows) {
+  private List<KeyFilter> createKeyFilters(RowBatch rows) {
     Map<List<TargetColumn>, List<Integer>> rowIndexesByNullKeys =
         IntStream.range(0, rows.getRowCount())
             .boxed()
@@ -275,7 +358,14 @@ final class RowStatements {
           List<TargetColumn> otherKeys =
               keys.stream().filter(key -> !nullKeys.contains(key)).toList();
           if (!otherKeys.isEmpty()) {
-            condition.add("(%s) IN (%s)".formatted(joinNames(otherKeys), createSelect(otherKeys)));
+            // The key's index serves only a comparison in the stored type.
+            String storedKeys =
+                otherKeys.stream()
+                    .map(TargetColumn::createStoredValue)
+                    .collect(Collectors.joining(", "));
+            condition.add(
+                "(%s) IN (SELECT %s FROM (%s) keys)"
+                    .formatted(joinNames(otherKeys), storedKeys, createSelect(otherKeys)));
           }
           RowBatch keyRows = rows.gather(Ints.toArray(rowIndexes), 0, rowIndexes.size());
           filters.add(

@@ -2,7 +2,7 @@ package dev.keelson.connectors.jdbc.publish;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.jdbc.checksum.TableState;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkOptions;
 import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
@@ -20,7 +20,7 @@ import java.util.Set;
 
 /**
  * The marker of the stream job that owns a table, within one transaction. It is stored apart from
- * the rows, so it counts only as long as the table has not been replaced, emptied or reloaded.
+ * the rows, so it counts only as long as {@link TableIntegrity} finds no conflict.
  */
 record StreamMarker(TargetTable target, CommitTable commits) {
   StreamMarker(TargetTable target) {
@@ -30,55 +30,127 @@ record StreamMarker(TargetTable target, CommitTable commits) {
   /**
    * Returns the last commit of {@code commit}'s owner that the table holds, and refuses other
    * owners.
+   *
+   * @param integrity is not verified if the sink allows outside changes
    */
-  CommitMarker readMarker(
-      PostgresSinkDefinition sink,
-      SinkCommit commit,
-      RowSampler sampler,
-      Optional<DeletionDetector> deletions,
-      Optional<AppendHistory> history)
+  CommitMarker readMarker(PostgresSinkDefinition sink, SinkCommit commit, TableIntegrity integrity)
       throws SQLException {
+    long expectedNumber = commit.sequenceNumber() - 1;
+    Optional<Long> acceptedNumber = sink.options().lastAppliedCommit();
+    boolean isPredecessorAccepted = acceptedNumber.equals(Optional.of(expectedNumber));
     Optional<Entry> entry = findEntry();
-    if (entry.isEmpty() && target.hasRows()) {
-      RenameResolver.createForAllSchemas(target.session()).adoptOrphan(target.name(), sampler);
-      entry = findEntry();
+    if (entry.isEmpty()) {
+      entry = findEntryByChecksum(integrity);
+    }
+    if (entry.isEmpty() && expectedNumber == 0 && !isPredecessorAccepted && target.hasRows()) {
+      checkUnknownOwners(sink);
     }
     if (entry.isPresent() && !entry.get().ownerId().equals(commit.ownerId())) {
-      checkOwner(commit, sink.getTableIdentity());
-      entry = Optional.empty();
-    }
-    // A consumer may delete appended rows, but totals that lack their earlier keys are wrong.
-    if (entry.isPresent()
-        && ((deletions.isPresent() && entry.get().hadRows() && !deletions.get().lockEarlierRow())
-            || isReloaded(entry.get(), sampler, history))) {
+      checkOwner(entry, commit, sink.getTableIdentity());
       entry = Optional.empty();
     }
     if (entry.isEmpty()) {
       for (StreamMarker other : listOverlappingMarkers()) {
         other.checkOwner(
+            other.findEntry(),
             commit,
             "%s shares rows with %s, which"
                 .formatted(sink.getTableIdentity(), other.target.getQualifiedName()));
       }
     }
     CommitMarker marker = entry.map(Entry::toMarker).orElse(CommitMarker.NONE);
-    long expectedNumber = commit.sequenceNumber() - 1;
-    if (marker.sequenceNumber() >= expectedNumber) {
-      return marker;
+    if (marker.sequenceNumber() < expectedNumber) {
+      if (!isPredecessorAccepted) {
+        throw createConflict(
+            "%s holds commit %d of job %s; expected commit %d. It was replaced, or restored to an earlier state"
+                .formatted(
+                    sink.getTableIdentity(),
+                    marker.sequenceNumber(),
+                    commit.ownerId(),
+                    expectedNumber),
+            expectedNumber);
+      }
+      marker = new CommitMarker(expectedNumber, 0);
     }
-    if (sink.options().lastAppliedCommit().equals(Optional.of(expectedNumber))) {
-      return new CommitMarker(expectedNumber, 0);
+    if (entry.isEmpty()
+        || sink.options().allowsOutsideChanges()
+        || acceptedNumber.equals(Optional.of(marker.sequenceNumber()))) {
+      TableIntegrity.acceptRows(commits);
+    } else {
+      checkRows(sink, entry.get(), integrity);
     }
-    throw new KeelsonException(
+    return marker;
+  }
+
+  private void checkRows(PostgresSinkDefinition sink, Entry entry, TableIntegrity integrity)
+      throws SQLException {
+    target.lockAnyRow(!sink.keyIndexes().isEmpty());
+    Optional<String> conflict = integrity.findConflict(entry);
+    if (conflict.isPresent()) {
+      throw createConflict(
+          "%s was restored, emptied or rewritten, and does not match commit %d of job %s: %s. If other clients may always change the table, set the table option '%s' = 'allow'"
+              .formatted(
+                  sink.getTableIdentity(),
+                  entry.counter(),
+                  entry.ownerId(),
+                  conflict.get(),
+                  PostgresSinkOptions.OUTSIDE_CHANGES),
+          entry.counter());
+    }
+  }
+
+  private static KeelsonException createConflict(String problem, long sequenceNumber) {
+    return new KeelsonException(
         ErrorCode.SINK_CONFLICT,
-        "%s holds commit %d of job %s; expected commit %d. It was emptied, replaced, or restored to an earlier state. Start a new job on an empty table, or, to continue with the rows that it has now, resume with the table option '%s' = '%d'"
-            .formatted(
-                sink.getTableIdentity(),
-                marker.sequenceNumber(),
-                commit.ownerId(),
-                expectedNumber,
-                PostgresSinkOptions.LAST_APPLIED_COMMIT,
-                expectedNumber));
+        "%s. Restore the job's rows, start a new job on an empty table, or, to continue with the rows that it has now, resume with the table option '%s' = '%d'"
+            .formatted(problem, PostgresSinkOptions.LAST_APPLIED_COMMIT, sequenceNumber));
+  }
+
+  /**
+   * Returns a marker whose table is gone, if this table has exactly its rows, as after the restore
+   * of a dropped or a renamed table.
+   */
+  private Optional<Entry> findEntryByChecksum(TableIntegrity integrity) throws SQLException {
+    if (!target.hasRows()) {
+      return Optional.empty();
+    }
+    Optional<TableState> state = TableIntegrity.findState(commits);
+    if (state.isPresent() && integrity.matchesState(state.get())) {
+      return commits.findEntry(Kind.STREAM, "");
+    }
+    for (CommitTable orphan : RenameResolver.createForAllSchemas(target.session()).listOrphans()) {
+      state = TableIntegrity.findState(orphan);
+      if (state.isPresent() && integrity.matchesState(state.get())) {
+        commits.moveStreamEntriesFrom(orphan);
+        return commits.findEntry(Kind.STREAM, "");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Refuses a new job on a table with rows and without a marker, if another job may own it. */
+  private void checkUnknownOwners(PostgresSinkDefinition sink) throws SQLException {
+    Optional<String> reason =
+        target.mayHaveChangedSchema()
+            ? CommitTable.findUnreadableTable(target.session())
+                .map("it was moved from another schema, and the role cannot read %s"::formatted)
+            : Optional.empty();
+    for (CommitTable orphan : RenameResolver.createForAllSchemas(target.session()).listOrphans()) {
+      Optional<Entry> entry = orphan.findEntry(Kind.STREAM, "").filter(Entry::hadRows);
+      if (entry.isPresent()) {
+        reason =
+            Optional.of(
+                "the database was restored, and the table of stream job %s was renamed or dropped"
+                    .formatted(entry.get().ownerId()));
+      }
+    }
+    if (reason.isPresent()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s may hold the results of another stream job: %s. If it does not, set the table option '%s' = '0'"
+              .formatted(
+                  sink.getTableIdentity(), reason.get(), PostgresSinkOptions.LAST_APPLIED_COMMIT));
+    }
   }
 
   /**
@@ -104,62 +176,21 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     return isSameTable ? entry : Optional.empty();
   }
 
-  private void checkOwner(SinkCommit commit, String tableDescription) throws SQLException {
-    Optional<Entry> entry = findEntry();
+  private void checkOwner(Optional<Entry> entry, SinkCommit commit, String tableDescription)
+      throws SQLException {
     if (entry.isPresent() && (!entry.get().hadRows() || target.hasRows())) {
       FencingChecks.checkStreamOwner(commit, List.of(entry.get().ownerId()), tableDescription);
     }
   }
 
-  private boolean isReloaded(Entry entry, RowSampler sampler, Optional<AppendHistory> history)
-      throws SQLException {
-    if (!target.isRewrittenAfter(entry.transactionId())) {
-      return false;
-    }
-    RowSample sample =
-        commits.findEntry(sampler.getEntryKind(), "").map(RowSample::parseEntry).orElse(null);
-    if (sample == null) {
-      return false;
-    }
-    if (sampler.getEntryKind() == Kind.SAMPLE) {
-      return sampler.contradictsSample(sample);
-    }
-    // A complete restore also rewrites all rows, and preserves a consumer's deletions.
-    return history.isPresent()
-        && commits
-            .findEntry(Kind.ORIGIN, "")
-            .map(Entry::digest)
-            .equals(Optional.of(commits.readOrigin()))
-        && history.get().hasEarlierState(sample);
-  }
-
-  /** Without {@code sampleRows}, the sample of the previous commit stays valid. */
-  void writeMarker(SinkCommit commit, RowSampler sampler, Optional<RowBatch> sampleRows)
-      throws SQLException {
-    Optional<RowSample> sample =
-        sampleRows.isPresent() ? sampler.takeSample(sampleRows.get()) : Optional.empty();
-    // The subtransaction gives the marker a later transaction id than any of the commit's rows.
-    target.session().connection().setSavepoint();
-    if (commit.sequenceNumber() <= 1 || sampleRows.isPresent()) {
-      commits.releaseStreamOwner();
-    } else {
-      commits.deleteEntries(Kind.STREAM);
-    }
+  void writeMarker(SinkCommit commit) throws SQLException {
     commits.writeOrigin();
-    commits.writeEntry(
+    commits.replaceEntry(
         Kind.STREAM,
         commit.ownerId(),
         commit.sequenceNumber(),
         CommitMarker.ofCommit(commit).digest(),
         target.hasRows());
-    if (sample.isPresent()) {
-      commits.writeEntry(
-          sampler.getEntryKind(),
-          sample.get().formatHashes(),
-          sample.get().columnDigest(),
-          0,
-          false);
-    }
   }
 
   /** Stops the stream jobs that write any of the table's rows, at their next commit. */
@@ -171,11 +202,12 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     }
   }
 
-  /** Lets the appending stream jobs continue after a batch job has rewritten some of their rows. */
-  void deleteAppendSamples() throws SQLException {
-    commits.deleteEntries(Kind.APPEND, Kind.PREFIX);
+  /** Lets the stream jobs of views and partitions continue after a batch job's rewrite of rows. */
+  void acceptOverlappingRows() throws SQLException {
     for (StreamMarker other : listOverlappingMarkers()) {
-      other.commits.deleteEntries(Kind.APPEND, Kind.PREFIX);
+      if (other.target.hasRows()) {
+        TableIntegrity.acceptRows(other.commits);
+      }
     }
   }
 

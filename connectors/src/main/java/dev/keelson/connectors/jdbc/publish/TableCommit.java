@@ -3,8 +3,11 @@ package dev.keelson.connectors.jdbc.publish;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.jdbc.checksum.TableState;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
 import dev.keelson.connectors.jdbc.read.TableFingerprint;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.plan.ReadSet;
@@ -26,9 +29,11 @@ final class TableCommit {
   private final RowStatements statements;
   private final CommitRows rows;
   private final Mode mode;
-  private final RowSampler sampler;
-  private final Optional<DeletionDetector> deletions;
-  private final Optional<AppendHistory> history;
+  private final CommitTable commits;
+  private final TableIntegrity integrity;
+  // Whether this batch job rewrites rows that it has read, and on which a stream job could
+  // continue.
+  private boolean isAcceptedRewrite;
 
   /** Creates a missing table. */
   TableCommit(PostgresSinkDefinition sink, TargetTable target, GroupMember member)
@@ -45,31 +50,21 @@ final class TableCommit {
     }
     target.lockDefinition();
     statements = new RowStatements(session, sink, target.getQualifiedName());
-    rows = new CommitRows(sink, statements, member);
-    sampler = new RowSampler(target, statements);
-    history =
-        commit.isStream() && sink.mode() != Mode.UPSERT && target.showsInsertedRowsUnchanged()
-            ? Optional.of(new AppendHistory(target, sampler))
+    commits = new CommitTable(target);
+    boolean hasChecksum =
+        commit.isStream()
+            ? !sink.options().allowsOutsideChanges()
+            : TableIntegrity.findState(commits).isPresent();
+    Optional<RowHash> rowHash =
+        commit.isStream() || hasChecksum
+            ? RowHash.createHash(target, statements.listWrittenColumns())
             : Optional.empty();
-    deletions =
-        commit.isStream() && sink.mode() == Mode.UPSERT
-            ? Optional.of(new DeletionDetector(target, statements))
-            : Optional.empty();
+    rows = new CommitRows(sink, statements, member, rowHash.filter(_ -> hasChecksum));
+    integrity = new TableIntegrity(target, rowHash);
   }
 
   CommitRows getRows() {
     return rows;
-  }
-
-  void beginPublication(boolean expectsOtherWriters) throws SQLException {
-    if (deletions.isPresent()) {
-      deletions.get().beginCommit(rows, expectsOtherWriters);
-    }
-  }
-
-  /** Returns whether the transaction may commit; see {@link DeletionDetector#endCommit}. */
-  boolean endPublication() throws SQLException {
-    return deletions.isEmpty() || deletions.get().endCommit();
   }
 
   /**
@@ -78,10 +73,10 @@ final class TableCommit {
   boolean isPending(boolean isVerification) throws SQLException {
     CommitMarker marker =
         commit.isStream()
-            ? new StreamMarker(target).readMarker(sink, commit, sampler, deletions, history)
-            : new CommitTable(target)
-                .findEntry(CommitTable.Kind.BATCH, commit.ownerId())
-                .map(CommitTable.Entry::toMarker)
+            ? new StreamMarker(target).readMarker(sink, commit, integrity)
+            : commits
+                .findEntry(Kind.BATCH, commit.ownerId())
+                .map(Entry::toMarker)
                 .orElse(CommitMarker.NONE);
     return isVerification
         ? marker.checkPending(commit, sink.getTableIdentity())
@@ -128,28 +123,55 @@ final class TableCommit {
   }
 
   void deleteReplacedRows() throws SQLException {
-    if (replacesRows()) {
-      new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
-      // A job that computes the new rows from the old ones acts like a DELETE or an UPDATE.
-      if (sink.readSet().getScansList().stream().allMatch(ReadSet.Scan::getIsAssumed)) {
-        new StreamMarker(target).releaseOwners();
-      } else {
-        new StreamMarker(target).deleteAppendSamples();
-      }
+    if (!replacesRows()) {
+      return;
     }
-    if (history.isPresent()) {
-      history.get().beginCommit();
+    // A job that computes the new rows from the old ones acts like a DELETE or an UPDATE.
+    if (sink.readSet().getScansList().stream().allMatch(ReadSet.Scan::getIsAssumed)) {
+      new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
+      new StreamMarker(target).releaseOwners();
+    } else {
+      Optional<Entry> marker = commits.findEntry(Kind.STREAM, "");
+      isAcceptedRewrite = marker.isEmpty() || integrity.findConflict(marker.get()).isEmpty();
+      new SideEffectChecks(session, sink, target.getQualifiedName()).deleteAllRows();
     }
   }
 
   void writeMarker() throws SQLException {
+    // The subtransaction gives the marker a later transaction id than any of the commit's rows.
+    session.connection().setSavepoint();
     if (commit.isStream()) {
-      new StreamMarker(target).writeMarker(commit, sampler, rows.getAppliedRows().sample());
-      if (history.isPresent()) {
-        history.get().writeState(rows.getAppliedRows().rowCount());
-      }
+      new StreamMarker(target).writeMarker(commit);
     } else {
-      new CommitTable(target).writeBatchMarker(commit);
+      commits.writeBatchMarker(commit);
     }
+  }
+
+  /** Follows {@link #writeMarker}. A verification omits it, because it may scan the table. */
+  void writeChecksum() throws SQLException {
+    if (commit.isStream()) {
+      if (!sink.options().allowsOutsideChanges()) {
+        writeState(Kind.STREAM);
+      }
+      return;
+    }
+    // With other columns, a batch job's change counts as that of another client.
+    Optional<TableState> state = TableIntegrity.findState(commits).filter(integrity::isComparable);
+    if (!replacesRows() && state.isPresent()) {
+      integrity.addChange(state.get(), rows.getChange());
+    } else if (isAcceptedRewrite && target.hasRows()) {
+      new StreamMarker(target).acceptOverlappingRows();
+      if (commits.findEntry(Kind.STREAM, "").isPresent()) {
+        TableIntegrity.acceptRows(commits);
+      }
+      if (state.isPresent()) {
+        writeState(Kind.BATCH);
+      }
+    }
+  }
+
+  private void writeState(Kind markerKind) throws SQLException {
+    integrity.writeState(
+        rows.getChange(), commits.findEntry(markerKind, commit.ownerId()).orElseThrow());
   }
 }

@@ -134,6 +134,11 @@ record TargetColumn(
     };
   }
 
+  /** Returns an expression that converts the value of this name to {@code storedType}. */
+  String createStoredValue() {
+    return "CAST(%s AS %s)".formatted(name, storedType);
+  }
+
   @Nullable String[] formatValues(RowBatch rows) {
     return PostgresTypes.formatValues(field.type(), rows.getColumn(index));
   }

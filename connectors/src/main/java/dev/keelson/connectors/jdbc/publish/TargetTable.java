@@ -33,15 +33,6 @@ record TargetTable(SqlSession session, TableName name) {
       """
           .formatted(TableName.VIEW_TABLES);
 
-  /** A foreign partition or inheritance child has neither an xmin nor a file. */
-  private static final String IS_READABLE_TABLE =
-      """
- relkind IN ('r', 'p') AND has_table_privilege(oid, 'SELECT')
- AND NOT EXISTS (
-   WITH RECURSIVE tree (relid) AS (SELECT c.oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relid)
-   SELECT FROM tree JOIN pg_foreign_table ON ftrelid = relid)
- """;
-
   String getQualifiedName() {
     return name.getQualifiedName();
   }
@@ -131,44 +122,20 @@ record TargetTable(SqlSession session, TableName name) {
     return session.hasRows(getQualifiedName());
   }
 
-  boolean hasRows(String condition) throws SQLException {
-    return session.hasRows(getQualifiedName() + " t WHERE " + condition);
-  }
-
   /**
-   * Returns whether a row that no running transaction deletes satisfies {@code condition}, and
-   * keeps it so.
+   * Waits for a running DELETE of all rows, and keeps a later one from ending before this
+   * transaction, if the role may lock rows.
+   *
+   * @param isUpsert a view that accepts upserts also accepts row locks
    */
-  boolean lockAnyRow(String condition) throws SQLException {
-    return testCatalog(
-            "has_any_column_privilege(oid, 'UPDATE') AND pg_relation_is_updatable(oid, false) > 0")
-        ? hasRows(condition + " FOR KEY SHARE SKIP LOCKED") || hasRows(condition + " FOR KEY SHARE")
-        : hasRows(condition);
-  }
-
-  boolean showsTransactionIds() throws SQLException {
-    return testCatalog(IS_READABLE_TABLE);
-  }
-
-  /** Returns false if a BEFORE INSERT trigger can change a row, or a policy can hide it. */
-  boolean showsInsertedRowsUnchanged() throws SQLException {
-    return testCatalog(
-        IS_READABLE_TABLE
-            + """
-             AND NOT row_security_active(c.oid) AND NOT EXISTS (
-              SELECT FROM pg_trigger WHERE tgtype & 7 = 7 AND tgrelid = ANY (c.oid || ARRAY (SELECT CAST(relid AS oid) FROM pg_partition_tree(c.oid))))
-            """);
-  }
-
-  /** Returns whether all rows are known to be later than the transaction {@code transactionId}. */
-  boolean isRewrittenAfter(String transactionId) throws SQLException {
-    return showsTransactionIds()
-        && session
-            .executeUnbounded(
-                "SELECT FROM %s WHERE age(xmin) >= age(CAST(? AS xid)) LIMIT 1"
-                    .formatted(getQualifiedName()),
-                transactionId)
-            .isEmpty();
+  void lockAnyRow(boolean isUpsert) throws SQLException {
+    String rows = getQualifiedName() + " FOR KEY SHARE";
+    if (testCatalog(
+            "has_any_column_privilege(oid, 'UPDATE') AND pg_relation_is_updatable(oid, false) > 0"
+                + (isUpsert ? "" : " AND relkind <> 'v'"))
+        && !session.hasRows(rows + " SKIP LOCKED")) {
+      session.hasRows(rows);
+    }
   }
 
   /** SET SCHEMA updates the dependency on the schema, and nothing updates that of the row type. */

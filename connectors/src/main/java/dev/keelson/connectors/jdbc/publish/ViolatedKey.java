@@ -47,9 +47,7 @@ record ViolatedKey(List<String> quotedColumnNames, String values) {
       return List.of();
     }
     String storedValues =
-        keyColumns.stream()
-            .map(column -> "CAST(%s AS %s)".formatted(column.name(), column.storedType()))
-            .collect(Collectors.joining(", "));
+        keyColumns.stream().map(TargetColumn::createStoredValue).collect(Collectors.joining(", "));
     List<List<String>> keys =
         session.execute(
             "SELECT concat_ws(', ', %s) FROM (%s) keys"

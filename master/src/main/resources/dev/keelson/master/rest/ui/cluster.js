@@ -51,7 +51,7 @@ function createJobTable(jobs) {
       Progress: createProgress,
       Submitted: (job) => formatTime(job.submitTimeMillis),
       Duration: formatJobDuration,
-      "Wait cause or error": (job) => createElement("span", { class: "message" }, job.error?.message ?? job.waitCauses.join("\n")),
+      "Wait cause or error": (job) => createElement("span", { class: "message" }, job.error?.message ?? [...job.waitCauses, ...job.warnings].join("\n")),
     },
     [...unfinishedJobs, ...listedJobs],
     "No job has been submitted.",

@@ -129,7 +129,7 @@ export async function renderJobPage(fetchJson, jobId) {
   return [
     createElement("h1", {}, `Job ${job.id} `, createBadge(job.state), " ", createElement("small", { class: "muted" }, job.name)),
     job.error && createElement("p", { class: "alert ERROR message" }, `${job.error.code}: ${job.error.message}`),
-    ...job.waitCauses.map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
+    ...[...job.waitCauses, ...job.warnings].map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
     ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultEntries),
     createSection("Log", createEventTable(entries)),
   ];

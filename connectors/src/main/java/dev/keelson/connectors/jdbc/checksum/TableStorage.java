@@ -1,0 +1,90 @@
+package dev.keelson.connectors.jdbc.checksum;
+
+import com.google.common.collect.Lists;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * The files and row versions of a table, of its partitions, or of the tables under a view. They
+ * show without a scan whether the rows have been rewritten. Transaction ids have 32 bits, as {@code
+ * xmin} has.
+ */
+public record TableStorage(SqlSession session, TableName name) {
+  /**
+   * Identifies the files of the relations with OIDs up to {@code maxOid}. TRUNCATE, VACUUM FULL, a
+   * rewriting ALTER TABLE and the removal of a partition change it, but a new partition does not.
+   */
+  public record Files(long maxOid, long digest) {}
+
+  public Files readFiles() throws SQLException {
+    return readFiles(Long.MAX_VALUE);
+  }
+
+  private Files readFiles(long maxOid) throws SQLException {
+    List<String> row =
+        session
+            .execute(
+                TableName.WITH_RELATED_TABLES
+                    + """
+                    SELECT coalesce(max(oid), 0), coalesce(sum(hashtext(concat(oid, ' ', pg_relation_filenode(oid)))), 0)
+                    FROM related WHERE CAST(oid AS bigint) <= ?
+                    """,
+                name.getQualifiedName(),
+                maxOid)
+            .getFirst();
+    return new Files(Long.parseLong(row.get(0)), Long.parseLong(row.get(1)));
+  }
+
+  public boolean hasFiles(Files files) throws SQLException {
+    return readFiles(files.maxOid).equals(files);
+  }
+
+  /**
+   * Returns whether a row was written by {@code transactionId} or earlier. If the role cannot read
+   * any {@code xmin}, every row counts.
+   */
+  public boolean hasRowUpTo(long transactionId) throws SQLException {
+    List<String> tables =
+        Lists.transform(
+            session.execute(
+                TableName.WITH_RELATED_TABLES
+                    + """
+                    SELECT CAST(oid AS regclass) FROM pg_class WHERE oid = ANY (ARRAY (TABLE related)) AND relkind = 'r'
+                      AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid
+                    """,
+                name.getQualifiedName()),
+            List::getFirst);
+    for (String table : tables) {
+      if (session.hasRows(
+          "ONLY %s WHERE age(xmin) >= age(CAST('%d' AS xid))".formatted(table, transactionId))) {
+        return true;
+      }
+    }
+    return tables.isEmpty() && session.hasRows(name.getQualifiedName());
+  }
+
+  /** Returns the id that precedes those of the current transaction's rows. */
+  public long readPrecedingTransactionId() throws SQLException {
+    return Long.parseLong(session.queryText("SELECT (txid_current() - 1) % 4294967296"));
+  }
+
+  /**
+   * Returns the latest id from {@code minId} to {@code maxId} that precedes every other running
+   * transaction which writes the table.
+   */
+  public long readWriterHorizon(long minId, long maxId) throws SQLException {
+    return Long.parseLong(
+        session.queryText(
+            TableName.WITH_RELATED_TABLES
+                + """
+                SELECT (txid_current() - least(age(CAST(? AS xid)), greatest(age(CAST(? AS xid)), max(age(backend_xid)) + 1))) % 4294967296
+                FROM pg_locks JOIN pg_stat_activity USING (pid)
+                WHERE datname = current_database() AND relation IN (TABLE related) AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()
+                """,
+            name.getQualifiedName(),
+            Long.toString(minId),
+            Long.toString(maxId)));
+  }
+}

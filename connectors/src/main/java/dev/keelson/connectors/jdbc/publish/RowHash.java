@@ -1,0 +1,77 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import com.google.common.hash.Hashing;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
+import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * The hash of the columns that a job writes. It is part of the stored markers, and does not change
+ * when a column gets a wider type.
+ *
+ * @param expression SQL over the names of those columns
+ * @param columnDigest identifies those columns, in any order
+ * @param isReturnable whether an INSERT can return the hash. That fails for some views, and for a
+ *     row that row security hides.
+ */
+record RowHash(String expression, long columnDigest, boolean isReturnable) {
+  /** Returns nothing if the session's role cannot read all {@code columns}. */
+  static Optional<RowHash> createHash(TargetTable target, List<TargetColumn> columns)
+      throws SQLException {
+    List<TargetColumn> sortedColumns =
+        columns.stream().sorted(Comparator.comparing(TargetColumn::name)).toList();
+    String[] names = sortedColumns.stream().map(TargetColumn::name).toArray(String[]::new);
+    String expression =
+        sortedColumns.stream()
+            .map(RowHash::createNormalizedValue)
+            .collect(
+                Collectors.joining(
+                    ", ", "hashtextextended(CAST(ROW(", ") AS text) COLLATE \"C\", 0)"));
+    long columnDigest = Hashing.sha256().hashUnencodedChars(String.join(",", names)).asLong();
+    return target
+        .session()
+        .execute(
+            """
+            SELECT relkind <> 'v' AND NOT row_security_active(oid) FROM pg_class WHERE oid = CAST(? AS regclass)
+              AND (SELECT bool_and(has_column_privilege(oid, (parse_ident(name))[1], 'SELECT')) FROM unnest(CAST(? AS text[])) name)
+            """,
+            target.getQualifiedName(),
+            names)
+        .stream()
+        .findFirst()
+        .map(row -> new RowHash(expression, columnDigest, row.getFirst().startsWith("t")));
+  }
+
+  String createAggregates() {
+    return RowChecksum.createAggregates(expression);
+  }
+
+  /** Returns an expression whose text is equal for equal values of different stored types. */
+  private static String createNormalizedValue(TargetColumn column) {
+    String type = column.storedType();
+    TypeKind storedKind = PostgresTypes.inferType(type).kind();
+    boolean isDecimal = type.matches("money|numeric(\\(.*\\))?");
+    boolean isTimestamp = storedKind == TypeKind.TIMESTAMP || storedKind == TypeKind.TIMESTAMP_TZ;
+    String template = "%s";
+    if (storedKind == TypeKind.REAL) {
+      template = "CAST(%s AS float8)";
+    } else if (isDecimal && column.field().type().isFloatingPoint()) {
+      template = "CAST(CAST(%s AS numeric) AS float8)";
+    } else if (isDecimal) {
+      // The addition guarantees a decimal point, which stops the removal of zeros.
+      template = "rtrim(rtrim(CAST(CAST(%s AS numeric) + 0.0 AS text), '0'), '.')";
+    } else if (isTimestamp && column.field().type().kind() == TypeKind.DATE) {
+      template = "replace(CAST(CAST(%s AS timestamp) AS text), ' 00:00:00', '')";
+    } else if (isTimestamp) {
+      template = "CAST(%s AS timestamp)";
+    } else if (type.startsWith("character(")) {
+      template = "CAST(%s AS text)";
+    }
+    return template.formatted(column.createStoredValue());
+  }
+}

@@ -1,0 +1,214 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
+import dev.keelson.connectors.jdbc.checksum.TableState;
+import dev.keelson.connectors.jdbc.checksum.TableStorage;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
+import dev.keelson.connectors.jdbc.metadata.PostgresSinkOptions;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.metadata.TableName;
+import dev.keelson.connectors.jdbc.migration.MarkerMigration;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Entry;
+import dev.keelson.connectors.jdbc.publish.CommitTable.Kind;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Maintains and verifies the checksum of a stream job's table. One instance serves one transaction.
+ *
+ * <p>Invariant: the table's checksum minus the stored one is the net effect of other clients'
+ * changes. Only that comparison shows whether the rows are right; files and transaction ids decide
+ * when a commit must make it.
+ */
+final class TableIntegrity {
+  /** Replaces the details of a {@link TableState} if the next commit accepts any rows. */
+  private static final String ACCEPTED = "accepted";
+
+  private final TargetTable target;
+  private final CommitTable commits;
+  private final TableStorage storage;
+  private final Optional<RowHash> rowHash;
+
+  /** {@code rowHash} is empty if the table cannot be scanned. */
+  TableIntegrity(TargetTable target, Optional<RowHash> rowHash) {
+    this.target = target;
+    this.rowHash = rowHash;
+    commits = new CommitTable(target);
+    storage = new TableStorage(target.session(), target.name());
+  }
+
+  /** Makes the next stream commit compute the checksum from the rows that it finds. */
+  static void acceptRows(CommitTable commits) throws SQLException {
+    commits.replaceEntry(Kind.CHECKSUM, ACCEPTED, 0, 0, false);
+  }
+
+  static Optional<TableState> findState(CommitTable commits) throws SQLException {
+    return commits.findEntry(Kind.CHECKSUM, "").flatMap(TableIntegrity::parseEntry);
+  }
+
+  private static Optional<TableState> parseEntry(Entry entry) {
+    return entry.ownerId().equals(ACCEPTED)
+        ? Optional.empty()
+        : Optional.of(
+            TableState.parseState(
+                new RowChecksum(entry.counter(), entry.digest()),
+                entry.hadRows(),
+                entry.ownerId()));
+  }
+
+  /**
+   * Returns why the job of {@code marker} cannot continue, if the table has been restored, emptied
+   * or rewritten and is not known to have the job's rows.
+   */
+  Optional<String> findConflict(Entry marker) throws SQLException {
+    TableState state = findState(commits).orElse(null);
+    if (state == null) {
+      return commits.findEntry(Kind.CHECKSUM, "").isEmpty() && isRewrittenBeforeMigration(marker)
+          ? Optional.of("an earlier release wrote its marker, without a checksum")
+          : Optional.empty();
+    }
+    boolean isRewritten =
+        state.origin() != commits.readOrigin()
+            || !storage.hasFiles(state.files())
+            || (state.hasRows() && !storage.hasRowUpTo(state.horizonId()));
+    if (!isComparable(state)) {
+      return Optional.of(
+              rowHash.isEmpty()
+                  ? "the role cannot read the written columns"
+                  : "its checksum covers other columns")
+          .filter(_ -> isRewritten);
+    }
+    // A DELETE of all rows spares those that a commit has added after the DELETE's snapshot.
+    if (!isRewritten && !(state.addedRowCount() > 0 && hasOnlyAddedRows(state))) {
+      return Optional.empty();
+    }
+    return Optional.of(scanTable())
+        .filter(actual -> !actual.equals(state.checksum()))
+        .map(actual -> actual.describeDifference(state.checksum()));
+  }
+
+  private boolean hasOnlyAddedRows(TableState state) throws SQLException {
+    return !target
+            .session()
+            .hasRows("%s OFFSET %d".formatted(target.getQualifiedName(), state.addedRowCount()))
+        && !storage.hasRowUpTo(state.precedingId());
+  }
+
+  private boolean isRewrittenBeforeMigration(Entry marker) throws SQLException {
+    long origin = commits.readOrigin();
+    return marker.hadRows()
+        && MarkerMigration.isRewritten(
+            storage,
+            marker.transactionId(),
+            commits.findEntry(Kind.ORIGIN, "").filter(entry -> entry.digest() == origin).isEmpty());
+  }
+
+  boolean isComparable(TableState state) {
+    return rowHash.isPresent() && rowHash.get().columnDigest() == state.columnDigest();
+  }
+
+  /** Scans the table, and returns whether it has the rows of {@code state}. */
+  boolean matchesState(TableState state) throws SQLException {
+    return isComparable(state) && scanTable().equals(state.checksum());
+  }
+
+  private RowChecksum scanTable() throws SQLException {
+    return RowChecksum.parseAggregates(
+        target
+            .session()
+            .executeUnbounded(
+                "SELECT %s FROM %s"
+                    .formatted(rowHash.orElseThrow().createAggregates(), target.getQualifiedName()))
+            .getFirst());
+  }
+
+  /**
+   * Records the table's state after all rows of a commit, and after its {@code marker}.
+   *
+   * @param change the rows that the commit has written, minus those that it has replaced or deleted
+   */
+  void writeState(RowChecksum change, Entry marker) throws SQLException {
+    Optional<TableState> previous = findState(commits);
+    RowChecksum checksum = RowChecksum.ZERO;
+    if (previous.isPresent() && isComparable(previous.get())) {
+      checksum = previous.get().checksum().addRows(change);
+    } else if (rowHash.isPresent()) {
+      checksum = scanTable();
+    }
+    boolean hadRows = previous.isPresent() && previous.get().hasRows();
+    TableState state =
+        new TableState(
+            checksum,
+            target.hasRows(),
+            rowHash.map(RowHash::columnDigest).orElse(0L),
+            commits.readOrigin(),
+            storage.readFiles(),
+            storage.readPrecedingTransactionId(),
+            // A restore that is running now gives its rows an earlier id than the marker's.
+            hadRows
+                ? storage.readWriterHorizon(previous.get().horizonId(), marker.transactionId())
+                : marker.transactionId(),
+            hadRows ? change.rowCount() : 0);
+    storeState(state, checksum);
+  }
+
+  /** Adds the {@code change} of a batch job, and keeps the evidence of any earlier rewrite. */
+  void addChange(TableState state, RowChecksum change) throws SQLException {
+    storeState(state, state.checksum().addRows(change));
+  }
+
+  private void storeState(TableState state, RowChecksum checksum) throws SQLException {
+    commits.replaceEntry(
+        Kind.CHECKSUM,
+        state.formatDetails(),
+        checksum.rowCount(),
+        checksum.hashSum(),
+        state.hasRows());
+  }
+
+  /** Scans the table without delaying its commits, and describes other clients' changes. */
+  static Optional<String> findOutsideChange(SqlSession session, PostgresSinkDefinition sink)
+      throws SQLException {
+    TargetTable target = new TargetTable(session, TableName.resolveName(session, sink.tableName()));
+    RowHash rowHash =
+        RowHash.createHash(
+                target,
+                new RowStatements(session, sink, target.getQualifiedName()).listWrittenColumns())
+            .orElse(null);
+    String advice =
+        "A restore or rewrite of the table, such as VACUUM FULL, will stop the job. If other clients may change the table, set the table option '%s' = 'allow'"
+            .formatted(PostgresSinkOptions.OUTSIDE_CHANGES);
+    if (rowHash == null) {
+      return Optional.of(
+          "%s cannot be verified, because the role lacks SELECT on a written column. %s"
+              .formatted(sink.getTableIdentity(), advice));
+    }
+    session.execute(
+        "SET LOCAL statement_timeout = 0; SET LOCAL max_parallel_workers_per_gather = 0");
+    // One statement reads the rows and the marker in one snapshot.
+    for (List<String> row :
+        session.executeUnbounded(
+            "SELECT * FROM (SELECT %s FROM %s) actual, (%s) marker"
+                .formatted(
+                    rowHash.createAggregates(),
+                    target.getQualifiedName(),
+                    new CommitTable(target).createEntryQuery()),
+            new CommitTable(target).formatKind(Kind.CHECKSUM),
+            "")) {
+      RowChecksum actual = RowChecksum.parseAggregates(row);
+      Optional<TableState> state = parseEntry(Entry.parseRow(row.subList(2, row.size())));
+      if (state.isPresent()
+          && state.get().columnDigest() == rowHash.columnDigest()
+          && !state.get().checksum().equals(actual)) {
+        return Optional.of(
+            "%s differs from the job's output: %s. %s"
+                .formatted(
+                    sink.getTableIdentity(),
+                    actual.describeDifference(state.get().checksum()),
+                    advice));
+      }
+    }
+    return Optional.empty();
+  }
+}
