@@ -3,6 +3,7 @@ package dev.keelson.master.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import dev.keelson.columnar.Backoff;
 import dev.keelson.protocol.raft.RaftCall.Method;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -43,12 +44,18 @@ import org.slf4j.LoggerFactory;
 final class RatisRpc implements ServerFactory, RaftServerRpc {
   private static final Logger logger = LoggerFactory.getLogger(RatisRpc.class);
 
+  /** The maximum is well below the election timeout, as a transfer is the only heartbeat. */
+  private static final Backoff SNAPSHOT_BACKOFF = new Backoff(50, 400);
+
   private final RaftPeers peers;
   private final VoteGateDriver gate;
   private final Map<String, RaftMember> members = new ConcurrentHashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
   private final Set<RaftMember> failingMembers = ConcurrentHashMap.newKeySet();
+
+  /** By follower, the transfers that have started since the last one that succeeded. */
+  private final Map<String, Long> unfinishedSnapshotCounts = new ConcurrentHashMap<>();
 
   private final AtomicLong highestFollowerTerm = new AtomicLong();
 
@@ -120,8 +127,28 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+    String followerId = getTargetId(request.getServerRequest());
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      delaySnapshotRetry(followerId);
+    }
+    InstallSnapshotReplyProto reply =
+        InstallSnapshotReplyProto.parseFrom(
+            call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+    if (reply.getServerReply().getSuccess() && request.getSnapshotChunk().getDone()) {
+      unfinishedSnapshotCounts.remove(followerId);
+    }
+    return reply;
+  }
+
+  /** Ratis starts a failed transfer again at once, which would be a busy loop. */
+  private void delaySnapshotRetry(String followerId) throws InterruptedIOException {
+    long failureCount = unfinishedSnapshotCounts.merge(followerId, 1L, Long::sum) - 1;
+    try {
+      Thread.sleep(SNAPSHOT_BACKOFF.getDelayMillis(failureCount - 1));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted before a snapshot for " + followerId);
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -304,6 +305,38 @@ class ReplicatedLogTest {
 
     stopMember(follower);
     startMember(follower);
+    assertConverged();
+  }
+
+  @Test
+  void leaderDelaysSnapshotRetriesForDeadFollower() throws Exception {
+    appendRecords(SNAPSHOT_INTERVAL_ENTRIES + 10);
+    TestMember leader = waitForLeader();
+    var _ = waitForSnapshotFiles(leader.identity);
+    // A leader sends its snapshot to each joining member.
+    RaftMember follower = createMember("d");
+    List<RaftMember> newGroup = Stream.concat(group.stream(), Stream.of(follower)).toList();
+    FutureTask<Void> addition =
+        new FutureTask<>(
+            () -> {
+              leader.log.setMembers(newGroup);
+              return null;
+            });
+    Thread.startVirtualThread(addition);
+
+    int connectionCount = 0;
+    try (ServerSocket port = new ServerSocket()) {
+      port.bind(follower.address().toSocketAddress());
+      long deadlineNanos = System.nanoTime() + OBSERVATION_PERIOD.toNanos();
+      for (; System.nanoTime() < deadlineNanos; connectionCount++) {
+        port.accept().close();
+      }
+    }
+    // Each retry follows a delay of at least 50 ms.
+    assertThat(connectionCount).isLessThan(100);
+
+    startMember(follower, newGroup, false);
+    addition.get();
     assertConverged();
   }
 
