@@ -65,6 +65,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [What the masters store: passwords and files without an owner](stored-secrets-and-garbage.md)
 - [JVM settings of the nodes](jvm-settings.md)
 - [The first job of a cluster](cold-start.md)
+- [The HTTP server: Netty in place of the JDK's](http-server.md)
 
 ## Connectors and commits
 

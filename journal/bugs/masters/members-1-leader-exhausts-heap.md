@@ -2,10 +2,10 @@
 
 **Found by** an independent model tester of the fixes to the master log.
 
-**Symptom.** `OutOfMemoryError` in 2 of 2 runs, after 3 and 14 kills of a leader. 673b7305 survived runs of 7 and 16, and 272d3c3b one of 25, so it may be a regression.
+**Symptom.** `OutOfMemoryError` in 2 of 2 runs, after 3 and 14 kills of a leader.
 
-**Cause.** Unknown. Ratis retries a snapshot for a dead follower without a delay, which is the first suspect.
+**Cause.** Most likely the REST server, which read the host's whole socket table. [The HTTP server](../../http-server.md) has the evidence.
 
-**Fix.** Not attempted.
+**Fix.** The server is Netty's, which reports a closed connection itself. The first suspect, a busy loop of snapshot transfers to a dead master (load-7), cost a core but no heap. It now has a backoff.
 
-**Test.** None. `members/tool_snapshot_crashes.py 3 420` shows it as a harness error.
+**Test.** `HttpServerTest`, and `ReplicatedLogTest.leaderDelaysSnapshotRetriesForDeadFollower`.

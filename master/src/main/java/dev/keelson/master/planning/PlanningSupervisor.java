@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -94,8 +93,6 @@ public final class PlanningSupervisor {
     private final Requester requester;
     private final PlanningAttempt<T> attempt;
     private final Set<Semaphore> heldPermits = new HashSet<>();
-    private CompletableFuture<Boolean> disconnectionProbe =
-        CompletableFuture.completedFuture(false);
     private boolean hasReportedHeapUse;
     private boolean hasExceededHeapLimit;
 
@@ -170,17 +167,11 @@ public final class PlanningSupervisor {
       return expensivePermits.tryAcquire(0, TimeUnit.SECONDS) && heldPermits.add(expensivePermits);
     }
 
-    /** The probe runs on another thread, because it can take longer than filling the heap does. */
     private void checkConnection() {
-      if (!disconnectionProbe.isDone()) {
-        return;
-      }
-      if (disconnectionProbe.join()) {
+      if (requester.isDisconnected()) {
         throw new KeelsonException(
             ErrorCode.CANCELLED, "Planning was cancelled because the client disconnected");
       }
-      disconnectionProbe =
-          CompletableFuture.supplyAsync(requester::isDisconnected, Thread::startVirtualThread);
     }
 
     /** When the heap is nearly full, the planners that have allocated most are refused. */

@@ -1,5 +1,6 @@
 package dev.keelson.master.rest;
 
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.api.client.ClusterStatus;
@@ -14,6 +15,7 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.http.ServerResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -94,28 +96,23 @@ final class ApiRoutes {
     checkRequest(
         options.values().stream().allMatch(Objects::nonNull),
         "options has a null value; expected strings");
-    DisconnectDetector detector =
-        new DisconnectDetector(
-            request.exchange().getLocalAddress().getPort(),
-            request.exchange().getRemoteAddress().getPort());
     OptionalLong generation = parseGeneration(request);
     JobSubmitter submitter = masters.getLeader().getSubmitter();
     try {
       return new SubmitJobResponse(
-          submitter.submitJob(body.withOptions(options), generation, detector::isDisconnected));
+          submitter.submitJob(
+              body.withOptions(options), generation, request.http()::isDisconnected));
     } finally {
       request
-          .exchange()
-          .getResponseHeaders()
-          .set(
+          .http()
+          .setResponseHeader(
               SubmitJobRequest.GENERATION_HEADER,
               Long.toString(masters.state().getRequests().getGeneration()));
     }
   }
 
   private static OptionalLong parseGeneration(Request request) {
-    String header =
-        request.exchange().getRequestHeaders().getFirst(SubmitJobRequest.GENERATION_HEADER);
+    String header = request.http().findHeader(SubmitJobRequest.GENERATION_HEADER).orElse(null);
     if (header == null) {
       return OptionalLong.empty();
     }
@@ -126,7 +123,7 @@ final class ApiRoutes {
   }
 
   private JobStatus getJobStatus(Request request) throws InterruptedException {
-    String waitMillis = request.findParameter("waitMillis").orElse("0");
+    String waitMillis = request.http().findParameter("waitMillis").orElse("0");
     checkRequest(
         waitMillis.matches("\\d{1,18}"),
         "waitMillis is malformed; expected a non-negative integer");
@@ -134,15 +131,15 @@ final class ApiRoutes {
     return masters.getLeader().getStatusReporter().awaitJobStatus(request.id(), maxWait);
   }
 
-  private Response readResult(Request request) throws IOException {
+  private ServerResponse readResult(Request request) throws IOException {
     Leader leader = masters.getLeader();
     ResultReader.EncodedPage page =
         leader
             .getResultReader()
             .readPage(
                 leader.getStatusReporter().getJob(request.id()),
-                request.findParameter("pageToken").orElse(null));
-    return new Response(Response.OK_STATUS, "application/json", page.json(), page.memoryReleaser());
+                request.http().findParameter("pageToken").orElse(null));
+    return new ServerResponse(HTTP_OK, "application/json", page.json(), page.memoryReleaser());
   }
 
   private ClusterStatus drainWorker(Request request) {

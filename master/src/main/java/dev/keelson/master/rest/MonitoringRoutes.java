@@ -1,5 +1,7 @@
 package dev.keelson.master.rest;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
@@ -9,6 +11,7 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.log.JobRecord;
 import java.time.Duration;
 import java.util.List;
@@ -33,21 +36,21 @@ final class MonitoringRoutes {
   List<Route> listRoutes() {
     return List.of(
         new Route(
-            "GET", "/health", Role.ANONYMOUS, _ -> Response.createText(Response.OK_STATUS, "ok\n")),
+            "GET", "/health", Role.ANONYMOUS, _ -> ServerResponse.createText(HTTP_OK, "ok\n")),
         new Route("GET", "/ready", Role.ANONYMOUS, _ -> checkReadiness()),
         new Route(
             "GET",
             "/metrics",
             Role.VIEWER,
-            _ -> Response.createText(Response.OK_STATUS, formatMetrics())));
+            _ -> ServerResponse.createText(HTTP_OK, formatMetrics())));
   }
 
-  private Response checkReadiness() {
+  private ServerResponse checkReadiness() {
     return masters
         .log()
         .findUnreadyCause()
-        .map(cause -> Response.createText(Reason.NO_QUORUM.getHttpStatus(), cause + "\n"))
-        .orElseGet(() -> Response.createText(Response.OK_STATUS, "ready\n"));
+        .map(cause -> ServerResponse.createText(Reason.NO_QUORUM.getHttpStatus(), cause + "\n"))
+        .orElseGet(() -> ServerResponse.createText(HTTP_OK, "ready\n"));
   }
 
   private String formatMetrics() {

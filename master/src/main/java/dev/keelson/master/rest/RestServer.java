@@ -1,8 +1,11 @@
 package dev.keelson.master.rest;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import com.google.common.net.UrlEscapers;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.api.client.ApiError;
+import dev.keelson.api.client.ApiJson;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.configuration.MasterConfiguration;
@@ -14,12 +17,16 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.http.BearerTokens;
-import dev.keelson.protocol.http.HttpServers;
+import dev.keelson.protocol.http.HttpServer;
+import dev.keelson.protocol.http.ServerRequest;
+import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -61,11 +68,10 @@ public final class RestServer implements AutoCloseable {
     tokens = new BearerTokens(configuration.credentials());
     routes = listRoutes(masters);
     server =
-        HttpServers.createServer(
-            configuration.restBindAddress(), configuration.credentials().tlsFiles());
-    server.createContext("/", this::handleExchange);
-    server.setExecutor(threads);
-    server.start();
+        new HttpServer(
+            configuration.restBindAddress(),
+            configuration.credentials().tlsFiles(),
+            request -> CompletableFuture.supplyAsync(() -> handleRequest(request), threads));
     advertisedUrl =
         (configuration.credentials().tlsFiles().isPresent() ? "https://" : "http://")
             + new NodeAddress(getAdvertisedHost(configuration), getPort());
@@ -100,58 +106,45 @@ public final class RestServer implements AutoCloseable {
     return advertisedUrl;
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response;
-      try {
-        response = dispatchRequest(exchange);
-      } catch (InterruptedException e) {
-        return; // The server is closing.
-      } catch (RuntimeException | Error e) {
-        response = createErrorResponse(exchange, e);
-      }
-      exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      exchange
-          .getResponseHeaders()
-          .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      try {
-        HttpServers.sendResponse(exchange, response.status(), response.body());
-      } finally {
-        response.memoryReleaser().run();
-      }
+  private ServerResponse handleRequest(ServerRequest request) {
+    try {
+      return dispatchRequest(request);
+    } catch (IOException | InterruptedException e) {
+      // The connection or the server is closing, so nobody would read a response.
+      throw new CompletionException(e);
+    } catch (RuntimeException | Error e) {
+      return createErrorResponse(request, e);
     }
   }
 
-  private Response dispatchRequest(HttpExchange exchange) throws IOException, InterruptedException {
-    String path = String.valueOf(exchange.getRequestURI().getPath());
+  private ServerResponse dispatchRequest(ServerRequest request)
+      throws IOException, InterruptedException {
     for (Route route : routes) {
-      Optional<String> id =
-          route.matchRequest(isHeadRequest(exchange) ? "GET" : exchange.getRequestMethod(), path);
+      Optional<String> id = route.matchRequest(request.getMethod(), request.getPath());
       if (id.isPresent()) {
-        Authorizer.checkRole(tokens.getRole(exchange), route.requiredRole());
+        Authorizer.checkRole(tokens.getRole(request), route.requiredRole());
         Object result;
         try (RequestMemory.Reservation memory = requestMemory.createReservation()) {
-          result = route.handler().handleRequest(new Request(exchange, id.get(), memory));
+          result = route.handler().handleRequest(new Request(request, id.get(), memory));
         }
-        return result instanceof Response response
+        return result instanceof ServerResponse response
             ? response
-            : Response.createJson(Response.OK_STATUS, result);
+            : createJsonResponse(HTTP_OK, result);
       }
     }
     throw new RequestRefusedException(
         Reason.NOT_FOUND, "No such operation; see /api/v1/openapi.yaml");
   }
 
-  private static boolean isHeadRequest(HttpExchange exchange) {
-    return exchange.getRequestMethod().equals("HEAD");
+  private static ServerResponse createJsonResponse(int status, Object value) {
+    return new ServerResponse(
+        status, "application/json", UnsafeByteOperations.unsafeWrap(ApiJson.encode(value)));
   }
 
-  private Response createErrorResponse(HttpExchange exchange, Throwable error) {
+  private ServerResponse createErrorResponse(ServerRequest request, Throwable error) {
     return switch (error) {
       case RequestRefusedException refusal ->
-          Response.createJson(
+          createJsonResponse(
               refusal.getReason().getHttpStatus(),
               new ApiError(
                   refusal.getReason().name(),
@@ -159,29 +152,29 @@ public final class RestServer implements AutoCloseable {
                   refusal.getReason() == Reason.NOT_LEADER
                       ? masters.findLeaderUrl().orElse(null)
                       : null));
-      case LeadershipLostException lost when exchange.getRequestMethod().equals("GET") ->
-          Response.createJson(
+      case LeadershipLostException lost when request.getMethod().equals("GET") ->
+          createJsonResponse(
               ApiError.NO_QUORUM_STATUS,
               new ApiError(Reason.NO_QUORUM.name(), String.valueOf(lost.getMessage())));
       case LeadershipLostException lost ->
-          Response.createJson(
+          createJsonResponse(
               ApiError.OUTCOME_UNKNOWN_STATUS,
               new ApiError("OUTCOME_UNKNOWN", String.valueOf(lost.getMessage())));
       // A sink that has seen a later epoch: this leader is deposed and has logged nothing.
       case KeelsonException stale when stale.getErrorCode() == ErrorCode.STALE_EPOCH ->
-          Response.createJson(
+          createJsonResponse(
               ApiError.NO_QUORUM_STATUS,
               new ApiError(stale.getErrorCode().name(), stale.getMessage()));
       case KeelsonException known ->
-          Response.createJson(
+          createJsonResponse(
               getStatus(known), new ApiError(known.getErrorCode().name(), known.getMessage()));
       default -> {
         logger.error(
             "{} {} failed",
-            exchange.getRequestMethod(),
-            exchange.getRequestURI().getRawPath(),
+            request.getMethod(),
+            UrlEscapers.urlFragmentEscaper().escape(request.getPath()),
             error);
-        yield Response.createJson(
+        yield createJsonResponse(
             INTERNAL_ERROR_STATUS, new ApiError(ErrorCode.INTERNAL_ERROR.name(), error.toString()));
       }
     };
@@ -197,7 +190,7 @@ public final class RestServer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
     threads.shutdownNow();
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.master.rest;
 
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.http.ServerResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.Optional;
 record Route(String method, String pathTemplate, Role requiredRole, Handler handler) {
   private static final String ID_SEGMENT = "{id}";
 
-  /** Returns a {@link Response}, or a record that is sent as JSON. */
+  /** Returns a {@link ServerResponse}, or a record that is sent as JSON. */
   interface Handler {
     Object handleRequest(Request request) throws IOException, InterruptedException;
   }

@@ -1,7 +1,10 @@
 package dev.keelson.master.rest;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.http.ServerResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -41,12 +44,12 @@ final class StaticFiles {
     return new Route("GET", path, Role.ANONYMOUS, _ -> readResource(resourceName));
   }
 
-  private static Response readResource(String name) throws IOException {
+  private static ServerResponse readResource(String name) throws IOException {
     try (InputStream content =
         Objects.requireNonNull(StaticFiles.class.getResourceAsStream(name), name)) {
       String contentType = CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1));
-      return new Response(
-          Response.OK_STATUS, contentType + "; charset=utf-8", ByteString.readFrom(content));
+      return new ServerResponse(
+          HTTP_OK, contentType + "; charset=utf-8", ByteString.readFrom(content));
     }
   }
 }

@@ -2,12 +2,10 @@ package dev.keelson.protocol.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import java.security.MessageDigest;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
 
 /** Maps the {@code Authorization} header of a request to its role, in constant time. */
 public final class BearerTokens {
@@ -27,10 +25,8 @@ public final class BearerTokens {
   }
 
   /** Returns {@link Role#ANONYMOUS} if the token is missing or is not one of the cluster's. */
-  public Role getRole(HttpExchange exchange) {
-    byte[] header =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
-            .getBytes(UTF_8);
+  public Role getRole(ServerRequest request) {
+    byte[] header = request.findHeader("Authorization").orElse("").getBytes(UTF_8);
     Role role = Role.ANONYMOUS;
     for (Map.Entry<Role, byte[]> entry : headersByRole.entrySet()) {
       if (MessageDigest.isEqual(header, entry.getValue())) {
