@@ -145,6 +145,26 @@ budget that the measurements below confirm, not a limit that the kernel enforces
 | 176m | 5M scans, 6 workers (allowance of 80 MiB, since raised) | 169 MiB |
 | 176m | 5M scans, 600 workers | 158 MiB |
 
+### Returning the reserve that small workers do not use
+
+After [a soak test](bugs/tests/K16-soak-test-fails.md) exceeded 1g, the allowance became 47% of `--memory`. That figure came from a worker with C2, but also applied to those without.
+A worker of 500m lost a quarter of its heap, and refused a Parquet page of 61 MB (volume-2). One of 200m could not copy 20 string columns (scheduling-4).
+
+With native memory tracking, a worker of 230m that had used S3 and PostgreSQL had 133 MiB outside its heap: 55 for the AOT cache, 17 for compiled code, 20 for class metadata and 14 for
+the JVM's library. So the allowance of a worker without C2 is now 128 to 144 MiB. Below 272m, **nothing can be returned**: the larger heaps of 272d3c3b exceeded `--memory`.
+
+| `--memory` | Heap at 272d3c3b; 6661d097; now, MiB | Peak in memory-intensive queries | Peak with S3, PostgreSQL and a pre-touched heap |
+|---|---|---|---|
+| 230m | 121; 81; 81 | Not run | 214 MiB, not pre-touched |
+| 320m | 142; 142; 163 | 277 MiB | 299 MiB |
+| 500m | 293; 222; 308 | 423 MiB | 444 MiB |
+
+The smallest workers therefore have to use less. A page is now reserved before it is allocated, so its limit could rise from a quarter to half of the heap.
+For the copy, limiting the writer's row group to a sixteenth of the heap was not enough, as its dictionaries and unfinished pages took about 16 MB. They now share that limit too.
+At 2g, this changes only files of about 100 columns or more.
+
+The heap is no longer monotonic in `--memory`: 512m has 80 MiB less than 500m, because it pays for C2.
+
 ## 600 workers on one machine
 
 - An idle 176m worker had 69 MiB of private memory, because the JVM maps the AOT cache at a random address and rewrites its

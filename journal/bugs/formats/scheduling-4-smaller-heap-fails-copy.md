@@ -6,6 +6,6 @@
 
 **Cause.** The fix of K16 lowered that heap from 93 to 55 MiB.
 
-**Fix.** None: that is the cost of keeping the process within `--memory`. The changelog has the upgrade step.
+**Fix.** The Parquet writer's pages and dictionaries shrink with the heap; see [the JVM settings](../../jvm-settings.md).
 
-**Test.** `system-tests/known-issues/scheduling/smaller_heap_fails_parquet_copy.py --control` follows that step.
+**Test.** `SmallWorkerTest.copiesParquetStrings`.

@@ -26,6 +26,11 @@ public final class FixedReservation implements MemoryReservation {
   }
 
   @Override
+  public long getMaxAllocationBytes() {
+    return MemoryBudget.getProcessBudget().getMaxUnreservedAllocationBytes();
+  }
+
+  @Override
   public void close() {
     resize(0);
   }

@@ -56,8 +56,13 @@ public record MemoryBudget(long heapBytes) {
     return Math.min(heapBytes / 64, 256L << 20);
   }
 
-  /** Returns the limit on one allocation whose size comes from an input file. */
-  public long getMaxAllocationBytes() {
+  /** Returns the limit on a reserved allocation whose size comes from an input file. */
+  public long getMaxReservedAllocationBytes() {
+    return heapBytes / 2;
+  }
+
+  /** Returns the limit on such an allocation outside a task, where no other owner can spill. */
+  public long getMaxUnreservedAllocationBytes() {
     return heapBytes / 4;
   }
 

@@ -19,6 +19,11 @@ public interface MemoryReservation extends AutoCloseable {
 
   long getReservedBytes();
 
+  /** Returns the limit on one array whose size comes from an input file. */
+  default long getMaxAllocationBytes() {
+    return MemoryBudget.getProcessBudget().getMaxReservedAllocationBytes();
+  }
+
   /**
    * Makes this memory revocable: when another owner needs it, {@code handler} must spill or flush
    * what it can and shrink the reservation. The handler runs on the owner's thread, and only

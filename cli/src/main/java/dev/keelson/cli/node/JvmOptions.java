@@ -38,7 +38,11 @@ public final class JvmOptions {
    */
   private static final long RUNTIME_MEBIBYTES = 256;
 
-  private static final long SMALL_RUNTIME_MEBIBYTES = 128;
+  private static final long MIN_SMALL_RUNTIME_MEBIBYTES = 128;
+
+  /** Without the optimizing compiler, the runtime hardly grows with the heap. */
+  private static final long MAX_SMALL_RUNTIME_MEBIBYTES = 144;
+
   private static final long MIN_HEAP_AND_DIRECT_MEBIBYTES = 74;
 
   /** Network buffers reserve more direct memory than they touch. */
@@ -139,7 +143,12 @@ public final class JvmOptions {
     long runtimeMebibytes =
         Math.min(
             totalMebibytes - MIN_HEAP_AND_DIRECT_MEBIBYTES,
-            Math.clamp(totalMebibytes * 47 / 100, SMALL_RUNTIME_MEBIBYTES, RUNTIME_MEBIBYTES));
+            isSmall
+                ? Math.clamp(
+                    totalMebibytes * 2 / 5,
+                    MIN_SMALL_RUNTIME_MEBIBYTES,
+                    MAX_SMALL_RUNTIME_MEBIBYTES)
+                : Math.min(totalMebibytes * 47 / 100, RUNTIME_MEBIBYTES));
     List<String> options =
         createMemoryOptions(
             totalMebibytes, Math.clamp(totalMebibytes / 16, 16, 1024), runtimeMebibytes);

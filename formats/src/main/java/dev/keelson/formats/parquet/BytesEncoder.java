@@ -16,15 +16,17 @@ import org.apache.parquet.format.Statistics;
 final class BytesEncoder extends ValueEncoder {
   private static final int MAX_ENTRY_COUNT = 8192;
   private static final int MAX_BOUND_BYTES = 256;
-  private static final int MAX_DICTIONARY_BYTES = 256 * 1024;
 
-  private final BytesDictionary dictionary =
-      new BytesDictionary(MAX_ENTRY_COUNT, MAX_DICTIONARY_BYTES);
+  private final BytesDictionary dictionary;
   private final ByteWriter plainPage = new ByteWriter(0);
   private int[] indexes = new int[0];
   private int indexCount;
   private boolean isDictionaryFull;
   private boolean hasDictionaryPage;
+
+  BytesEncoder(int maxDictionaryBytes) {
+    dictionary = new BytesDictionary(MAX_ENTRY_COUNT, maxDictionaryBytes);
+  }
 
   @Override
   void addValues(Column column) {

@@ -7,7 +7,6 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.formats.parquet.encoding.DictionaryDecoder;
@@ -16,6 +15,7 @@ import dev.keelson.formats.parquet.encoding.PageInput;
 import dev.keelson.formats.parquet.encoding.Selection;
 import dev.keelson.formats.parquet.encoding.ValueDecoder;
 import java.io.IOException;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
@@ -33,13 +33,12 @@ import org.jspecify.annotations.Nullable;
  * entries of a page, the caller decodes the levels, and then as many values as they announce.
  */
 final class ChunkReader implements AutoCloseable {
-  private static final int MAX_PAGE_BYTES = 1 << 30;
 
   private final SchemaNode leaf;
   private final CompressionCodec codec;
   private final UnaryOperator<Column> converter;
   private final RangeInput input;
-  private final Runnable pageListener;
+  private final IntConsumer pageReserver;
   private byte[] pageBuffer = BufferPool.EMPTY_BUFFER;
   private @Nullable Column dictionary;
   private @Nullable Page page;
@@ -55,16 +54,17 @@ final class ChunkReader implements AutoCloseable {
       PageInput values) {}
 
   /**
-   * Takes ownership of {@code input}, which has the bytes of {@code chunk}. {@code pageListener}
-   * runs after each page is read, which may have raised {@link #getRetainedBytes}.
+   * Takes ownership of {@code input}, which has the bytes of {@code chunk}. {@code pageReserver}
+   * gets the size of each page buffer before its allocation, and 0 after each page is read, which
+   * may have raised {@link #getRetainedBytes}.
    */
   ChunkReader(
       RangeInput input,
       ColumnMetaData chunk,
       SchemaNode leaf,
       LeafType type,
-      Runnable pageListener) {
-    this.pageListener = pageListener;
+      IntConsumer pageReserver) {
+    this.pageReserver = pageReserver;
     this.leaf = leaf;
     this.codec = requireNonNull(chunk.getCodec());
     this.converter = type.converter();
@@ -254,7 +254,7 @@ final class ChunkReader implements AutoCloseable {
     } else if (header.isSetData_page_header_v2()) {
       openPage(requireNonNull(header.getData_page_header_v2()), body, length);
     }
-    pageListener.run();
+    pageReserver.accept(0);
   }
 
   private PageHeader readHeader() {
@@ -335,13 +335,12 @@ final class ChunkReader implements AutoCloseable {
     if (codec == CompressionCodec.UNCOMPRESSED || length == 0) {
       return body;
     }
-    if (length < 0
-        || length
-            > Math.min(MAX_PAGE_BYTES, MemoryBudget.getProcessBudget().getMaxAllocationBytes())) {
-      throw new KeelsonException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "a page has %d bytes; expected at most 1 GiB and a quarter of the heap"
-              .formatted(length));
+    if (length < 0 || length > pageBuffer.length) {
+      BufferPool.releaseBuffer(pageBuffer);
+      pageBuffer = BufferPool.EMPTY_BUFFER;
+      page = null;
+      valueDecoder = null;
+      pageReserver.accept(length);
     }
     pageBuffer = BufferPool.ensureCapacity(pageBuffer, PageCodecs.getOutputCapacity(codec, length));
     PageCodecs.decompressPage(codec, body, pageBuffer, length);

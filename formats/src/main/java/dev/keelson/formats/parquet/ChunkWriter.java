@@ -29,10 +29,9 @@ final class ChunkWriter {
   /** A multiple of the batch size, so that a reader's batches do not span pages. */
   private static final int PAGE_ENTRY_COUNT = 4 * RowBatch.TARGET_ROW_COUNT;
 
-  private static final int PAGE_BYTES = 512 * 1024;
-
   private final ColumnShape leaf;
   private final CompressionCodec codec;
+  private final int pageBytes;
   private final PageBuffers buffers;
   private final HybridEncoder repetitionLevels = new HybridEncoder();
   private final HybridEncoder definitionLevels = new HybridEncoder();
@@ -48,11 +47,13 @@ final class ChunkWriter {
   /** Scratch space that the columns of a file share. */
   record PageBuffers(ByteWriter plain, ByteWriter compressed) {}
 
-  ChunkWriter(ColumnShape leaf, CompressionCodec codec, PageBuffers buffers) {
+  ChunkWriter(ColumnShape leaf, CompressionCodec codec, int pageBytes, PageBuffers buffers) {
     this.leaf = leaf;
     this.codec = codec;
+    this.pageBytes = pageBytes;
     this.buffers = buffers;
-    this.values = ValueEncoder.createEncoder(leaf.type(), leaf.node().getPhysicalType());
+    this.values =
+        ValueEncoder.createEncoder(leaf.type(), leaf.node().getPhysicalType(), pageBytes / 2);
   }
 
   long getBufferedBytes() {
@@ -86,7 +87,7 @@ final class ChunkWriter {
   void addEntries(Column entries) {
     values.addValues(entries);
     pageEntryCount += entries.getRowCount();
-    if (pageEntryCount >= PAGE_ENTRY_COUNT || values.getPageBytes() >= PAGE_BYTES) {
+    if (pageEntryCount >= PAGE_ENTRY_COUNT || values.getPageBytes() >= pageBytes) {
       flushPage();
     }
   }

@@ -30,15 +30,15 @@ final class FetchedChunks implements AutoCloseable {
   private static final long STORE_BLOCK_BYTES = 1 << 20;
 
   /** The first bytes of the next fetch. They are empty if this one is closed before it has them. */
-  private record Overhang(ByteRange range, CompletableFuture<byte[]> bytes) {}
+  private record ReadAheadRange(ByteRange range, CompletableFuture<byte[]> bytes) {}
 
   private final ObjectStore store;
   private final ObjectMetadata file;
   private final List<ByteRange> requests;
   private final FutureTask<List<byte[]>> buffers = new FutureTask<>(this::fetchRanges);
 
-  private final @Nullable Overhang previousOverhang;
-  private @Nullable Overhang overhang;
+  private final @Nullable ReadAheadRange previousReadAhead;
+  private @Nullable ReadAheadRange readAhead;
 
   /** Plans a fetch. {@code previous} is null, or the preceding fetch, which must have started. */
   FetchedChunks(
@@ -49,8 +49,8 @@ final class FetchedChunks implements AutoCloseable {
     this.store = store;
     this.file = file;
     this.requests = mergeRanges(chunks);
-    this.previousOverhang =
-        previous != null && previous.file.equals(file) ? previous.overhang : null;
+    this.previousReadAhead =
+        previous != null && previous.file.equals(file) ? previous.readAhead : null;
   }
 
   /** Ends the last request at a block boundary, if the next fetch's {@code chunks} follow it. */
@@ -65,7 +65,8 @@ final class FetchedChunks implements AutoCloseable {
         && next.start() < Math.min(boundary, last.end() + MAX_GAP_BYTES)
         && boundary < next.end()) {
       requests.set(requests.size() - 1, new ByteRange(last.start(), boundary));
-      overhang = new Overhang(new ByteRange(next.start(), boundary), new CompletableFuture<>());
+      readAhead =
+          new ReadAheadRange(new ByteRange(next.start(), boundary), new CompletableFuture<>());
     }
   }
 
@@ -93,8 +94,8 @@ final class FetchedChunks implements AutoCloseable {
 
   @Override
   public void close() {
-    if (overhang != null) {
-      overhang.bytes().complete(new byte[0]);
+    if (readAhead != null) {
+      readAhead.bytes().complete(new byte[0]);
     }
     if (!buffers.cancel(true) && buffers.state() == Future.State.SUCCESS) {
       buffers.resultNow().forEach(BufferPool::releaseBuffer);
@@ -123,12 +124,13 @@ final class FetchedChunks implements AutoCloseable {
 
   private List<byte[]> fetchRanges() {
     List<byte[]> results = ParallelRequests.mapInParallel(requests, this::fetchRange);
-    if (overhang != null) {
+    if (readAhead != null) {
       int end = (int) requests.getLast().getLength();
-      overhang
+      readAhead
           .bytes()
           .complete(
-              Arrays.copyOfRange(results.getLast(), end - (int) overhang.range().getLength(), end));
+              Arrays.copyOfRange(
+                  results.getLast(), end - (int) readAhead.range().getLength(), end));
     }
     return results;
   }
@@ -136,16 +138,16 @@ final class FetchedChunks implements AutoCloseable {
   private byte[] fetchRange(ByteRange range) {
     int length = (int) range.getLength();
     byte[] buffer = BufferPool.acquireBuffer(length);
-    if (previousOverhang == null
-        || previousOverhang.range().start() != range.start()
-        || previousOverhang.range().end() > range.end()) {
+    if (previousReadAhead == null
+        || previousReadAhead.range().start() != range.start()
+        || previousReadAhead.range().end() > range.end()) {
       store.readRange(file, range.start(), ByteBuffer.wrap(buffer, 0, length));
       return buffer;
     }
-    int headLength = (int) previousOverhang.range().getLength();
+    int headLength = (int) previousReadAhead.range().getLength();
     store.readRange(
         file, range.start() + headLength, ByteBuffer.wrap(buffer, headLength, length - headLength));
-    byte[] head = ParallelRequests.getResult(previousOverhang.bytes());
+    byte[] head = ParallelRequests.getResult(previousReadAhead.bytes());
     if (head.length == headLength) {
       System.arraycopy(head, 0, buffer, 0, headLength);
     } else {

@@ -2,6 +2,8 @@ package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -37,6 +39,7 @@ final class ParquetScan implements SplitReader {
 
   private static final int MAX_QUEUED_GROUP_COUNT = 16;
   private static final long MAX_FETCH_BYTES = 256 << 20;
+  private static final int MAX_PAGE_BYTES = 1 << 30;
 
   /**
    * A worker leaves heap for pages of ordinary size, as it does for the batches between operators.
@@ -217,7 +220,15 @@ final class ParquetScan implements SplitReader {
     }
   }
 
-  private void reservePages(long pageBytes) {
+  private void reservePages(long retainedBytes, int newPageBytes) {
+    long maxPageBytes = Math.min(MAX_PAGE_BYTES, memory.getMaxAllocationBytes());
+    if (newPageBytes < 0 || newPageBytes > maxPageBytes) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a page has %d bytes; expected at most %d with this node's --memory"
+              .formatted(newPageBytes, maxPageBytes));
+    }
+    long pageBytes = retainedBytes + newPageBytes;
     if (pageBytes - UNRESERVED_PAGE_BYTES > reservedPageBytes) {
       reservedPageBytes = pageBytes - UNRESERVED_PAGE_BYTES;
       memory.resize(reservedPageBytes + fetchedBytes);

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.storage.ObjectUpload;
@@ -28,12 +29,17 @@ import org.apache.parquet.format.Util;
 final class ParquetWriter implements FormatWriter {
   static final String WRITER_NAME = "keelson version 1";
 
-  private static final long ROW_GROUP_BYTES = 8 << 20;
+  private static final long MAX_BUFFER_BYTES =
+      MemoryBudget.getProcessBudget().getMaxFileBufferBytes();
+  private static final long ROW_GROUP_BYTES = Math.min(8 << 20, MAX_BUFFER_BYTES);
+  private static final int MIN_PAGE_BYTES = 16 << 10;
+  private static final int MAX_PAGE_BYTES = 512 << 10;
   private static final long ROW_GROUP_ROW_COUNT = 1 << 19;
 
   private final List<Field> columns;
   private final List<SchemaElement> schema;
   private final SchemaNode root;
+  private final int leafCount;
   private final CompressionCodec codec;
   private final ObjectUpload output;
   private final ChunkWriter.PageBuffers buffers =
@@ -48,6 +54,7 @@ final class ParquetWriter implements FormatWriter {
     this.columns = columns;
     this.schema = LogicalTypes.createSchema(columns);
     this.root = SchemaNode.parseSchema(schema);
+    this.leafCount = root.getLeaves().size();
     this.codec = codec;
     this.output = output;
     writeInt(ParquetFooter.MAGIC);
@@ -78,8 +85,7 @@ final class ParquetWriter implements FormatWriter {
         new FileMetaData(1, schema, rowCount, rowGroups)
             .setCreated_by(WRITER_NAME)
             .setColumn_orders(
-                Collections.nCopies(
-                    root.getLeaves().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                Collections.nCopies(leafCount, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     SparkIntervals.recordLeaves(columns, metadata);
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     try {
@@ -127,7 +133,9 @@ final class ParquetWriter implements FormatWriter {
   }
 
   private ChunkWriter createChunk(ColumnShape leaf) {
-    chunks.add(new ChunkWriter(leaf, codec, buffers));
+    // Each column holds a page and a dictionary, in arrays that grow by doubling.
+    int pageBytes = Math.clamp(MAX_BUFFER_BYTES / 2 / leafCount, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    chunks.add(new ChunkWriter(leaf, codec, pageBytes, buffers));
     return chunks.getLast();
   }
 

@@ -16,7 +16,6 @@ import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
   private final ObjectStore store;
   private final ParquetFooter footer;
   private final int rowGroupIndex;
-  private final LongConsumer retainedBytesListener;
+  private final PageMemory pageMemory;
   private final @Nullable FetchedChunks fetchedChunks;
   private final List<ChunkReader> chunks = new ArrayList<>();
   private final List<Field> columns;
@@ -52,8 +51,8 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
       int rowGroupIndex,
       List<Field> columns,
       @Nullable FetchedChunks fetchedChunks,
-      LongConsumer retainedBytesListener) {
-    this.retainedBytesListener = retainedBytesListener;
+      PageMemory pageMemory) {
+    this.pageMemory = pageMemory;
     this.fetchedChunks = fetchedChunks;
     this.store = store;
     this.columns = columns;
@@ -179,7 +178,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
             metadata,
             leaf.node(),
             LeafType.resolveLeaf(footer, leaf),
-            () -> retainedBytesListener.accept(getRetainedBytes()));
+            newPageBytes -> pageMemory.reservePages(getRetainedBytes(), newPageBytes));
     chunks.add(chunk);
     return chunk;
   }

@@ -9,11 +9,11 @@ import org.apache.parquet.format.Type;
 
 /** Collects and encodes the values of one column chunk, page by page. */
 abstract sealed class ValueEncoder permits LongEncoder, WideDecimalEncoder, BytesEncoder {
-  static ValueEncoder createEncoder(DataType type, Type physicalType) {
+  static ValueEncoder createEncoder(DataType type, Type physicalType, int maxDictionaryBytes) {
     return switch (type.getLayout()) {
       case LONG -> new LongEncoder(physicalType);
       case INT128 -> new WideDecimalEncoder();
-      case BYTES -> new BytesEncoder();
+      case BYTES -> new BytesEncoder(maxDictionaryBytes);
     };
   }
 

@@ -180,7 +180,7 @@ public final class DuckDbOracle implements AutoCloseable {
     return "'" + path.toString().replace("'", "''") + "'";
   }
 
-  private void execute(String sql) throws SQLException {
+  public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
