@@ -104,6 +104,8 @@ public final class JdbcConnector implements Connector {
             columns,
             table.getMaxLengthsMap(),
             table.getNotNullColumnsList(),
+            table.getComment(),
+            table.getColumnCommentsMap(),
             keyIndexes,
             hasNullableKey,
             sink.getMode(),

@@ -96,6 +96,39 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
+  void createsTableWithDeclaredConstraintsAndComments() throws SQLException {
+    String comment = "it's \\'; DROP TABLE x; -- ? {fn now()} $$";
+    TableDefinition definition =
+        defineTable(
+                List.of(
+                    new Field("Country", DataType.VARCHAR),
+                    new Field("note", DataType.VARCHAR),
+                    new Field("seal", DataType.VARBINARY)))
+            .toBuilder()
+            .addNotNullColumns("Country")
+            .putMaxLengths("Country", 2)
+            .putMaxLengths("note", 20_000_000)
+            .putMaxLengths("seal", 1)
+            .putColumnComments("Country", comment)
+            .setComment("Customers")
+            .build();
+
+    tables.writeRows(definition, Mode.APPEND, List.of(createRow("PL", null, null)));
+
+    assertThat(
+            execute(
+                "SELECT format_type(atttypid, atttypmod), attnotnull, concat(col_description(attrelid, attnum)) FROM pg_attribute WHERE attrelid = to_regclass('%s') AND attnum > 0 ORDER BY attnum"))
+        .containsExactly(
+            List.of("character varying(2)", "t", comment),
+            List.of("text", "f", ""),
+            List.of("bytea", "f", ""));
+    assertThat(execute("SELECT obj_description(to_regclass('%s'))"))
+        .containsExactly(List.of("Customers"));
+    assertThatThrownBy(() -> execute("INSERT INTO %s VALUES ('PL', '', 'ab')"))
+        .hasMessageContaining("seal_check");
+  }
+
+  @Test
   void writesEveryScalarType() throws SQLException {
     List<List<Object>> rows = new RandomRows(1).createRows(RandomRows.SCALAR_COLUMNS, 500);
 

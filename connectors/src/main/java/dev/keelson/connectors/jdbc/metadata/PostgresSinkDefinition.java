@@ -15,6 +15,8 @@ public record PostgresSinkDefinition(
     List<Field> columns,
     Map<String, Integer> maxLengths,
     List<String> notNullColumns,
+    String comment,
+    Map<String, String> columnComments,
     List<Integer> keyIndexes,
     boolean hasNullableKey,
     SinkDefinition.Mode mode,

@@ -46,7 +46,7 @@ final class TableCommit {
     mode = commit.sequenceNumber() <= 1 ? sink.mode() : Mode.APPEND;
     isNewTable = !target.exists();
     if (isNewTable) {
-      target.createTable(sink);
+      new TableCreator(session, sink, target.getQualifiedName()).createTable();
     }
     target.lockDefinition();
     statements = new RowStatements(session, sink, target.getQualifiedName());

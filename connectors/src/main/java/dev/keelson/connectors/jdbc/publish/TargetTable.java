@@ -5,15 +5,12 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
-import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.publish.SinkCommit;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.stream.Collectors;
 
 /** A table or view that a transaction writes, or that shares rows with one. */
 record TargetTable(SqlSession session, TableName name) {
@@ -152,32 +149,5 @@ record TargetTable(SqlSession session, TableName name) {
         "SELECT EXISTS (SELECT FROM pg_class c WHERE oid = to_regclass(?) AND (%s))"
             .formatted(condition),
         getQualifiedName());
-  }
-
-  void createTable(PostgresSinkDefinition sink) throws SQLException {
-    String qualifiedName = getQualifiedName();
-    List<String> names =
-        sink.columns().stream().map(column -> SqlSession.quoteIdentifier(column.name())).toList();
-    StringJoiner elements = new StringJoiner(", ");
-    for (int index = 0; index < names.size(); index++) {
-      elements.add(names.get(index) + " " + PostgresTypes.getTypeName(sink.columns().get(index)));
-    }
-    // GROUP BY gives NULL a group of its own, which a PRIMARY KEY cannot hold.
-    boolean acceptsNullKeys = sink.hasNullableKey() && session.supportsNullsNotDistinct();
-    if (!sink.keyIndexes().isEmpty()) {
-      elements.add(
-          sink.keyIndexes().stream()
-              .map(names::get)
-              .collect(
-                  Collectors.joining(
-                      ", ",
-                      acceptsNullKeys ? "UNIQUE NULLS NOT DISTINCT (" : "PRIMARY KEY (",
-                      ")")));
-    }
-    session.execute("CREATE TABLE %s (%s)".formatted(qualifiedName, elements));
-    if (acceptsNullKeys) {
-      // A table in a logical replication publication refuses updates without a replica identity.
-      session.execute("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(qualifiedName));
-    }
   }
 }
