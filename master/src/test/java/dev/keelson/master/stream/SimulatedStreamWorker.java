@@ -96,7 +96,7 @@ public final class SimulatedStreamWorker {
       if (taskFiles.size() > RETAINED_FILE_COUNT) {
         taskFiles.removeFirst();
       }
-      snapshot.addOperatorsBuilder().setOperatorId("totals").addAllFiles(taskFiles);
+      snapshot.addOperatorsBuilder().setOperatorId("totals/input-0").addAllFiles(taskFiles);
       return snapshot.build();
     }
 
