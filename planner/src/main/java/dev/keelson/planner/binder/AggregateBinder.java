@@ -53,6 +53,7 @@ final class AggregateBinder {
   private @Nullable SqlNode filter;
   private @Nullable SqlNode window;
   private boolean ignoresNulls;
+  private boolean respectsNulls;
   private boolean countsRows;
 
   AggregateBinder(Scope scope, SqlCall syntax) {
@@ -69,6 +70,9 @@ final class AggregateBinder {
     for (; call.isA(FunctionAliases.CLAUSE_KINDS); call = call.operand(0)) {
       readClause(call);
     }
+    if (ignoresNulls && respectsNulls) {
+      throw new BindException(call, "A call cannot have both IGNORE NULLS and RESPECT NULLS");
+    }
     this.function = call;
     function.getOperandList().forEach(this::readOperand);
   }
@@ -80,6 +84,7 @@ final class AggregateBinder {
       case WITHIN_GROUP -> readOperand(clause.operand(1));
       case IGNORE_NULLS -> ignoresNulls = true;
       case RESPECT_NULLS -> {
+        respectsNulls = true;
         if (skipsNulls(clause.operand(0))) {
           throw BindException.createUnsupported(
               clause, "RESPECT NULLS in " + getName(clause.operand(0)));

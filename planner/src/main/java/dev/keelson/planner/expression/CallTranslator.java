@@ -182,6 +182,11 @@ final class CallTranslator {
       case TIMEZONE -> translateZoneShift(type, operands.getFirst(), operands.getLast());
       case AT_TIME_ZONE -> translateZoneShift(type, operands.getLast(), operands.getFirst());
       case OVERLAPS -> translateOverlaps(arguments);
+      case FORMAT_STRING, TRANSLATE3 -> createTextCall(function, type, arguments);
+      case OVERLAY ->
+          type.equals(Expressions.VARCHAR)
+              ? createTextCall(function, type, arguments)
+              : createCall(function, type, arguments);
       case MOD -> translateModulo(type, arguments);
       case PMOD -> translatePositiveModulo(type, arguments);
       case CURRENT_TIMESTAMP, NOW -> Expressions.createLiteral(getCurrentMicros(arguments), type);
@@ -192,6 +197,11 @@ final class CallTranslator {
               Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
       default -> NestedCalls.translateCall(function, type, arguments);
     };
+  }
+
+  private static Expression createTextCall(
+      BuiltInScalar function, TypeDescriptor type, List<Expression> arguments) {
+    return createCall(function, type, arguments.stream().map(Signatures::decodeBytes).toList());
   }
 
   /** Calcite's DATE also has overloads with a zone, and with a year, a month and a day. */

@@ -45,6 +45,10 @@ final class NestedCalls {
               type,
               Coercions.castImplicitly(arguments.getFirst(), type),
               Coercions.castImplicitly(arguments.getLast(), type.getFields(0).getType()));
+      case CONCAT ->
+          Expressions.getTypeKind(type) == TypeKind.ARRAY
+              ? translateCall(BuiltInScalar.ARRAY_CONCAT, type, arguments)
+              : Expressions.createCall(function, type, arguments);
       case CONCAT_WS ->
           Expressions.createCall(
               function,

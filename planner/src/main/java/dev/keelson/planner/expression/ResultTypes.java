@@ -31,6 +31,12 @@ final class ResultTypes {
               ? TypeMapping.toCalciteType(DataType.TIMESTAMP)
               : types.get(1);
       case COMMON -> getCommonType(binding, types);
+      case CONCATENATED ->
+          types.stream().anyMatch(SqlTypeUtil::isArray)
+                  && types.stream()
+                      .allMatch(type -> SqlTypeUtil.isArray(type) || SqlTypeUtil.isNull(type))
+              ? getCommonType(binding, types)
+              : TypeMapping.toCalciteType(DataType.VARCHAR);
       case APPENDED ->
           getCommonType(binding, List.of(types.getFirst(), createArrayType(types.getLast())));
       case PREPENDED ->

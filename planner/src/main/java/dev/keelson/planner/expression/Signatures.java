@@ -84,7 +84,7 @@ final class Signatures {
       case BOOLEAN -> kind == TypeKind.BOOLEAN;
       case INTEGER -> Coercions.isInteger(type);
       case NUMBER -> Coercions.isNumeric(type);
-      case STRING -> kind == TypeKind.VARCHAR || kind == TypeKind.VARBINARY;
+      case STRING, BYTES -> kind == TypeKind.VARCHAR || kind == TypeKind.VARBINARY;
       case TEXT -> type.fields().isEmpty();
       case DATETIME -> Coercions.hasDate(type) || kind == TypeKind.VARCHAR;
       case TEMPORAL ->
@@ -96,6 +96,18 @@ final class Signatures {
       case ANY_MAP -> kind == TypeKind.MAP;
       case COLLECTION -> kind == TypeKind.ARRAY || kind == TypeKind.MAP;
     };
+  }
+
+  /** Casts a value that is or contains a VARBINARY to text, which fails for invalid UTF-8. */
+  static Expression decodeBytes(Expression value) {
+    return hasBytes(Coercions.getType(value))
+        ? Expressions.createCast(value, Expressions.VARCHAR)
+        : value;
+  }
+
+  private static boolean hasBytes(DataType type) {
+    return type.kind() == TypeKind.VARBINARY
+        || type.fields().stream().anyMatch(field -> hasBytes(field.type()));
   }
 
   static boolean isUtcLiteral(Expression zone) {
@@ -113,6 +125,7 @@ final class Signatures {
     for (Expression argument : arguments) {
       converted.add(
           switch (declaration.getParameterType(converted.size())) {
+            case STRING -> decodeBytes(argument);
             case TEXT -> Expressions.createCast(argument, Expressions.VARCHAR);
             case DATETIME, TEMPORAL ->
                 argument.getType().equals(Expressions.VARCHAR)

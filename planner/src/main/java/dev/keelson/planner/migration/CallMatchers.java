@@ -31,12 +31,15 @@ final class CallMatchers {
 
   /** Matches a call whose argument {@code index} contains {@code regex}, or is not a literal. */
   static Predicate<Expression> matchText(int index, String regex) {
-    Pattern pattern = Pattern.compile(regex);
+    return matchText(index, Pattern.compile(regex).asPredicate());
+  }
+
+  static Predicate<Expression> matchText(int index, Predicate<String> isSelected) {
     return matchArgument(
         index,
         text ->
             !text.hasLiteral()
-                || pattern.matcher(text.getLiteral().getBytesValue().toStringUtf8()).find());
+                || isSelected.test(text.getLiteral().getBytesValue().toStringUtf8()));
   }
 
   /** Matches a call whose argument {@code index} is selected, or is not a literal. */

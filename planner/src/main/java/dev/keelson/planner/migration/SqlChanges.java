@@ -12,6 +12,8 @@ import static dev.keelson.planner.migration.MeaningChange.declareForCalls;
 
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.aggregation.AggregateFunctions;
+import dev.keelson.execution.expression.function.DateTimeFormats;
+import dev.keelson.execution.expression.function.ForeignPatterns;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;
@@ -246,9 +248,75 @@ final class SqlChanges {
                   Stream.of(call.getFrameStart(), call.getFrameEnd())
                       .filter(FrameBound::hasOffset)
                       .map(FrameBound::getOffset)
-                      .anyMatch(matchType(TypeKind.INTERVAL_MONTH))));
+                      .anyMatch(matchType(TypeKind.INTERVAL_MONTH))),
+          declareForCalls(
+              "foreign-date-patterns",
+              Release.FOURTH,
+              "A Java date pattern with a token of another dialect, such as YYYY, DD or %m, is an error",
+              matchFunction(BuiltInScalar.DATE_FORMAT)
+                  .and(matchText(1, SqlChanges::hasForeignToken))
+                  .or(
+                      matchFunction(
+                              BuiltInScalar.TO_CHAR,
+                              BuiltInScalar.TO_DATE,
+                              BuiltInScalar.TO_TIMESTAMP)
+                          .and(
+                              matchText(
+                                  1,
+                                  text ->
+                                      DateTimeFormats.isJavaPattern(text)
+                                          && hasForeignToken(text))))),
+          declareForCalls(
+              "array-slice-negative",
+              Release.FOURTH,
+              "ARRAY_SLICE counts a negative index from the end",
+              matchFunction(BuiltInScalar.ARRAY_SLICE)
+                  .and(matchNumber(1, first -> first < 0).or(matchNumber(2, last -> last < 0)))),
+          declareForCalls(
+              "slice-bounds",
+              Release.FOURTH,
+              "SLICE with the start 0 or a negative length is an error",
+              matchFunction(BuiltInScalar.SLICE)
+                  .and(
+                      matchNumber(1, start -> start == 0)
+                          .or(matchNumber(2, length -> length < 0)))),
+          declareForCalls(
+              "hex-negative",
+              Release.FOURTH,
+              "HEX of a negative integer has 16 digits",
+              matchFunction(BuiltInScalar.HEX)
+                  .and(
+                      matchArgument(
+                          0, matchType(TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.INTEGER)))),
+          declareForCalls(
+              "character-sets",
+              Release.FOURTH,
+              "ENCODE and DECODE fail instead of replacing a character",
+              matchFunction(BuiltInScalar.ENCODE)
+                  .and(matchText(1, "(?i)ASCII|8859"))
+                  .or(matchFunction(BuiltInScalar.DECODE).and(matchText(1, "(?i)ASCII|UTF")))),
+          declareForCalls(
+              "months-between-seconds",
+              Release.FOURTH,
+              "MONTHS_BETWEEN ignores the fractions of seconds",
+              matchFunction(BuiltInScalar.MONTHS_BETWEEN)
+                  .and(
+                      call ->
+                          !Expressions.getArguments(call).stream()
+                              .allMatch(matchType(TypeKind.DATE)))),
+          declareForCalls(
+              "url-keys",
+              Release.FOURTH,
+              "PARSE_URL with a key gives NULL for every part other than QUERY",
+              matchFunction(BuiltInScalar.PARSE_URL)
+                  .and(matchArgument(2, _ -> true))
+                  .and(matchText(1, part -> !part.equalsIgnoreCase("QUERY")))));
 
   private SqlChanges() {}
+
+  private static boolean hasForeignToken(String pattern) {
+    return ForeignPatterns.findForeignToken(pattern).isPresent();
+  }
 
   private static boolean mayHaveIntervalFraction(Expression call) {
     Predicate<Expression> mayHavePartOfDay =

@@ -14,6 +14,7 @@ import static dev.keelson.spi.function.ParameterType.ANY;
 import static dev.keelson.spi.function.ParameterType.ANY_ARRAY;
 import static dev.keelson.spi.function.ParameterType.ANY_MAP;
 import static dev.keelson.spi.function.ParameterType.BOOLEAN;
+import static dev.keelson.spi.function.ParameterType.BYTES;
 import static dev.keelson.spi.function.ParameterType.COLLECTION;
 import static dev.keelson.spi.function.ParameterType.DATETIME;
 import static dev.keelson.spi.function.ParameterType.INTEGER;
@@ -145,31 +146,31 @@ public enum BuiltInScalar implements BuiltInFunction {
 
   // Strings
   CONCATENATE(declareStandard().setAliases("||").setPlanName("||")),
-  CONCAT(declareCall(ResultType.VARCHAR, ANY).makeVariadic().setProperties(ACCEPTS_NULL)),
+  CONCAT(declareCall(ResultType.CONCATENATED, ANY).makeVariadic().setProperties(ACCEPTS_NULL)),
   CONCAT_WS(
       declareCall(ResultType.VARCHAR, STRING, ANY)
           .makeLastOptional()
           .makeVariadic()
           .setProperties(ACCEPTS_NULL)),
   LENGTH(
-      declareCall(ResultType.INTEGER, STRING).setAliases("len", "char_length", "character_length")),
-  OCTET_LENGTH(declareCall(ResultType.INTEGER, STRING)),
-  BIT_LENGTH(declareCall(ResultType.INTEGER, STRING)),
+      declareCall(ResultType.INTEGER, BYTES).setAliases("len", "char_length", "character_length")),
+  OCTET_LENGTH(declareCall(ResultType.INTEGER, BYTES)),
+  BIT_LENGTH(declareCall(ResultType.INTEGER, BYTES)),
   ASCII(declareCall(ResultType.INTEGER, TEXT)),
   CHR(declareCall(ResultType.VARCHAR, INTEGER).setProperties(PARTIAL)),
   SUBSTRING(declareStandard()),
-  SUBSTR(declareCall(ResultType.FIRST_ARGUMENT, STRING, INTEGER, INTEGER).makeLastOptional()),
-  LEFT(declareCall(ResultType.FIRST_ARGUMENT, STRING, INTEGER)),
-  RIGHT(declareCall(ResultType.FIRST_ARGUMENT, STRING, INTEGER)),
+  SUBSTR(declareCall(ResultType.FIRST_ARGUMENT, BYTES, INTEGER, INTEGER).makeLastOptional()),
+  LEFT(declareCall(ResultType.FIRST_ARGUMENT, BYTES, INTEGER)),
+  RIGHT(declareCall(ResultType.FIRST_ARGUMENT, BYTES, INTEGER)),
   SPLIT_PART(declareCall(ResultType.VARCHAR, STRING, STRING, INTEGER)),
   SUBSTRING_INDEX(declareCall(ResultType.VARCHAR, STRING, STRING, INTEGER)),
   OVERLAY(declareStandard()),
   POSITION(declareStandard()),
-  LOCATE(declareCall(ResultType.INTEGER, STRING, STRING, INTEGER).makeLastOptional()),
-  STRPOS(declareCall(ResultType.INTEGER, STRING, STRING).setAliases("instr")),
-  CONTAINS(declareCall(ResultType.BOOLEAN, STRING, STRING)),
-  STARTS_WITH(declareCall(ResultType.BOOLEAN, STRING, STRING).setAliases("startswith")),
-  ENDS_WITH(declareCall(ResultType.BOOLEAN, STRING, STRING).setAliases("endswith")),
+  LOCATE(declareCall(ResultType.INTEGER, BYTES, BYTES, INTEGER).makeLastOptional()),
+  STRPOS(declareCall(ResultType.INTEGER, BYTES, BYTES).setAliases("instr")),
+  CONTAINS(declareCall(ResultType.BOOLEAN, BYTES, BYTES)),
+  STARTS_WITH(declareCall(ResultType.BOOLEAN, BYTES, BYTES).setAliases("startswith")),
+  ENDS_WITH(declareCall(ResultType.BOOLEAN, BYTES, BYTES).setAliases("endswith")),
   UPPER(declareCall(ResultType.VARCHAR, TEXT).setAliases("ucase")),
   LOWER(declareCall(ResultType.VARCHAR, TEXT).setAliases("lcase")),
   INITCAP(declareCall(ResultType.VARCHAR, TEXT)),
@@ -214,22 +215,22 @@ public enum BuiltInScalar implements BuiltInFunction {
 
   // Hashes and encodings
   HASH64(declareCall(ResultType.BIGINT, ANY).makeVariadic().setProperties(ACCEPTS_NULL)),
-  MD5(declareCall(ResultType.VARCHAR, STRING)),
-  SHA1(declareCall(ResultType.VARCHAR, STRING)),
-  SHA224(declareCall(ResultType.VARCHAR, STRING)),
-  SHA256(declareCall(ResultType.VARCHAR, STRING)),
-  SHA384(declareCall(ResultType.VARCHAR, STRING)),
-  SHA512(declareCall(ResultType.VARCHAR, STRING)),
-  CRC32(declareCall(ResultType.BIGINT, STRING)),
+  MD5(declareCall(ResultType.VARCHAR, BYTES)),
+  SHA1(declareCall(ResultType.VARCHAR, BYTES)),
+  SHA224(declareCall(ResultType.VARCHAR, BYTES)),
+  SHA256(declareCall(ResultType.VARCHAR, BYTES)),
+  SHA384(declareCall(ResultType.VARCHAR, BYTES)),
+  SHA512(declareCall(ResultType.VARCHAR, BYTES)),
+  CRC32(declareCall(ResultType.BIGINT, BYTES)),
   BIN(declareCall(ResultType.VARCHAR, INTEGER)),
   HEX(declareCall(ResultType.VARCHAR, ANY)),
   TO_HEX(declareCall(ResultType.VARCHAR, ANY)),
   UNHEX(declareCall(ResultType.VARBINARY, STRING).setAliases("from_hex").setProperties(PARTIAL)),
-  TO_BASE64(declareCall(ResultType.VARCHAR, STRING).setAliases("base64")),
+  TO_BASE64(declareCall(ResultType.VARCHAR, BYTES).setAliases("base64")),
   FROM_BASE64(
       declareCall(ResultType.VARBINARY, STRING).setAliases("unbase64").setProperties(PARTIAL)),
   ENCODE(declareCall(ResultType.VARBINARY, STRING, STRING)),
-  DECODE(declareCall(ResultType.VARCHAR, STRING, STRING)),
+  DECODE(declareCall(ResultType.VARCHAR, BYTES, STRING)),
   UUID(declareCall(ResultType.VARCHAR).setProperties(NONDETERMINISTIC)),
 
   // Dates and times

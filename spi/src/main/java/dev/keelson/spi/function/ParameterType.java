@@ -7,8 +7,10 @@ public enum ParameterType {
   /** TINYINT to BIGINT. */
   INTEGER,
   NUMBER,
-  /** VARCHAR or VARBINARY. */
+  /** VARCHAR, or a VARBINARY that is valid UTF-8. */
   STRING,
+  /** VARCHAR or any VARBINARY. */
+  BYTES,
   /** Any scalar, which is converted to its text. */
   TEXT,
   /** A date, a timestamp, or text that is converted to a timestamp. */

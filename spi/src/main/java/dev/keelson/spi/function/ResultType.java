@@ -17,6 +17,8 @@ public enum ResultType {
   SECOND_ARGUMENT,
   /** The common type of the arguments. */
   COMMON,
+  /** The common type of the arguments if they are arrays, otherwise VARCHAR. */
+  CONCATENATED,
   /** The common type of an array and an array of the element that follows it. */
   APPENDED,
   /** The common type of an array and an array of the element that precedes it. */

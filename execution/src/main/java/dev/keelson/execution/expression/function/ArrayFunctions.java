@@ -159,10 +159,17 @@ final class ArrayFunctions {
   private static void writeCountedSlice(
       NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
     long position = RowKernels.getLong(arguments[1], row);
+    long length = RowKernels.getLong(arguments[2], row);
+    if (position == 0 || length < 0) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "slice has the start %d and the length %d; expected a start other than 0, and a length of at least 0"
+              .formatted(position, length));
+    }
     long start = position < 0 ? nested.getLength(row) + position : position - 1;
     if (start >= 0 && start < nested.getLength(row)) {
       int first = nested.getStart(row) + (int) start;
-      int count = Math.clamp(RowKernels.getLong(arguments[2], row), 0, nested.getEnd(row) - first);
+      int count = Math.clamp(length, 0, nested.getEnd(row) - first);
       nested.writeEntries(first, first + count, output);
     }
   }
@@ -176,12 +183,14 @@ final class ArrayFunctions {
     }
   }
 
-  /** Both bounds are inclusive. */
+  /** Both bounds are inclusive, and count from the end if they are negative. */
   private static void writeSlice(
       NestedColumn nested, Column[] arguments, int row, ByteWriter output) {
     int length = nested.getLength(row);
-    int start = Math.clamp(RowKernels.getLong(arguments[1], row), 1, length + 1) - 1;
-    int end = Math.clamp(RowKernels.getLong(arguments[2], row), 0, length);
+    long first = RowKernels.getLong(arguments[1], row);
+    long last = RowKernels.getLong(arguments[2], row);
+    int start = Math.clamp(first < 0 ? length + first : first - 1, 0, length);
+    int end = Math.clamp(last < 0 ? length + last + 1 : last, 0, length);
     nested.writeEntries(nested.getStart(row) + start, nested.getStart(row) + end, output);
   }
 

@@ -13,7 +13,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -42,6 +41,8 @@ final class DateTimeConversions {
           ZoneOffset.ofHours(1),
           "EET",
           ZoneOffset.ofHours(2));
+
+  private static final ZoneId SESSION_ZONE = ZoneId.of("UTC");
 
   private DateTimeConversions() {}
 
@@ -85,8 +86,8 @@ final class DateTimeConversions {
         DateTimeArithmetic.getMicroScale(call.getType(argumentIndex)));
   }
 
-  private static OffsetDateTime toDateTime(long micros) {
-    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atOffset(ZoneOffset.UTC);
+  private static ZonedDateTime toDateTime(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(SESSION_ZONE);
   }
 
   private static Kernel bindFormatter(

@@ -147,7 +147,10 @@ final class DateTimeFunctions {
         call, DataType.TIMESTAMP, RowKernels.mapLongPairs(DateTimeFunctions::countMonths));
   }
 
-  /** A partial month has 31 days, and the result has eight fractional digits, as in Spark. */
+  /**
+   * As in Spark, a partial month has 31 days, only whole seconds count, and the result has eight
+   * fractional digits.
+   */
   private static long countMonths(long endMicros, long startMicros) {
     LocalDate end = TimeUnit.toDate(endMicros);
     LocalDate start = TimeUnit.toDate(startMicros);
@@ -157,10 +160,12 @@ final class DateTimeFunctions {
         end.getDayOfMonth() == end.lengthOfMonth()
             && start.getDayOfMonth() == start.lengthOfMonth();
     if (!areLastDays && end.getDayOfMonth() != start.getDayOfMonth()) {
-      long micros = TimeUnit.getMicrosOfMonth(endMicros) - TimeUnit.getMicrosOfMonth(startMicros);
-      months += (double) micros / (31 * TimeUnit.MICROS_PER_DAY);
+      long seconds =
+          TimeUnit.getMicrosOfMonth(endMicros) / TimeUnit.MICROS_PER_SECOND
+              - TimeUnit.getMicrosOfMonth(startMicros) / TimeUnit.MICROS_PER_SECOND;
+      months += seconds / (31.0 * TimeUnit.MICROS_PER_DAY / TimeUnit.MICROS_PER_SECOND);
     }
-    return LongColumn.encodeDouble(Math.rint(months * 1e8) / 1e8);
+    return LongColumn.encodeDouble(Math.round(months * 1e8) / 1e8);
   }
 
   private static Kernel bindNextDay(CallSignature call) {

@@ -9,6 +9,8 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -51,7 +53,9 @@ final class EncodingFunctions {
               "s",
               (arguments, row, output) ->
                   output.appendBytes(Base64.getEncoder().encode(getBytes(arguments, row))));
-      case FROM_BASE64 -> bindDecoder(call, text -> Base64.getDecoder().decode(text));
+      case FROM_BASE64 ->
+          bindDecoder(
+              call, text -> Base64.getDecoder().decode(text.replace("\r", "").replace("\n", "")));
       case RAND ->
           call.bindLongs(
               "", (_, _) -> LongColumn.encodeDouble(TaskRandom.getGenerator().nextDouble()));
@@ -76,7 +80,7 @@ final class EncodingFunctions {
     return checksum.getValue();
   }
 
-  /** A character that the character set lacks, or an invalid byte, is replaced. */
+  /** A character that the character set lacks, or an invalid byte, is an error. */
   private static Kernel bindTranscoder(CallSignature call, boolean isEncoding) {
     call.checkArguments("ss");
     String name = call.getConstantString(1);
@@ -90,7 +94,23 @@ final class EncodingFunctions {
     Charset target = isEncoding ? Charset.forName(name) : StandardCharsets.UTF_8;
     return RowKernels.writeBytes(
         (arguments, row, output) ->
-            output.appendBytes(new String(getBytes(arguments, row), source).getBytes(target)));
+            output.appendBytes(transcodeBytes(getBytes(arguments, row), source, target)));
+  }
+
+  private static byte[] transcodeBytes(byte[] bytes, Charset source, Charset target) {
+    try {
+      ByteBuffer result =
+          target.newEncoder().encode(source.newDecoder().decode(ByteBuffer.wrap(bytes)));
+      byte[] resultBytes = new byte[result.remaining()];
+      result.get(resultBytes);
+      return resultBytes;
+    } catch (CharacterCodingException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A value of %d bytes cannot be converted from %s to %s without replacing a character"
+              .formatted(bytes.length, source, target),
+          e);
+    }
   }
 
   private static Column hashArguments(Column[] arguments, int rowCount) {
@@ -130,7 +150,11 @@ final class EncodingFunctions {
           (arguments, row, output) ->
               output.appendString(format.formatHex(getBytes(arguments, row))));
     }
-    long mask = call.getKind(0) == TypeKind.BIGINT ? -1 : 0xFFFF_FFFFL;
+    // Spark's HEX takes every integer as a BIGINT, unlike PostgreSQL's TO_HEX.
+    long mask =
+        call.getKind(0) == TypeKind.BIGINT || call.function() == BuiltInScalar.HEX
+            ? -1
+            : 0xFFFF_FFFFL;
     byte[] digits = new byte[2 * Long.BYTES];
     return call.bindBytes(
         "i",

@@ -179,7 +179,7 @@ final class TextFunctions {
     return format;
   }
 
-  /** Text that is no URL has no parts. */
+  /** Text that is no URL has no parts, and only the query has keys. */
   private static @Nullable String findUrlPart(Column[] arguments, int row) {
     URI url;
     try {
@@ -188,7 +188,11 @@ final class TextFunctions {
       return null;
     }
     String query = url.getRawQuery();
-    return switch (getText(arguments, 1, row).toUpperCase(Locale.ROOT)) {
+    String part = getText(arguments, 1, row).toUpperCase(Locale.ROOT);
+    if (arguments.length > 2 && !part.equals("QUERY")) {
+      return null;
+    }
+    return switch (part) {
       case "PROTOCOL" -> url.getScheme();
       case "AUTHORITY" -> url.getRawAuthority();
       case "USERINFO" -> url.getRawUserInfo();

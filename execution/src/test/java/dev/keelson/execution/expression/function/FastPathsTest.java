@@ -13,7 +13,9 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -164,7 +166,7 @@ class FastPathsTest {
         resultCount++;
         assertThat(output.build().getString(0))
             .isEqualTo(
-                DateTimeFormats.compileJavaPattern(pattern)
+                DateTimeFormatter.ofPattern(pattern, Locale.US)
                     .format(Instant.ofEpochSecond(seconds).atOffset(ZoneOffset.UTC)));
       }
     }
