@@ -72,6 +72,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Publication on workers](publication-on-workers.md)
 - [Connectors against the contracts of S3, Kafka, PostgreSQL and Delta](service-contracts.md)
 - [The scan, the sinks and the commit on an object store](object-store-requests.md)
+- [The outcome of an abandoned commit](commit-outcomes.md)
+- [Request ids and refusals](request-ids.md)
 - [Delta: concurrent writers](delta-conflicts.md)
 - [Delta: deleting log files without losing the fence](delta-cleanup.md)
 - [Delta: a million files in bounded memory](delta-large-tables.md)

@@ -4,6 +4,6 @@
 
 **Cause.** `JobManager.recoverJobs` begins a publication for every pending commit, also a suspended one that has changed nothing.
 
-**Fix.** Skipping suspended batch commits passed a unit test. It is not included, because it relaxes read isolation and has not run on a real cluster.
+**Fix.** A new leader skips suspended batch commits, as the earlier leader did once it had suspended them.
 
-**Test.** None.
+**Test.** `CommitSimulationTest.tablesOfASuspendedBatchCommitStayReadableAfterAFailoverUntilItWrites`.

@@ -6,6 +6,6 @@
 
 **Cause.** Inferred from those times: a refusal is not recorded, so each request with the id is planned anew.
 
-**Fix.** Not attempted.
+**Fix.** Refusals are logged and fence earlier attempts; see [request ids](../../request-ids.md).
 
-**Test.** None. `audit/tool_list_append_history.py` showed it. It also reports each such refusal as a violation.
+**Test.** `RequestSimulationTest`.

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every transactional sink guarantees. Subclasses run it against a real store or server. */
 public abstract class SinkContract {
@@ -184,6 +186,31 @@ public abstract class SinkContract {
     successor.publishCommit(trackedCommit);
     assertThat(events).isEmpty();
     assertThat(readCommittedRows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  final void probeFindsAnAppliedCommitAndFencesAnAbsentOne(boolean isStream) throws Exception {
+    SinkCommitter staleCommitter = createCommitter(Mode.APPEND, TOKEN);
+    staleCommitter.publishCommit(
+        new SinkCommit("job", 1, isStream, stageAppend("job", 1, 1).pendingWrites()));
+    String ownerId = isStream ? "job" : "next-job";
+    long sequenceNumber = isStream ? 2 : 1;
+    SinkCommitter prober = createCommitter(Mode.APPEND, NEXT_TOKEN);
+
+    assertThat(prober.probeCommit(new SinkCommit("job", 1, isStream, List.of()))).isTrue();
+    assertThat(prober.probeCommit(new SinkCommit(ownerId, sequenceNumber, isStream, List.of())))
+        .isFalse();
+
+    SinkCommit delayedCommit =
+        new SinkCommit(
+            ownerId,
+            sequenceNumber,
+            isStream,
+            stageAppend(ownerId, sequenceNumber, 2).pendingWrites());
+    assertFailure(
+        ErrorCode.STALE_EPOCH, () -> staleCommitter.publishCommit(delayedCommit), "epoch 2");
+    assertThat(readCommittedRows()).hasSize(1);
   }
 
   @Test

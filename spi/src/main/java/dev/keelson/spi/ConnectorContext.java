@@ -79,6 +79,11 @@ public record ConnectorContext(
     return storageUri + "/jobs/" + jobId;
   }
 
+  /** Returns the directory in which a batch job's publishers announce their writes. */
+  public String getWriteIntentDirectory(String jobId) {
+    return getJobDirectory(jobId) + "/write-intents";
+  }
+
   /** Returns the object that exists once an operator has resolved a commit of the owner. */
   public String getResolutionUri(String ownerId) {
     return storageUri + "/resolved-jobs-v1/" + ownerId;

@@ -4,10 +4,12 @@ import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.api.client.TableStatus;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeDefinition;
@@ -371,10 +373,39 @@ class CommitFaultTest {
         () -> client.getJob(jobId).waitCauses().toString().contains("failed"));
     JobStatus resolved = client.resolveJob(jobId);
 
-    assertThat(resolved.state()).isEqualTo(JobState.FAILED);
+    assertThat(resolved.state()).isEqualTo(JobState.ABANDONED);
+    waitForTables(jobId, TableStatus.State.PUBLISHED, TableStatus.State.UNPUBLISHED);
     assertThat(resolved.error().message()).contains("Publishing to table b");
     assertThat(cluster.getRunner().runQuery(createRequest(TABLES + "SELECT COUNT(*) FROM a")))
         .containsExactly(List.of("1000"));
+  }
+
+  @Test
+  void delayedCreationOfATableIsUnknownUntilItArrivesAlsoAfterAFailover() throws Exception {
+    Breakpoint breakpoint = addCommitBreakpoint("a", Phase.BEFORE_WRITE);
+    String jobId = submitBatchJob();
+    breakpoint.waitUntilReached();
+
+    client.resolveJob(jobId);
+    waitForTables(jobId, TableStatus.State.UNKNOWN, TableStatus.State.UNPUBLISHED);
+    cluster.killNodes(List.of(cluster.getLeaderId()));
+    waitUntil(
+        "the status names the cause",
+        () -> client.getJob(jobId).tables().getFirst().cause().contains("does not exist"));
+    breakpoint.forwardRequest();
+
+    waitForTables(jobId, TableStatus.State.PUBLISHED, TableStatus.State.UNPUBLISHED);
+    assertThat(cluster.getRunner().runQuery(createRequest(TABLES + "SELECT COUNT(*) FROM a")))
+        .containsExactly(List.of("1000"));
+  }
+
+  private static void waitForTables(String jobId, TableStatus.State... expectedStates)
+      throws InterruptedException {
+    waitUntil(
+        "the tables are " + List.of(expectedStates),
+        () ->
+            Lists.transform(client.getJob(jobId).tables(), TableStatus::state)
+                .equals(List.of(expectedStates)));
   }
 
   @Test

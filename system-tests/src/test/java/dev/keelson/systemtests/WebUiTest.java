@@ -12,6 +12,7 @@ import dev.keelson.cli.node.MemorySize;
 import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.systemtests.outcomes.BlockedCommit;
 import dev.keelson.testservices.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,6 +127,22 @@ class WebUiTest {
 
     assertThat(countElements("img")).isZero();
     saveScreenshot("failed-job");
+  }
+
+  @Test
+  void showsTheTablesOfAnAbandonedJob() throws Exception {
+    try (BlockedCommit commit = new BlockedCommit()) {
+      String jobId = commit.submitJob(client, directory.resolve("export"));
+      client.resolveJob(jobId);
+
+      signIn(cluster.getLeaderId(), readViewerToken());
+      openJob(jobId);
+      waitForText("UNPUBLISHED");
+
+      assertThat(countElements(".badge.ABANDONED, .badge.PUBLISHED, .badge.UNPUBLISHED"))
+          .isEqualTo(3);
+      saveScreenshot("abandoned-job");
+    }
   }
 
   @Test

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param progress the estimated completed fraction of a batch job, from 0 to 1; null for a stream
  *     job
  * @param endTimeMillis null until {@code state} is terminal
- * @param error the cause when {@code state} is {@code FAILED}
+ * @param error the cause when {@code state} is {@code FAILED} or {@code ABANDONED}
  * @param waitCauses one sentence for each condition that currently delays the job
  * @param warnings the current problems that do not delay the job, such as another client's change
  *     of a sink
  * @param hasResult whether the script ends in a query, whose rows are available once it succeeds
  * @param stages empty in a job list
  * @param stream null for a batch job
+ * @param tables each table that the job writes if {@code state} is {@code ABANDONED}, and otherwise
+ *     empty
  */
 public record JobStatus(
     String id,
@@ -31,4 +33,5 @@ public record JobStatus(
     boolean hasResult,
     TaskTotals tasks,
     List<StageStatus> stages,
-    @Nullable StreamStatus stream) {}
+    @Nullable StreamStatus stream,
+    List<TableStatus> tables) {}

@@ -61,7 +61,8 @@ public final class JobCommand {
 
   @Command(
       name = "wait",
-      description = "Waits until a job ends. The exit status is 1 if it failed or was cancelled.")
+      description =
+          "Waits until a job ends. The exit status is 1 unless it succeeded or was stopped.")
   void waitForJob(
       @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
       @Mixin ListOptions options)
@@ -129,7 +130,8 @@ public final class JobCommand {
 
   @Command(
       name = "resolve",
-      description = "Ends a COMMITTING job whose sink keeps refusing the commit.")
+      description =
+          "Ends a COMMITTING job as ABANDONED, and lists the tables that hold its commit.")
   void resolveJob(
       @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
       @Mixin ListOptions options)

@@ -4,6 +4,7 @@ import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.StreamStatus;
+import dev.keelson.api.client.TableStatus;
 import dev.keelson.api.client.TaskTotals;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -58,12 +59,25 @@ public final class JobReport {
   /** Returns the outcome of a job that has ended. */
   public static String formatOutcome(JobStatus job) {
     ApiError error = job.error();
-    return "Job %s %s after %s%s"
+    return "Job %s %s after %s%s%s"
         .formatted(
             job.id(),
             job.state(),
             formatElapsedTime(job),
-            error == null ? "." : ": %s: %s".formatted(error.code(), escapeLines(error.message())));
+            error == null ? "." : ": %s: %s".formatted(error.code(), escapeLines(error.message())),
+            job.tables().stream()
+                .map(table -> "\n" + formatTable(table))
+                .collect(Collectors.joining()));
+  }
+
+  private static String formatTable(TableStatus table) {
+    return TextTable.escapeControlCharacters(
+        "Table %s (%s) is %s%s"
+            .formatted(
+                table.name(),
+                table.location(),
+                table.state(),
+                table.cause() == null ? "." : ": " + table.cause()));
   }
 
   public static void printList(List<JobStatus> jobs, PrintWriter output) {

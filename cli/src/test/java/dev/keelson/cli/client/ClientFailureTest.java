@@ -58,7 +58,8 @@ class ClientFailureTest {
           true,
           null,
           List.of(),
-          null);
+          null,
+          List.of());
 
   @TempDir Path directory;
   private final List<HttpServer> servers = new ArrayList<>();

@@ -151,7 +151,8 @@ class SqlShellTest {
               false,
               null,
               List.of(),
-              null));
+              null,
+              List.of()));
     }
   }
 

@@ -55,6 +55,7 @@ public final class CommitCoordinator {
 
   private final List<CommitCommand> commands = new ArrayList<>();
   private final PublisherPool pool = new PublisherPool(commands::add);
+  private final OutcomeProber prober = new OutcomeProber(pool, commands::add);
   private final List<QueuedOperation> queue = new ArrayList<>();
   // A job keeps its publisher, and with it the connections to its sinks, between operations.
   private final Map<String, PublisherAssignment> idlePublishersByJobId = new LinkedHashMap<>();
@@ -62,8 +63,8 @@ public final class CommitCoordinator {
   private final Map<String, List<String>> sinkWarningsByJobId = new HashMap<>();
 
   /**
-   * Creates a coordinator that continues the pending commits of {@code jobs}. Batch commits hold
-   * their tables, so they precede even the stream commits that were decided earlier.
+   * Creates a coordinator that continues the pending commits and the probes of {@code jobs}. Batch
+   * commits hold their tables, so they precede even the stream commits that were decided earlier.
    */
   public CommitCoordinator(List<JobRecord> jobs, long nowMillis) {
     jobs.stream()
@@ -94,7 +95,8 @@ public final class CommitCoordinator {
         commit,
         isInherited,
         lastSentCommit,
-        job.getPublicationProgress());
+        job.getPublicationProgress(),
+        List.of());
   }
 
   /** Queues a call, or the verification of a live batch job whose tasks have finished. */
@@ -116,9 +118,13 @@ public final class CommitCoordinator {
         queuedIds.add(publication.commit().getCheckpointId());
         queued.findPublication().orElseThrow().setLoggedProgress(job.getPublicationProgress());
       } else if (queued.operation instanceof Publication || JobRecords.isFinished(job)) {
+        if (queued.getState() instanceof Waiting) {
+          queued.findPublication().ifPresent(known -> prober.logKnownOutcomes(job, known));
+        }
         removeOperation(queued);
       }
     }
+    prober.updateJob(job, nowMillis);
     job.getPendingCommitsList().stream()
         .filter(commit -> !queuedIds.contains(commit.getCheckpointId()))
         .forEach(commit -> addPublication(createPublication(job, commit, false)));
@@ -198,15 +204,17 @@ public final class CommitCoordinator {
 
   /** Returns whether the operation that was last started on {@code publisher} is still needed. */
   public boolean isAwaitingResponse(PublisherAssignment publisher) {
-    return queue.stream()
-        .anyMatch(
-            queued ->
-                queued.getState() instanceof Running running
-                    && running.publisher().equals(publisher));
+    return prober.isAwaitingResponse(publisher)
+        || queue.stream()
+            .anyMatch(
+                queued ->
+                    queued.getState() instanceof Running running
+                        && running.publisher().equals(publisher));
   }
 
   /** Ignores the response of a publisher that has been replaced. */
   public void handleResponse(PublishResponse response, long nowMillis) {
+    prober.handleResponse(response, nowMillis);
     for (QueuedOperation queued : List.copyOf(queue)) {
       if (queued.getState() instanceof Running(PublisherAssignment publisher, _, _, _)
           && publisher.publisherId() == response.getPublisherId()) {
@@ -236,6 +244,8 @@ public final class CommitCoordinator {
         queued.stopProbing();
         return;
       }
+      case SinkOperation.OutcomeProbe _ ->
+          throw new IllegalStateException("an outcome probe is never queued");
       case Call call -> {
         if (call.request().getOperation() == PublishRequest.Operation.VERIFY
             && !call.submission().getIsStream()) {
@@ -380,6 +390,7 @@ public final class CommitCoordinator {
       }
     }
     queue.removeIf(queued -> queued.isCall() && queued.getState() instanceof Ended);
+    prober.advanceTime(nowMillis);
 
     List<CommitCommand> result = List.copyOf(commands);
     commands.clear();
@@ -548,6 +559,11 @@ public final class CommitCoordinator {
   /** Returns whether an operation waits for something that causes no event. */
   public boolean hasWaitingOperations() {
     return queue.stream().anyMatch(queued -> queued.getState() instanceof Waiting);
+  }
+
+  /** Returns when a table of an abandoned job is next probed, or {@code Long.MAX_VALUE}. */
+  public long getNextProbeMillis() {
+    return prober.getNextDueMillis();
   }
 
   /** Returns why the commits of jobs are not advancing, by job id. */

@@ -8,7 +8,6 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.Failure;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Creates the log records that end a {@link SinkOperation}, with their messages for the user. */
@@ -63,25 +62,15 @@ public final class CommitRecords {
       LogRecord.Builder record =
           createStreamEnd(
               job.getJobId(),
-              JobOutcome.CANCELLED,
+              JobOutcome.ABANDONED,
               FailureCodec.createFailure(
                   ErrorCode.CANCELLED, "The operator has stopped the publication"));
       record.getJobEndBuilder().setIsResolution(true);
       return record;
     }
-    List<String> otherTables = new ArrayList<>(job.getSubmission().getTableIdentitiesList());
-    List<String> changedTables =
-        job.getPublicationProgress().getPublishedSinkIndexesList().stream()
-            .map(otherTables::get)
-            .toList();
-    otherTables.removeAll(changedTables);
-    String effect =
-        changedTables.isEmpty()
-            ? "only some of %s may have changed".formatted(otherTables)
-            : "%s have changed, and %s may not have".formatted(changedTables, otherTables);
     String message =
-        "The operator gave up the job's decided commit, so %s. %s"
-            .formatted(effect, String.join("; ", waitCauses));
+        "The operator gave up the job's decided commit, which some of its tables may hold. "
+            + String.join("; ", waitCauses);
     return LogRecord.newBuilder()
         .setJobId(job.getJobId())
         .setResolution(FailureCodec.createFailure(ErrorCode.SINK_CONFLICT, message.strip()));

@@ -69,7 +69,8 @@ final class OperationFailures {
     boolean isPermanent = code.isSinkRejection() || errorCount >= MAX_ERROR_COUNT;
     return switch (operation) {
       case SinkOperation.Call _ -> !isPermanent && failureCount < MAX_CALL_FAILURE_COUNT;
-      case SinkOperation.Verification _, SinkOperation.Probe _ -> !isPermanent;
+      case SinkOperation.Verification _, SinkOperation.Probe _, SinkOperation.OutcomeProbe _ ->
+          !isPermanent;
       case SinkOperation.Publication _ -> {
         boolean awaitsRepair =
             operation.submission().getIsStream()

@@ -3,7 +3,9 @@ package dev.keelson.master.commit;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.protocol.log.PublicationProgress;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.log.TableOutcome;
 import dev.keelson.protocol.plan.SinkDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,10 +57,14 @@ final class PublicationState {
 
   void recordOutcomes(Map<Integer, WriteOutcome> outcomesBySinkIndex) {
     outcomesBySinkIndex.forEach(this::recordOutcome);
-    if (!skipsFailedSinks
+    if (submission.getIsStream()
+        && !skipsFailedSinks
         && publishedIndexes.isEmpty()
         && outcomesBySinkIndex.containsValue(WriteOutcome.WRITE_ABSENT)) {
-      // The first table lacks the commit, so no attempt has reached the others.
+      // The first table lacks the commit, so no attempt has reached the others, unless that table
+      // was
+      // replaced since. A batch job must not fail with output, so its publisher probes them
+      // instead.
       inDoubtIndexes.clear();
     }
     skipsFailedSinks |= !publishedIndexes.isEmpty();
@@ -130,6 +136,20 @@ final class PublicationState {
   /** Returns whether the log shows the sink as published, so that no leader writes it again. */
   boolean isPublished(int sinkIndex) {
     return loggedProgress.getPublishedSinkIndexesList().contains(sinkIndex);
+  }
+
+  List<Integer> listInDoubtIndexes() {
+    return List.copyOf(inDoubtIndexes);
+  }
+
+  /** Requires that no attempt is running, and that none will start. */
+  TableOutcome.State getTableState(int sinkIndex) {
+    if (publishedIndexes.contains(sinkIndex)) {
+      return TableOutcome.State.PUBLISHED;
+    }
+    return inDoubtIndexes.contains(sinkIndex) || submission.getIsStream()
+        ? TableOutcome.State.UNKNOWN
+        : TableOutcome.State.UNPUBLISHED;
   }
 
   /** Returns whether the job may finish without the commit, provided that no attempt is running. */

@@ -5,12 +5,14 @@ import com.google.common.collect.Maps;
 import dev.keelson.master.migration.log.OversizedCommits;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.state.TableOutcomes;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.log.TableOutcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,31 @@ public final class PublishRequests {
                   PublishRequest.Operation.VERIFY)
               .build();
       case SinkOperation.Publication publication -> createPublicationRequest(context, publication);
+      case SinkOperation.OutcomeProbe probe -> createOutcomeRequest(context, probe);
     };
+  }
+
+  private static PublishRequest createOutcomeRequest(
+      LeaderContext context, SinkOperation.OutcomeProbe probe) {
+    Commit commit = JobRecords.listRetainedCommits(probe.job()).getFirst();
+    CommitContent content =
+        CommitContent.readCommit(context.blobs(), probe.jobId(), probe.submission(), commit);
+    PublishRequest.Builder request =
+        createBuilder(context, probe.submission())
+            .setOperation(PublishRequest.Operation.PROBE_OUTCOME)
+            .setJobId(content.stagingJobId())
+            .setOwnerId(content.ownerId())
+            .setMinMarkerTimeMillis(commit.getTimeMillis());
+    // An inherited checkpoint has no entry for a dead-letter table that the resume has added.
+    SinkWrites.Builder writes = request.addWritesBuilder().setSinkIndex(probe.sinkIndex());
+    content.sinks().stream()
+        .filter(sink -> sink.getSinkIndex() == probe.sinkIndex())
+        .forEach(
+            sink ->
+                writes
+                    .setSequenceNumber(sink.getSequenceNumber())
+                    .setHasCommit(sink.getHasCommit()));
+    return request.build();
   }
 
   private static PublishRequest createPublicationRequest(
@@ -58,6 +84,9 @@ public final class PublishRequests {
         createCommitRequest(context, publication, publication.commit(), kind)
             .addAllPublishedSinkIndexes(publication.progress().getPublishedSinkIndexesList())
             .setSkipsFailedSinks(publication.progress().getSkipsFailedSinks());
+    if (!publication.submission().getIsStream()) {
+      request.addAllInDoubtSinkIndexes(publication.inDoubtSinkIndexes());
+    }
     if (!publication.lastSentCommit().equals(publication.commit())) {
       CommitContent.readCommit(
               context.blobs(),
@@ -108,10 +137,15 @@ public final class PublishRequests {
                     || job.getIsPublicationResolved()
                     || (job.getHasAbandonedPublication() && job.getSuccessorJobId().isEmpty()))
             .setIsCommitInDoubt(job.getIsResolved() || job.getIsPublicationResolved());
-    if (job.getIsResolved()) {
+    if (job.getIsResolved() && (JobRecords.isStream(job) || TableOutcomes.hasUnknownTable(job))) {
       // The publication has an unknown outcome, so a table may refer to the staged files.
       return request.setOperation(PublishRequest.Operation.ABORT).build();
     }
+    // Nothing will publish these parts of a batch commit, so their staged files are garbage.
+    List<Integer> discardedIndexes =
+        job.getIsResolved()
+            ? TableOutcomes.listSinkIndexes(job, TableOutcome.State.UNPUBLISHED)
+            : List.of();
     for (Commit commit : JobRecords.listRetainedCommits(job)) {
       // The manifests of a published commit are garbage, and its table refers to its files.
       boolean isPublished = isPublished(context.state(), job, commit.getCheckpointId());
@@ -119,9 +153,12 @@ public final class PublishRequests {
           CommitContent.readCommit(context.blobs(), job.getJobId(), job.getSubmission(), commit);
       request.setOwnerId(content.ownerId()).setHasUnpublishedCommits(!isPublished);
       for (SinkWrites writes : content.sinks()) {
+        if (discardedIndexes.contains(writes.getSinkIndex())) {
+          continue;
+        }
         request.addWrites(isPublished ? writes.toBuilder().clearManifests().build() : writes);
         if (!request.containsPublishedSequenceNumbers(writes.getSinkIndex())) {
-          boolean mayLackCommit = writes.getHasCommit() && (!isPublished || job.getIsResolved());
+          boolean mayLackCommit = writes.getHasCommit() && !isPublished;
           request.putPublishedSequenceNumbers(
               writes.getSinkIndex(), writes.getSequenceNumber() - (mayLackCommit ? 1 : 0));
         }
@@ -165,6 +202,7 @@ public final class PublishRequests {
         .setIsResumedCommit(!content.stagingJobId().equals(operation.jobId()))
         .setOwnerId(content.ownerId())
         .setCheckpointId(commit.getCheckpointId())
+        .setMinMarkerTimeMillis(commit.getTimeMillis())
         .addAllWrites(
             OversizedCommits.moveLargeWritesToStorage(
                 context.connectorContext(), operation.jobId(), sinks));
@@ -175,6 +213,7 @@ public final class PublishRequests {
     PublishRequest.Builder request =
         PublishRequest.newBuilder()
             .setIsStream(submission.getIsStream())
+            .setHasWriteIntents(!submission.getIsStream() && !submission.getLacksWriteIntents())
             .setHasDeadLetterSink(submission.getHasDeadLetterSink())
             .setSkipsRejectedRows(submission.getSkipsRejectedRows());
     for (int sinkIndex = 0; sinkIndex < submission.getSinksCount(); sinkIndex++) {

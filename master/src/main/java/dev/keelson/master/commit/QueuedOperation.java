@@ -82,7 +82,7 @@ final class QueuedOperation {
   SinkOperation describeAttempt() {
     SinkOperation attempt =
         operation instanceof SinkOperation.Publication decided
-            ? decided.withProgress(publication.orElseThrow().getProgress())
+            ? decided.withState(publication.orElseThrow())
             : operation;
     return isProbing() ? new SinkOperation.Probe(attempt, probedSinkIndexes) : attempt;
   }

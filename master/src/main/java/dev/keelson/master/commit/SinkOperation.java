@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.PublicationProgress;
 import dev.keelson.protocol.log.Submission;
 import java.util.List;
@@ -24,6 +25,7 @@ public sealed interface SinkOperation {
    * @param lastSentCommit the last of the job's commits that a sink can hold: {@code commit},
    *     unless an earlier leader or job has decided a later one too
    * @param progress as of the start of the attempt. A suspended commit's sinks are only probed.
+   * @param inDoubtSinkIndexes the sinks that earlier attempts may have changed
    */
   record Publication(
       String jobId,
@@ -31,10 +33,31 @@ public sealed interface SinkOperation {
       Commit commit,
       boolean isInherited,
       Commit lastSentCommit,
-      PublicationProgress progress)
+      PublicationProgress progress,
+      List<Integer> inDoubtSinkIndexes)
       implements SinkOperation {
-    Publication withProgress(PublicationProgress newProgress) {
-      return new Publication(jobId, submission, commit, isInherited, lastSentCommit, newProgress);
+    Publication withState(PublicationState state) {
+      return new Publication(
+          jobId,
+          submission,
+          commit,
+          isInherited,
+          lastSentCommit,
+          state.getProgress(),
+          state.listInDoubtIndexes());
+    }
+  }
+
+  /** Fences one sink of an abandoned job, and finds out whether it holds the job's commit. */
+  record OutcomeProbe(JobRecord job, int sinkIndex) implements SinkOperation {
+    @Override
+    public String jobId() {
+      return job.getJobId();
+    }
+
+    @Override
+    public Submission submission() {
+      return job.getSubmission();
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.request.RequestArchive;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.TableOutcomes;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.Garbage;
@@ -14,6 +15,8 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Sweep;
 import dev.keelson.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,6 +48,7 @@ public final class GarbageCollector {
   private static final List<Long> FILE_SWEEP_DELAYS_MILLIS = List.of(0L);
   // A finished job whose sink is gone for good must still leave the history.
   private static final int MAX_JOB_FAILURE_COUNT = 360;
+  private static final Duration UNKNOWN_OUTCOME_RETENTION = Duration.ofDays(30);
   // Bounds the record that a pass appends.
   private static final int MAX_JOBS_PER_PASS = 200;
 
@@ -176,7 +180,7 @@ public final class GarbageCollector {
         nowMillis,
         finishedJobs.stream()
             .filter(job -> !JobRecords.isResumable(job) && !JobRecords.isQuery(job))
-            .filter(job -> !describesPartialCheckpoint(job))
+            .filter(job -> !describesPartialCheckpoint(job) && !awaitsProbe(job, nowMillis))
             .toList());
     if (!sweep.build().equals(Sweep.getDefaultInstance())) {
       context.log().appendRecord(LogRecord.newBuilder().setSweep(sweep));
@@ -244,6 +248,11 @@ public final class GarbageCollector {
             context.state(), job, job.getPublicationProgress().getCheckpointId());
   }
 
+  private static boolean awaitsProbe(JobRecord job, long nowMillis) {
+    return TableOutcomes.hasUnknownTable(job)
+        && nowMillis - job.getEndTimeMillis() < UNKNOWN_OUTCOME_RETENTION.toMillis();
+  }
+
   private boolean needsSweep(JobRecord job) {
     return !job.getIsSwept() || resweptJobIds.contains(job.getJobId());
   }
@@ -304,14 +313,21 @@ public final class GarbageCollector {
               CommitContent.readCommit(
                       context.blobs(), job.getJobId(), job.getSubmission(), job.getLastCommit())
                   .retainedUris());
+      List<String> retainedDirectories = new ArrayList<>();
       if (JobRecords.hasRetainedTables(job)) {
-        for (String name : PINNED_INPUT_DIRECTORY_NAMES) {
-          objectStore
-              .listObjects(jobDirectory + "/" + name)
-              .forEach(file -> retainedUris.add(file.uri()));
-        }
+        PINNED_INPUT_DIRECTORY_NAMES.forEach(
+            name -> retainedDirectories.add(jobDirectory + "/" + name));
       }
-      objectStore.deleteDirectory(jobDirectory, retainedUris);
+      if (TableOutcomes.hasUnknownTable(job)) {
+        // A probe takes a missing write intent as proof that no write was sent.
+        retainedDirectories.add(context.connectorContext().getWriteIntentDirectory(job.getJobId()));
+      }
+      objectStore.deleteDirectory(
+          jobDirectory,
+          uri ->
+              retainedUris.contains(uri)
+                  || retainedDirectories.stream()
+                      .anyMatch(directory -> uri.startsWith(directory + "/")));
     }
     Set<String> blobUris =
         resolveUris(

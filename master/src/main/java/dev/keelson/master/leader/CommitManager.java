@@ -237,7 +237,13 @@ final class CommitManager {
     }
     context.waitCauses().setCommitCauses(commits.getWaitCauses(streamLoop.getNowMillis()));
     context.waitCauses().setSinkWarnings(commits.getSinkWarnings());
-    return commits.hasWaitingOperations() ? POLL_INTERVAL_MILLIS : Long.MAX_VALUE;
+    long nextProbeMillis = commits.getNextProbeMillis();
+    if (commits.hasWaitingOperations()) {
+      return POLL_INTERVAL_MILLIS;
+    }
+    return nextProbeMillis == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(POLL_INTERVAL_MILLIS, nextProbeMillis - streamLoop.getNowMillis());
   }
 
   private boolean tryBlockReads(String jobId) {

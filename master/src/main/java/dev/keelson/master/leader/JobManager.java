@@ -66,7 +66,9 @@ public final class JobManager {
   public void recoverJobs() throws InterruptedException {
     List<JobRecord> jobs = context.state().getJobs().listUnfinishedJobs();
     for (JobRecord job : jobs) {
-      if (job.getPendingCommitsCount() > 0) {
+      // A suspended batch commit has changed no table, and blocks reads again before it does.
+      boolean isUnsent = !JobRecords.isStream(job) && job.getPublicationProgress().getIsSuspended();
+      if (job.getPendingCommitsCount() > 0 && !isUnsent) {
         // No submission has started, so this succeeds.
         var _ = readIsolation.tryBeginPublication(job);
       }

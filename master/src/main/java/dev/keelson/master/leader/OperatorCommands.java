@@ -24,6 +24,8 @@ import java.time.Duration;
 public final class OperatorCommands {
   // Long enough for a last checkpoint, so that the response usually shows the final state.
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  // Long enough to probe the tables that are reachable.
+  private static final Duration PROBE_WAIT = Duration.ofSeconds(2);
 
   private final LeaderContext context;
   private final EventLoop loop;
@@ -84,6 +86,7 @@ public final class OperatorCommands {
     context
         .log()
         .appendRecord(CommitRecords.createResolution(job, context.waitCauses().listCauses(jobId)));
+    var _ = context.state().getJobs().awaitTableOutcomes(jobId, PROBE_WAIT);
     return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
   }
 

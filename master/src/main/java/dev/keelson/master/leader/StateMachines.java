@@ -31,6 +31,6 @@ record StateMachines(
         new Membership(settings, loop.getNowMillis()),
         new BatchScheduler(epoch, loop.getNowMillis()),
         new StreamCoordinator(epoch),
-        new CommitCoordinator(context.state().getJobs().listUnfinishedJobs(), loop.getNowMillis()));
+        new CommitCoordinator(context.state().getJobs().listJobs(), loop.getNowMillis()));
   }
 }

@@ -6,11 +6,14 @@ import dev.keelson.api.client.JobSamples;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.TableStatus;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.TableOutcomes;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.TableOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -141,7 +144,27 @@ public final class StatusReporter {
                     job.getPredecessorJobIdsList().stream()
                         .flatMap(id -> context.state().getJobs().findJob(id).stream()))
                 .withAddedDeadLetters(job.getRejectedRowCount())
-            : null);
+            : null,
+        TableOutcomes.listOutcomes(job).stream()
+            .map(outcome -> createTableStatus(job, outcome))
+            .toList());
+  }
+
+  private static TableStatus createTableStatus(JobRecord job, TableOutcome outcome) {
+    String cause = null;
+    if (outcome.getState() == TableOutcome.State.UNKNOWN) {
+      if (!job.getSuccessorJobId().isEmpty()) {
+        cause = "Job %s has taken over the checkpoint".formatted(job.getSuccessorJobId());
+      } else {
+        cause =
+            outcome.getCause().isEmpty() ? "The table has not answered yet" : outcome.getCause();
+      }
+    }
+    return new TableStatus(
+        job.getSubmission().getSinks(outcome.getSinkIndex()).getTable().getName(),
+        job.getSubmission().getTableIdentities(outcome.getSinkIndex()),
+        TableStatus.State.valueOf(outcome.getState().name()),
+        cause);
   }
 
   /**

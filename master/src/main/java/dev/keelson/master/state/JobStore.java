@@ -83,6 +83,11 @@ public final class JobStore implements StateComponent {
     return waitUntil(jobId, JobRecords::isFinished, timeout);
   }
 
+  /** Returns whether the job has no table with an unknown outcome within {@code timeout}. */
+  public boolean awaitTableOutcomes(String jobId, Duration timeout) throws InterruptedException {
+    return waitUntil(jobId, job -> !TableOutcomes.hasUnknownTable(job), timeout);
+  }
+
   private boolean waitUntil(String jobId, Predicate<JobRecord> condition, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -130,6 +135,7 @@ public final class JobStore implements StateComponent {
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
     if (predecessor != null) {
       putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
+      changeListener.accept(predecessor.getJobId());
       job =
           job.toBuilder()
               .addAllPredecessorJobIds(predecessor.getPredecessorJobIdsList())
@@ -183,6 +189,7 @@ public final class JobStore implements StateComponent {
             .addAllDirectoryJobIds(sweep.getOrphanedJobIdsList());
     for (String jobId : sweep.getExpiredJobIdsList()) {
       JobRecord job = jobs.remove(jobId);
+      releaseWaiters(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
         requests.addExpiredJob(job);
@@ -208,8 +215,11 @@ public final class JobStore implements StateComponent {
     } else {
       unfinishedJobs.put(job.getJobId(), job);
     }
-    Optional.ofNullable(changeLatchesByJobId.remove(job.getJobId()))
-        .ifPresent(CountDownLatch::countDown);
+    releaseWaiters(job.getJobId());
+  }
+
+  private void releaseWaiters(String jobId) {
+    Optional.ofNullable(changeLatchesByJobId.remove(jobId)).ifPresent(CountDownLatch::countDown);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.log.TableOutcome;
 import dev.keelson.protocol.plan.Failure;
 import java.util.List;
 
@@ -105,10 +106,11 @@ final class JobTransitions {
       case RESOLUTION -> {
         next.clearPendingCommits()
             .setIsResolved(true)
-            .setOutcome(JobOutcome.FAILED)
+            .setOutcome(JobOutcome.ABANDONED)
             .setFailure(record.getResolution());
         addEvent(next, record, "ERROR", record.getResolution().getMessage());
       }
+      case TABLE_OUTCOME -> setTableOutcome(next, record);
       case LEADER ->
           addEvent(
               next,
@@ -151,13 +153,20 @@ final class JobTransitions {
                   || (record.getJobEnd().getIsResolution() && job.getUnpublishedCommitsCount() > 0)
               : JobRecords.isLive(job);
       case RESOLUTION -> !JobRecords.isLive(job) && !JobRecords.isFinished(job);
+      case TABLE_OUTCOME ->
+          TableOutcomes.listSinkIndexes(job, TableOutcome.State.UNKNOWN)
+              .contains(record.getTableOutcome().getSinkIndex());
       default -> JobRecords.isLive(job);
     };
   }
 
   private static void decideCommit(JobRecord.Builder job, LogRecord record, long sequenceNumber) {
     CommitDecision decision = record.getCommitDecision();
-    Commit commit = decision.getCommit().toBuilder().setOrder(sequenceNumber).build();
+    Commit commit =
+        decision.getCommit().toBuilder()
+            .setOrder(sequenceNumber)
+            .setTimeMillis(record.getTimeMillis())
+            .build();
     job.setLastCommit(commit);
     boolean isStream = job.getSubmission().getIsStream();
     if (isStream || job.getSubmission().getSinksCount() > 0) {
@@ -205,17 +214,31 @@ final class JobTransitions {
     }
   }
 
+  private static void setTableOutcome(JobRecord.Builder job, LogRecord record) {
+    TableOutcome outcome = record.getTableOutcome();
+    job.putTableOutcomes(outcome.getSinkIndex(), outcome);
+    if (outcome.getState() != TableOutcome.State.UNKNOWN) {
+      String name = job.getSubmission().getSinks(outcome.getSinkIndex()).getTable().getName();
+      addEvent(job, record, "INFO", "Table %s is %s".formatted(name, outcome.getState()));
+      // An earlier sweep has kept the staged files.
+      job.clearIsSwept();
+    }
+  }
+
   private static void recordEndRequest(JobRecord.Builder job, LogRecord record) {
     if (!job.hasEndRequestTimeMillis()) {
       job.setEndRequestTimeMillis(record.getTimeMillis());
     }
   }
 
-  private static void abandonPublication(JobRecord.Builder job, JobOutcome batchOutcome) {
+  private static void abandonPublication(JobRecord.Builder job, JobOutcome outcome) {
     if (job.getSubmission().getIsStream()) {
       job.addAllUnpublishedCommits(job.getPendingCommitsList());
+      if (outcome == JobOutcome.ABANDONED) {
+        job.setOutcome(outcome);
+      }
     } else {
-      job.setOutcome(batchOutcome).clearLastCommit();
+      job.setOutcome(outcome).clearLastCommit();
     }
     job.clearPendingCommits().setHasAbandonedPublication(true);
   }

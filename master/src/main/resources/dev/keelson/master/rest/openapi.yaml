@@ -97,7 +97,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/resolve:
     post:
-      summary: End a COMMITTING job at once. A batch job becomes FAILED, and a stream job keeps its unpublished commits for a resume.
+      summary: End a COMMITTING job as ABANDONED, and wait up to 2 s for the outcomes of its tables. A stream job stays resumable.
       x-role: OPERATOR
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:
@@ -204,7 +204,7 @@ components:
       properties:
         id: { type: string }
         name: { type: string, description: The tables that the job writes. }
-        state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED] }
+        state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED, ABANDONED] }
         progress: { type: [number, "null"], description: From 0 to 1; null for a stream job. }
         submitTimeMillis: { type: integer }
         endTimeMillis: { type: [integer, "null"] }
@@ -215,6 +215,14 @@ components:
         tasks: { $ref: "#/components/schemas/TaskTotals" }
         stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
         stream: { oneOf: [{ $ref: "#/components/schemas/StreamStatus" }, { type: "null" }] }
+        tables: { type: array, items: { $ref: "#/components/schemas/TableStatus" }, description: Empty unless the job is ABANDONED. }
+    TableStatus:
+      type: object
+      properties:
+        name: { type: string, description: The table's name in the script. }
+        location: { type: string }
+        state: { enum: [PUBLISHED, UNPUBLISHED, UNKNOWN], description: Whether the table holds the abandoned commit. Only UNKNOWN can change. }
+        cause: { type: [string, "null"], description: Why the state is UNKNOWN. }
     TaskTotals:
       type: object
       properties:

@@ -137,7 +137,7 @@ public final class CommitFixture {
             new WaitCauses(),
             new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50), state);
-    coordinator = new CommitCoordinator(state.getJobs().listUnfinishedJobs(), nowMillis);
+    coordinator = new CommitCoordinator(state.getJobs().listJobs(), nowMillis);
     List.of("worker-1", "worker-2")
         .forEach(workerId -> coordinator.handleRegistration(workerId, 0));
   }
@@ -146,6 +146,15 @@ public final class CommitFixture {
     stepHook.accept("before " + name);
     step.run();
     stepHook.accept("after " + name);
+  }
+
+  void failSteps(String stepPattern, ErrorCode code) {
+    stepHook =
+        step -> {
+          if (step.matches(stepPattern)) {
+            throw new KeelsonException(code, "injected");
+          }
+        };
   }
 
   /** Ends the epoch at the step with index {@code stepIndex} from now. */
@@ -161,6 +170,10 @@ public final class CommitFixture {
 
   public FakeTable getTable(String name) {
     return tables.computeIfAbsent(name, _ -> new FakeTable());
+  }
+
+  void replaceTable(String name) {
+    tables.remove(name);
   }
 
   public JobRecord getJob(String jobId) {
@@ -314,11 +327,30 @@ public final class CommitFixture {
           response.setSinkIndex(writes.getSinkIndex()).setFailure(FailureCodec.encodeFailure(e));
         }
         if (!skipsFailedSinks) {
+          if (response.getOutcomesMap().containsValue(WriteOutcome.WRITE_ABSENT)) {
+            probeRemainingSinks(request, response);
+          }
           break;
         }
       }
     }
     return response;
+  }
+
+  private void probeRemainingSinks(PublishRequest request, PublishResponse.Builder response) {
+    for (SinkWrites writes : request.getWritesList()) {
+      if (request.getInDoubtSinkIndexesList().contains(writes.getSinkIndex())
+          && !response.containsOutcomes(writes.getSinkIndex())) {
+        response.putAllOutcomes(
+            executeRequest(
+                    request.toBuilder()
+                        .setOperation(PublishRequest.Operation.PROBE_OUTCOME)
+                        .clearWrites()
+                        .addWrites(writes)
+                        .build())
+                .getOutcomesMap());
+      }
+    }
   }
 
   private void executeStep(
@@ -330,7 +362,13 @@ public final class CommitFixture {
       return;
     }
     runStep("fence " + name, () -> getTable(name).fence(context.epoch()));
-    if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
+    if (request.getOperation() == PublishRequest.Operation.PROBE_OUTCOME) {
+      response.putOutcomes(
+          sinkIndex,
+          getTable(name).lacksCommit(request.getOwnerId(), writes)
+              ? WriteOutcome.WRITE_ABSENT
+              : WriteOutcome.WRITE_PUBLISHED);
+    } else if (request.getOperation() == PublishRequest.Operation.PUBLISH) {
       if (getTable(name).lacksCommit(request.getOwnerId(), writes)) {
         response.putOutcomes(sinkIndex, WriteOutcome.WRITE_ABSENT);
       }

@@ -75,24 +75,21 @@ class PartialCommitTest {
   @EnumSource(names = {"SINK_CONFLICT", "ACCESS_DENIED", "OUT_OF_MEMORY", "SERVICE_UNAVAILABLE"})
   void partlyPublishedCommitOnlyMovesForward(ErrorCode code) {
     fixture.submitJob("job", false, "a", "b", "c");
-    failSteps("before publish b", code);
+    fixture.failSteps("before publish b", code);
     fixture.commitBatchJob("job");
     assertThat(fixture.getTable("c").writes).containsExactly("job");
 
     fixture.failOver();
-    failSteps("before publish b", code);
+    fixture.failSteps("before publish b", code);
     requestCancellation();
     fixture.advanceTime(2 * OperationFailures.REPAIR_TIMEOUT_MILLIS);
     assertState("job", JobState.COMMITTING);
     assertThat(getWaitCause("job")).startsWith("Publishing to table b failed");
-    assertThat(
-            CommitRecords.createResolution(fixture.getJob("job"), List.of())
-                .getResolution()
-                .getMessage())
-        .contains("[a, c] have changed, and [b] may not have");
+    assertThat(fixture.getJob("job").getPublicationProgress().getPublishedSinkIndexesList())
+        .containsExactly(0, 2);
 
     // The published tables are not accessed again.
-    failSteps(".* [ac]", ErrorCode.SINK_CONFLICT);
+    fixture.failSteps(".* [ac]", ErrorCode.SINK_CONFLICT);
     fixture.advanceTime(2000);
     assertState("job", JobState.SUCCEEDED);
   }
@@ -103,7 +100,7 @@ class PartialCommitTest {
     fixture.stepHook =
         step -> {
           if (step.equals("after publish a")) {
-            failSteps("before fence a", ErrorCode.SINK_CONFLICT);
+            fixture.failSteps("before fence a", ErrorCode.SINK_CONFLICT);
             throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, "no reply");
           }
         };
@@ -120,7 +117,7 @@ class PartialCommitTest {
     startPausedPublication();
     fixture.pausedWorkerIds.clear();
     fixture.failOver();
-    failSteps("before publish a", ErrorCode.SINK_CONFLICT);
+    fixture.failSteps("before publish a", ErrorCode.SINK_CONFLICT);
 
     fixture.runCoordinator();
 
@@ -129,11 +126,32 @@ class PartialCommitTest {
   }
 
   @Test
+  void replacedFirstTableDoesNotProveThatNoOtherTableHasChanged() {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.stepHook =
+        step -> {
+          if (step.equals("after publish b")) {
+            throw new LeadershipLostException(1);
+          }
+        };
+    assertThatThrownBy(() -> fixture.commitBatchJob("job"))
+        .isInstanceOf(LeadershipLostException.class);
+    fixture.replaceTable("a");
+    fixture.failOver();
+    fixture.failSteps("before publish a", ErrorCode.SCHEMA_MISMATCH);
+
+    fixture.advanceTime(1000);
+
+    assertThat(fixture.getTable("b").writes).containsExactly("job");
+    assertState("job", JobState.COMMITTING);
+  }
+
+  @Test
   void commitContinuesPastAFirstTableThatStaysInDoubt() {
     startPausedPublication();
     fixture.pausedWorkerIds.clear();
     fixture.failOver();
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
 
     fixture.advanceTime(2 * PublicationState.FIRST_TABLE_TIMEOUT_MILLIS);
 
@@ -197,13 +215,13 @@ class PartialCommitTest {
   void streamThatWaitsBehindAStalledCommitCanEndAfterAFailover() {
     fixture.submitJob("batch", false, "a", "b");
     fixture.submitJob("job", true, "b");
-    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.commitBatchJob("batch");
     decideCheckpoint();
     fixture.advanceTime(1000);
 
     fixture.failOver();
-    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.endJob("job", JobOutcome.CANCELLED);
     fixture.advanceTime(END_TIMEOUT_MILLIS);
 
@@ -236,7 +254,7 @@ class PartialCommitTest {
     fixture.submitJob("job", false, "a", "b");
     fixture.submitJob("blocked", false, "b", "c");
     fixture.submitJob("unblocked", false, "a", "c");
-    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
 
     List.of("job", "blocked", "unblocked").forEach(fixture::commitBatchJob);
 
@@ -250,16 +268,16 @@ class PartialCommitTest {
   void unsentBatchCommitReleasesItsTablesAndIsVerifiedAgain(JobState expectedState) {
     fixture.submitJob("job", false, "a", "b");
     fixture.submitJob("other", false, "b");
-    failSteps("before fence a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence a", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.commitBatchJob("job");
     fixture.failOver();
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.commitBatchJob("other");
     assertState("other", JobState.SUCCEEDED);
 
     switch (expectedState) {
       case CANCELLED -> requestCancellation();
-      case FAILED -> failSteps("verify b", ErrorCode.SINK_CONFLICT);
+      case FAILED -> fixture.failSteps("verify b", ErrorCode.SINK_CONFLICT);
       default -> fixture.stepHook = _ -> {};
     }
     fixture.advanceTime(2000);
@@ -284,9 +302,9 @@ class PartialCommitTest {
       requestCancellation();
     }
 
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.advanceTime(2 * PublicationState.FIRST_TABLE_TIMEOUT_MILLIS);
-    failSteps("before publish a", ErrorCode.SINK_CONFLICT);
+    fixture.failSteps("before publish a", ErrorCode.SINK_CONFLICT);
     fixture.advanceTime(2000);
 
     assertThat(fixture.getTable("b").writes).isEmpty();
@@ -297,7 +315,7 @@ class PartialCommitTest {
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void sweepAbortsTheWritesOfAnAbandonedCommit(boolean isStream, boolean isResolved) {
     fixture.submitJob("job", isStream, "a");
-    failSteps("before fence a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence a", ErrorCode.SERVICE_UNAVAILABLE);
     if (isStream) {
       decideCheckpoint();
       fixture.endJob("job", JobOutcome.CANCELLED);
@@ -324,15 +342,15 @@ class PartialCommitTest {
     assertThat(requests).hasSize(1);
     assertThat(requests.getFirst().getAbortsPendingWrites()).isTrue();
     assertThat(requests.getFirst().getIsCommitInDoubt()).isEqualTo(isResolved);
-    assertThat(requests.getFirst().getOperation() == PublishRequest.Operation.ABORT)
-        .isEqualTo(isResolved && !isStream);
+    // A batch commit that no table holds is garbage, whereas a stream job keeps its checkpoint.
+    assertThat(requests.getFirst().getWritesList()).hasSize(isStream ? 1 : 0);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"resume", "resolve", "replace"})
   void readOfBothTablesIsRefusedWhileAnEndedJobHasPublishedOnlyOne(String repair) {
     fixture.submitJob("job", true, "a", "b");
-    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    fixture.failSteps("before publish b", ErrorCode.ROW_REJECTED);
     decideCheckpoint();
     fixture.advanceTime(100);
     assertState("job", JobState.FAILED);
@@ -354,10 +372,10 @@ class PartialCommitTest {
   @Test
   void partlyPublishedJobStaysInTheHistoryWhileItsSuccessorHasPublishedNothing() {
     fixture.submitJob("job", true, "a", "b");
-    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    fixture.failSteps("before publish b", ErrorCode.ROW_REJECTED);
     decideCheckpoint();
     fixture.advanceTime(100);
-    failSteps("before publish a", ErrorCode.ROW_REJECTED);
+    fixture.failSteps("before publish a", ErrorCode.ROW_REJECTED);
     resumeJob(fixture.getJob("job"));
     fixture.advanceTime(100);
     fixture.submitJob("later", false);
@@ -388,7 +406,7 @@ class PartialCommitTest {
   @Test
   void resumeMayReadTheSchemasOfAPartlyPublishedCheckpointsTables() {
     fixture.submitJob("job", true, "a", "b");
-    failSteps("before publish b", ErrorCode.ROW_REJECTED);
+    fixture.failSteps("before publish b", ErrorCode.ROW_REJECTED);
     decideCheckpoint();
     fixture.advanceTime(100);
     ReadIsolation.ReadSession session =
@@ -437,7 +455,7 @@ class PartialCommitTest {
         .context
         .log()
         .appendRecord(LogRecord.newBuilder().setJobId("other").setSubmission(other));
-    failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("before fence b", ErrorCode.SERVICE_UNAVAILABLE);
 
     List.of("job", "other").forEach(fixture::commitBatchJob);
     assertThat(fixture.getTable("c").writes).isEmpty();
@@ -481,10 +499,10 @@ class PartialCommitTest {
   @Test
   void streamDoesNotEndWhileAWriteIsInDoubt() {
     fixture.submitJob("job", true, "a");
-    failSteps("after publish a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps("after publish a", ErrorCode.SERVICE_UNAVAILABLE);
     decideCheckpoint();
     fixture.runCoordinator();
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
 
     appendRecord(LogRecord.newBuilder().setIsStopRequested(true));
     fixture.advanceTime(4 * END_TIMEOUT_MILLIS);
@@ -519,14 +537,14 @@ class PartialCommitTest {
   @Test
   void failoverKeepsTheTimeOfAStopRequest() {
     fixture.submitJob("job", true, "a");
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
     decideCheckpoint();
     appendRecord(LogRecord.newBuilder().setIsStopRequested(true));
     fixture.advanceTime(CommitCoordinator.FINAL_PUBLICATION_TIMEOUT_MILLIS / 2);
 
     fixture.failOver();
     appendRecord(LogRecord.newBuilder().setLeader(LeaderDescriptor.newBuilder().setEpoch(2)));
-    failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.failSteps(".* a", ErrorCode.SERVICE_UNAVAILABLE);
     fixture.advanceTime(CommitCoordinator.FINAL_PUBLICATION_TIMEOUT_MILLIS / 2 + 1000);
 
     assertState("job", JobState.STOPPED);
@@ -569,15 +587,6 @@ class PartialCommitTest {
 
   private void decideCheckpoint() {
     fixture.decideCheckpoint("job", StreamCheckpoint.newBuilder(), Garbage.getDefaultInstance());
-  }
-
-  private void failSteps(String stepPattern, ErrorCode code) {
-    fixture.stepHook =
-        step -> {
-          if (step.matches(stepPattern)) {
-            throw new KeelsonException(code, "injected");
-          }
-        };
   }
 
   private String getWaitCause(String jobId) {

@@ -14,6 +14,7 @@ import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.StoredOutput;
+import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ExchangeId;
@@ -260,6 +261,9 @@ final class SimulatedJob {
     finalProgress = JobSummary.decode(job.getSummaryJson()).tasks();
     failure = job.hasFailure() ? job.getFailure() : null;
     endMillis = cluster.events.getNowMillis();
+    if (job.getOutcome() == JobOutcome.ABANDONED) {
+      return;
+    }
     job.getSubmission()
         .getTableIdentitiesList()
         .forEach(name -> cluster.getTable(name).deleteMarker(id));

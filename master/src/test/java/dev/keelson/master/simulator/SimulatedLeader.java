@@ -61,6 +61,7 @@ final class SimulatedLeader extends SimulatedProcess {
   private final long clockOffsetMillis;
   private final double clockRate;
   final LeaderContext context;
+  final ReadIsolation readIsolation = new ReadIsolation(Duration.ZERO);
   private final LoopThread mainThread;
   private final LoopThread streamThread;
   private final LeaderCore core;
@@ -129,8 +130,7 @@ final class SimulatedLeader extends SimulatedProcess {
             (plannerState, statistics, _) ->
                 SimulatedJob.planNextStep(cluster, plannerState, statistics),
             this::probeWorker);
-    core =
-        new LeaderCore(context, SETTINGS, environment, new ReadIsolation(Duration.ZERO), _ -> {});
+    core = new LeaderCore(context, SETTINGS, environment, readIsolation, _ -> {});
     core.subscribeToLog();
     try {
       blockingCallMillis = cluster.planReadMillis;

@@ -87,7 +87,10 @@ final class SimulatedPublishers {
           if (!responsesByPublisher.containsKey(publisher)) {
             return;
           }
-          boolean isSent = response.getOutcomesOrThrow(sinkIndex) == WriteOutcome.WRITE_ABSENT;
+          boolean isSent =
+              request.getOperation() == PublishRequest.Operation.PUBLISH
+                  && !response.hasFailure()
+                  && response.getOutcomesOrThrow(sinkIndex) == WriteOutcome.WRITE_ABSENT;
           if (isSent) {
             response.putOutcomes(sinkIndex, WriteOutcome.WRITE_UNKNOWN);
           }
@@ -118,19 +121,22 @@ final class SimulatedPublishers {
       PublishRequest request,
       SinkWrites writes,
       PublishResponse.Builder response) {
-    boolean isPublication = request.getOperation() == PublishRequest.Operation.PUBLISH;
+    PublishRequest.Operation operation = request.getOperation();
     if (request.getPublishedSinkIndexesList().contains(writes.getSinkIndex())
-        || (!isPublication && request.getOperation() != PublishRequest.Operation.FENCE)) {
+        || operation == PublishRequest.Operation.VERIFY) {
       return;
     }
     SimulatedTable table = getTable(request, writes);
-    table.fenceTable(token, worker.cluster.events.getNowMillis());
-    if (isPublication) {
+    long nowMillis = worker.cluster.events.getNowMillis();
+    table.fenceTable(token, nowMillis);
+    if (operation != PublishRequest.Operation.FENCE) {
+      boolean isAbsent = table.lacksCommit(request.getOwnerId(), writes);
       response.putOutcomes(
           writes.getSinkIndex(),
-          table.lacksCommit(request.getOwnerId(), writes)
-              ? WriteOutcome.WRITE_ABSENT
-              : WriteOutcome.WRITE_PUBLISHED);
+          isAbsent ? WriteOutcome.WRITE_ABSENT : WriteOutcome.WRITE_PUBLISHED);
+      if (isAbsent && operation == PublishRequest.Operation.PUBLISH) {
+        table.checkConflict(nowMillis);
+      }
     }
   }
 

@@ -9,8 +9,10 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.spi.publish.FencingToken;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A sink that checks the fencing token and its owner's marker atomically with each commit. */
 final class SimulatedTable {
@@ -18,9 +20,12 @@ final class SimulatedTable {
   static final String SHARED_NAME = "shared";
 
   long unavailableUntilMillis;
+  // An outside writer has changed the table, which refuses commits until it is repaired.
+  long conflictUntilMillis;
   int staleWriteCount;
   private final Map<String, Long> markersByOwnerId = new HashMap<>();
   private final Map<String, List<String>> writesByOwnerId = new HashMap<>();
+  private final Set<String> appliedOwnerIds = new HashSet<>();
   private FencingToken highestToken = new FencingToken("", 0);
 
   void fenceTable(FencingToken token, long nowMillis) {
@@ -38,6 +43,12 @@ final class SimulatedTable {
     highestToken = token;
   }
 
+  void checkConflict(long nowMillis) {
+    if (nowMillis < conflictUntilMillis) {
+      throw new KeelsonException(ErrorCode.SINK_CONFLICT, "Another writer has changed the table");
+    }
+  }
+
   boolean lacksCommit(String ownerId, SinkWrites writes) {
     return markersByOwnerId.getOrDefault(ownerId, 0L) < writes.getSequenceNumber();
   }
@@ -49,6 +60,7 @@ final class SimulatedTable {
         .isLessThanOrEqualTo(sequenceNumber + 1);
     if (writes.getSequenceNumber() > sequenceNumber) {
       markersByOwnerId.put(ownerId, writes.getSequenceNumber());
+      appliedOwnerIds.add(ownerId);
       writes.getPendingWritesList().forEach(write -> getWrites(ownerId).add(write.toStringUtf8()));
     }
   }
@@ -56,6 +68,10 @@ final class SimulatedTable {
   /** As in PostgreSQL, only the fencing token then keeps a finished batch commit from repeating. */
   void deleteMarker(String ownerId) {
     markersByOwnerId.remove(ownerId);
+  }
+
+  boolean hasApplied(String ownerId) {
+    return appliedOwnerIds.contains(ownerId);
   }
 
   List<String> getWrites(String ownerId) {

@@ -93,6 +93,14 @@ public interface SinkCommitter extends AutoCloseable {
   }
 
   /**
+   * Fences the table, and returns whether it has applied {@code commit}, which has no pending
+   * writes. The result is final: after false, no write with a lower token can apply the commit.
+   * Throws {@code SINK_CONFLICT} if the table will never show the outcome, and any other error if
+   * it does not show it yet.
+   */
+  boolean probeCommit(SinkCommit commit);
+
+  /**
    * Deletes what the writers of an ended job staged, except what has been or is to be published.
    *
    * @param decidedWrites read from storage like {@link SinkCommit#pendingWrites}

@@ -63,7 +63,7 @@ final class BatchChecker {
           case QUEUED, RUNNING -> minVisibleMicros = Math.max(minVisibleMicros, read.startMicros());
           case FAILED, CANCELLED, STOPPED -> minVisibleMicros = Long.MAX_VALUE;
           case SUCCEEDED -> successMicros = Math.min(successMicros, read.endMicros());
-          case COMMITTING -> {}
+          case COMMITTING, ABANDONED -> {}
           case null -> {}
         }
       }

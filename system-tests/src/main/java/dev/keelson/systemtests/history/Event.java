@@ -40,6 +40,8 @@ sealed interface Event {
     REJECTED_EVENTS,
     /** Rows (event id) of all {@link SampledEvents}. */
     SAMPLED_EVENTS,
+    /** Rows (job number) of the jobs of the {@link ResolutionClient}. */
+    JOB_NUMBERS,
     /** The rows of {@link LedgerRow#toValues}. */
     LEDGER
   }
@@ -48,7 +50,7 @@ sealed interface Event {
    * One attempt to submit a job.
    *
    * @param batchNumber identifies the rows of a batch job; otherwise {@link #QUERY}, {@link
-   *     #CONFLICT}, {@link #LEDGER} or the number of a {@link StreamJob}
+   *     #CONFLICT}, {@link #LEDGER}, {@link #RESOLUTION} or the number of a {@link StreamJob}
    * @param detail the job id if acknowledged, and otherwise the error
    */
   record Submission(
@@ -67,8 +69,11 @@ sealed interface Event {
     /** A batch job that makes a {@link LedgerWrite}. */
     static final long LEDGER = -6;
 
+    /** A batch job of the {@link ResolutionClient}. */
+    static final long RESOLUTION = -100;
+
     boolean isBatchJob() {
-      return batchNumber >= QUERY || batchNumber == LEDGER;
+      return batchNumber >= QUERY || batchNumber == LEDGER || batchNumber == RESOLUTION;
     }
   }
 
@@ -101,6 +106,11 @@ sealed interface Event {
       boolean isRewrite,
       boolean isExternal,
       JobState state)
+      implements Event {}
+
+  /** What the status of an ended job says about one of its tables. */
+  record CommitOutcome(
+      long endMicros, long jobNumber, JobState state, String table, boolean isPublished)
       implements Event {}
 
   /** A version of the ledger that removes data files. */

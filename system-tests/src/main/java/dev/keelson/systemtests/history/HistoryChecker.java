@@ -2,6 +2,7 @@ package dev.keelson.systemtests.history;
 
 import dev.keelson.systemtests.history.Event.AccessProbe;
 import dev.keelson.systemtests.history.Event.ClientFailure;
+import dev.keelson.systemtests.history.Event.CommitOutcome;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Drain;
@@ -11,6 +12,7 @@ import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Event.TokenRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ final class HistoryChecker {
     violations.addAll(new EventTimeChecker(history).findViolations());
     violations.addAll(new RejectionChecker(history).findViolations());
     violations.addAll(new LedgerChecker(history).findViolations());
+    checkCommitOutcomes(history, violations);
     checkOperations(history, violations);
     checkQueries(history, violations);
     checkFencing(history, violations);
@@ -94,6 +97,31 @@ final class HistoryChecker {
                 read.table()));
       }
     }
+  }
+
+  private static void checkCommitOutcomes(History history, List<Violation> violations) {
+    List<TableRead> reads = listReads(history, Content.JOB_NUMBERS);
+    for (CommitOutcome outcome : history.listEvents(CommitOutcome.class)) {
+      reads.stream()
+          .filter(read -> read.table().equals(outcome.table()) && contradicts(read, outcome))
+          .findFirst()
+          .ifPresent(
+              read ->
+                  violations.add(
+                      Violation.create(
+                          Promise.ATOMIC_OUTPUT,
+                          "The read at %d us contradicts %s",
+                          read.startMicros(),
+                          outcome)));
+    }
+  }
+
+  private static boolean contradicts(TableRead read, CommitOutcome outcome) {
+    int rowCount = Collections.frequency(read.rows(), List.of(outcome.jobNumber()));
+    int expectedRowCount = outcome.isPublished() ? 1 : 0;
+    return read.startMicros() > outcome.endMicros()
+        ? rowCount != expectedRowCount
+        : rowCount > expectedRowCount;
   }
 
   private static void checkOperations(History history, List<Violation> violations) {

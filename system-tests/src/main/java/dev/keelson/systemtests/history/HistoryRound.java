@@ -106,7 +106,7 @@ final class HistoryRound {
       List<Nemesis> nemeses,
       EventAppender appender,
       ExternalDeltaWriter externalWriter)
-      throws InterruptedException {
+      throws InterruptedException, SQLException {
     try (ClientGroup users = new ClientGroup()) {
       users.startClient(
           "appender",
@@ -125,6 +125,8 @@ final class HistoryRound {
       for (int index = 0; index < BATCH_CLIENT_COUNT; index++) {
         users.startClient("batch client " + index, JOB_INTERVAL, jobs::runBatchJob);
       }
+      ResolutionClient resolutions = new ResolutionClient(history, recordingClient, workload);
+      resolutions.createTables();
       // A query of a table that does not exist yet is invalid.
       waitForReaders("the first commits", reader -> !reader.getLastRows().isEmpty());
       for (Content content : List.of(Content.BATCH_RESULTS, Content.STREAM_TOTALS)) {
@@ -144,6 +146,7 @@ final class HistoryRound {
             Duration.ZERO,
             random -> injectFault(nemesis, random));
       }
+      users.startClient("resolution client", JOB_INTERVAL, resolutions::runJob);
       Thread.sleep(duration);
     }
   }
@@ -204,7 +207,7 @@ final class HistoryRound {
         "%d events per partition".formatted(eventCount),
         reader ->
             switch (reader.table.getContent()) {
-              case BATCH_RESULTS, LATE_EVENTS -> true;
+              case BATCH_RESULTS, LATE_EVENTS, JOB_NUMBERS -> true;
               case STREAM_TOTALS -> hasAllEvents(new StreamModel(), reader, eventCount);
               case OPERATOR_TOTALS -> hasAllEvents(new OperatorModel(), reader, eventCount);
               case FINAL_ROWS ->

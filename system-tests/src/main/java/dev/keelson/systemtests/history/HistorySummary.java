@@ -1,6 +1,7 @@
 package dev.keelson.systemtests.history;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.systemtests.history.Event.CommitOutcome;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.DeltaAudit;
 import dev.keelson.systemtests.history.Event.Fault;
@@ -59,6 +60,16 @@ final class HistorySummary {
     lines.put(
         "ledger versions that remove files",
         countByKey(history.listEvents(FileRemoval.class).stream(), FileRemoval::operation));
+    lines.put(
+        "tables of the resolution client's jobs",
+        countByKey(
+            history.listEvents(CommitOutcome.class).stream(),
+            outcome ->
+                "%s %s %s"
+                    .formatted(
+                        outcome.state(),
+                        outcome.isPublished() ? "with" : "without",
+                        outcome.table())));
     lines.put("input transactions", history.listEvents(InputTransaction.class).size());
     lines.put(
         "highest attempt by epoch",

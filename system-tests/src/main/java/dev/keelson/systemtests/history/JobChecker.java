@@ -109,6 +109,7 @@ final class JobChecker {
     }
     return state == JobState.COMMITTING
         && submission.isBatchJob()
+        && terminal.state() != JobState.ABANDONED
         && terminal.state() != JobState.SUCCEEDED
         && !isExpectedFailure(terminal);
   }

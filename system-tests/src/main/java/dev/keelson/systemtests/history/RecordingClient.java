@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the masters and records them with their responses. Thread-safe. */
@@ -82,6 +83,27 @@ final class RecordingClient {
         "the response to ending job " + jobId,
         () ->
             requestStatus(jobId, state == JobState.STOPPED ? client::stopJob : client::cancelJob));
+  }
+
+  /**
+   * Sends one resolution, which has an effect only on a {@code COMMITTING} job and with the node
+   * token.
+   */
+  void tryResolveJob(String jobId) {
+    history.addEvent(new EndRequest(history.getTimeMicros(), jobId, JobState.ABANDONED));
+    try {
+      client.resolveJob(jobId);
+    } catch (ClientException _) {
+      // The job's status shows whether the request has taken effect.
+    }
+  }
+
+  /** Polls the job, without recording each response, until its status meets {@code condition}. */
+  JobStatus waitForStatus(String jobId, String description, Predicate<JobStatus> condition)
+      throws InterruptedException {
+    return Retries.retryUntilPresent(
+        description + " of job " + jobId,
+        () -> Retries.tryRequest(() -> client.getJob(jobId)).filter(condition));
   }
 
   void expectError(String jobId, ErrorCode code) {

@@ -2,12 +2,9 @@ package dev.keelson.systemtests.history;
 
 import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.systemtests.nemesis.Retries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -39,7 +36,8 @@ final class SinkRepairClient {
 
   private void endJobWithLock(Random random) throws InterruptedException, SQLException {
     // This mode blocks writers but not readers.
-    try (Connection _ = executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
+    try (Connection _ =
+        services.executeSql("BEGIN; LOCK TABLE %s IN EXCLUSIVE MODE".formatted(tableName))) {
       Thread.sleep(random.nextInt(1000, 4000));
       stream.stopOrCancelJob(random);
     }
@@ -49,7 +47,8 @@ final class SinkRepairClient {
     String dropStatement =
         "ALTER TABLE %s DROP CONSTRAINT IF EXISTS acceptance".formatted(tableName);
     client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
-    executeSql(
+    services
+        .executeSql(
             "%s, ADD CONSTRAINT acceptance CHECK (%s) NOT VALID"
                 .formatted(dropStatement, SampledEvents.ACCEPTANCE_CONDITION))
         .close();
@@ -59,7 +58,7 @@ final class SinkRepairClient {
       client.expectError(stream.getJobId(), ErrorCode.ROW_REJECTED);
       waitForRejection(random);
     }
-    executeSql(dropStatement).close();
+    services.executeSql(dropStatement).close();
   }
 
   /**
@@ -75,32 +74,5 @@ final class SinkRepairClient {
       Thread.sleep(100);
     }
     stream.stopOrCancelJob(random);
-  }
-
-  /** Repeats {@code sql} during an outage of the server, and returns its open connection. */
-  private Connection executeSql(String sql) throws InterruptedException {
-    return Retries.retryUntilPresent(
-        "the statement " + sql,
-        () -> {
-          try {
-            return Optional.of(executeOnNewConnection(sql));
-          } catch (SQLException e) {
-            if (PostgresReader.isOutage(e)) {
-              return Optional.empty();
-            }
-            throw new IllegalStateException("The statement %s failed".formatted(sql), e);
-          }
-        });
-  }
-
-  private Connection executeOnNewConnection(String sql) throws SQLException {
-    Connection connection = services.openConnection();
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-      return connection;
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
-    }
   }
 }

@@ -36,6 +36,7 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
     ACCEPTED_EVENTS,
     REJECTED_EVENTS,
     SAMPLED_EVENTS,
+    JOB_NUMBERS,
     LEDGER
   }
 
@@ -53,7 +54,7 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case ACCEPTED_EVENTS -> List.of("id", "accepted_id");
       case REJECTED_EVENTS ->
           List.of("CAST(starts_with(source_table, 'delta') AS INT)", RECORD_ID_EXPRESSION);
-      case SAMPLED_EVENTS -> List.of("id");
+      case SAMPLED_EVENTS, JOB_NUMBERS -> List.of("id");
       case LEDGER -> LedgerRow.COLUMNS;
     };
   }
@@ -83,12 +84,13 @@ record SinkTable(String name, Connector connector, Schema schema, String locatio
       case ACCEPTED_EVENTS -> Content.ACCEPTED_EVENTS;
       case REJECTED_EVENTS -> Content.REJECTED_EVENTS;
       case SAMPLED_EVENTS -> Content.SAMPLED_EVENTS;
+      case JOB_NUMBERS -> Content.JOB_NUMBERS;
       case LEDGER -> Content.LEDGER;
     };
   }
 
   boolean hasDefaultRetention() {
-    return schema == Schema.LEDGER;
+    return schema == Schema.LEDGER || schema == Schema.JOB_NUMBERS;
   }
 
   /** Returns the table's rows in the form that {@link #getContent} defines. */

@@ -34,6 +34,7 @@ final class Workload {
   private final SinkTable input;
   private final SinkTable ledger;
   private final SinkTable repairedTable;
+  private final List<SinkTable> resolutionTables;
 
   Workload(Services services, String prefix, int extraTableCount) {
     this.services = services;
@@ -89,6 +90,11 @@ final class Workload {
             defineTable("kafka_sample", Connector.KAFKA, Schema.SAMPLED_EVENTS),
             repairedTable,
             defineTable("delta_sample", Connector.DELTA, Schema.SAMPLED_EVENTS)));
+    resolutionTables =
+        List.of(
+            defineTable("postgres_jobs", Connector.POSTGRES, Schema.JOB_NUMBERS),
+            defineTable("delta_jobs", Connector.DELTA, Schema.JOB_NUMBERS),
+            defineTable("kafka_jobs", Connector.KAFKA, Schema.JOB_NUMBERS));
     leftInput = defineTable("left_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     rightInput = defineTable("right_events", Connector.KAFKA, Schema.TIMED_EVENTS);
     input = defineTable("events", Connector.KAFKA, Schema.EVENTS);
@@ -118,8 +124,19 @@ final class Workload {
     return batchTables;
   }
 
+  /** The first is the PostgreSQL table. */
+  List<SinkTable> listResolutionTables() {
+    return resolutionTables;
+  }
+
+  /** Returns the PostgreSQL table to which the first resolution table has a foreign key. */
+  String getReferencedTableName() {
+    return prefix + "_allowed_jobs";
+  }
+
   List<SinkTable> listTables() {
-    return Stream.concat(batchTables.stream(), streamTables.values().stream().flatMap(List::stream))
+    return Stream.concat(Stream.of(batchTables, resolutionTables), streamTables.values().stream())
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -155,6 +172,9 @@ final class Workload {
           statement.execute("DROP TABLE IF EXISTS " + table.location());
         }
       }
+      statement.execute(
+          "DROP TABLE IF EXISTS %1$s; DROP FUNCTION IF EXISTS %1$s_delay"
+              .formatted(getReferencedTableName()));
     }
     services.store().deleteDirectory(services.dataUri() + "/" + prefix, Set.of());
   }
@@ -166,6 +186,13 @@ final class Workload {
         table -> script.append("INSERT INTO %s SELECT * FROM results;\n".formatted(table.name())));
     return SubmitJobRequest.forScript(script.toString())
         .withRequestId(prefix + "-batch-" + batchNumber);
+  }
+
+  SubmitJobRequest createResolutionRequest(long jobNumber) {
+    StringBuilder script = new StringBuilder(createStatements(resolutionTables));
+    resolutionTables.forEach(
+        table -> script.append("INSERT INTO %s VALUES (%d);\n".formatted(table.name(), jobNumber)));
+    return SubmitJobRequest.forScript(script.toString());
   }
 
   SubmitJobRequest createLedgerRequest(String statement) {

@@ -30,6 +30,7 @@ final class HistoryCheckTest {
     assertThat(output.toString())
         .contains(
             "SUCCEEDED",
+            "ABANDONED",
             "through Keelson",
             "epoch STALE_EPOCH",
             "attempt STALE_EPOCH",

@@ -66,6 +66,7 @@ final class Publisher implements AutoCloseable {
             case VERIFY -> verifyCommits(request, progress);
             case PUBLISH -> publishCommits(request, progress);
             case FENCE -> fenceTables(request, progress);
+            case PROBE_OUTCOME -> createProbe(request, progress).probeAbandonedCommit();
             case ABORT -> abortPendingWrites(request, progress);
             case DELETE_STAGED_DATA -> {
               abortPendingWrites(request, progress);
@@ -223,6 +224,8 @@ final class Publisher implements AutoCloseable {
       } else if (skipsFailedSinks) {
         isComplete = false;
       } else {
+        createProbe(request, progress)
+            .probeRemainingSinks(step -> tryStep(request, progress, step));
         return;
       }
     }
@@ -243,6 +246,10 @@ final class Publisher implements AutoCloseable {
     }
   }
 
+  private CommitProbe createProbe(PublishRequest request, RequestProgress progress) {
+    return new CommitProbe(new WriteFence(context, request, token), committers, progress);
+  }
+
   private void publishGroup(
       PublishRequest request, List<SinkWrites> group, RequestProgress progress) {
     List<Integer> sinkIndexes = group.stream().map(SinkWrites::getSinkIndex).toList();
@@ -251,7 +258,7 @@ final class Publisher implements AutoCloseable {
             sinkIndexes,
             () -> {
               if (group.stream().anyMatch(writes -> writes.getSequenceNumber() <= 1)) {
-                ResolutionFence.locateFence(context, request, token).checkToken();
+                new WriteFence(context, request, token).beginWrite(sinkIndexes);
               }
             });
     List<GroupMember> members = new ArrayList<>();
@@ -362,7 +369,7 @@ final class Publisher implements AutoCloseable {
       return;
     }
     if (request.getIsCommitInDoubt()) {
-      tryStep(request, progress, ResolutionFence.locateFence(context, request, token)::writeToken);
+      tryStep(request, progress, new WriteFence(context, request, token)::fenceResolvedJob);
     }
     for (int sinkIndex = 0; sinkIndex < request.getSinksCount(); sinkIndex++) {
       progress.setCurrentSink(sinkIndex);

@@ -18,15 +18,20 @@ import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Publishes one commit to three output directories, whose names are their sink indexes. */
 class PublisherTest {
   @TempDir Path directory;
-  private final RequestProgress progress = new RequestProgress();
+  private RequestProgress progress = new RequestProgress();
+  private FencingToken token = new FencingToken("cluster", 1);
 
   @Test
   void changesNoTableAfterTheFirstHasRefused() throws IOException {
@@ -84,6 +89,69 @@ class PublisherTest {
     executeRequest(PublishRequest.newBuilder());
 
     assertThat(directory.resolve("0")).doesNotExist();
+  }
+
+  @Test
+  void probesTheOtherTablesInDoubtIfTheFirstHasLostTheCommit() throws IOException {
+    executeRequest(PublishRequest.newBuilder());
+    losePublishedDirectory();
+    Files.createFile(directory.resolve("0"));
+    replacePublisher();
+
+    assertThat(
+            executeRequest(PublishRequest.newBuilder().addAllInDoubtSinkIndexes(List.of(0, 1, 2))))
+        .isEqualTo(
+            Map.of(
+                0,
+                WriteOutcome.WRITE_ABSENT,
+                1,
+                WriteOutcome.WRITE_PUBLISHED,
+                2,
+                WriteOutcome.WRITE_PUBLISHED));
+  }
+
+  @Test
+  void tableWithoutAWriteIntentIsUnpublishedAndStaysSo() {
+    FencingToken staleToken = token;
+    replacePublisher();
+    assertThat(
+            executeRequest(PublishRequest.newBuilder(), PublishRequest.Operation.PROBE_OUTCOME)
+                .values())
+        .hasSize(3)
+        .containsOnly(WriteOutcome.WRITE_ABSENT);
+
+    token = staleToken;
+    executeRequest(PublishRequest.newBuilder());
+
+    assertThat(directory.resolve("0")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, WRITE_ABSENT", "8, WRITE_REFUSED"})
+  void missingMarkerProvesNothingOnceItMayHaveExpired(int ageDays, WriteOutcome expectedOutcome) {
+    executeRequest(PublishRequest.newBuilder());
+    losePublishedDirectory();
+    replacePublisher();
+    long commitTimeMillis = System.currentTimeMillis() - Duration.ofDays(ageDays).toMillis();
+
+    assertThat(
+            executeRequest(
+                PublishRequest.newBuilder().setMinMarkerTimeMillis(commitTimeMillis),
+                PublishRequest.Operation.PROBE_OUTCOME))
+        .containsEntry(0, expectedOutcome);
+  }
+
+  private void losePublishedDirectory() {
+    for (String name : List.of("0", ".0.job-job")) {
+      createContext()
+          .objectStore()
+          .deleteDirectory(ObjectUris.toUri(directory.resolve(name)), Set.of());
+    }
+  }
+
+  private void replacePublisher() {
+    token = new FencingToken("cluster", 1, 1);
+    progress = new RequestProgress();
   }
 
   @Test
@@ -153,7 +221,7 @@ class PublisherTest {
 
   private Map<Integer, WriteOutcome> executeRequest(
       PublishRequest.Builder request, PublishRequest.Operation operation) {
-    request.setOperation(operation).setJobId("job").setOwnerId("job");
+    request.setOperation(operation).setJobId("job").setOwnerId("job").setHasWriteIntents(true);
     for (int sinkIndex = 0; sinkIndex < 3; sinkIndex++) {
       request.addWritesBuilder().setSinkIndex(sinkIndex).setSequenceNumber(1).setHasCommit(true);
       request
@@ -165,7 +233,7 @@ class PublisherTest {
                   "connector", "filesystem", "format", "csv", "path", directory + "/" + sinkIndex));
     }
 
-    try (Publisher publisher = new Publisher(createContext(), new FencingToken("cluster", 1))) {
+    try (Publisher publisher = new Publisher(createContext(), token)) {
       publisher.executeRequest(request.build(), progress);
     }
     return progress.getResponse().getOutcomesMap();

@@ -98,6 +98,22 @@ public final class DeltaCommitter implements SinkCommitter {
   }
 
   @Override
+  public boolean probeCommit(SinkCommit commit) {
+    if (!DeltaTransactions.hasApplied(log.refreshSnapshot(), commit)) {
+      fenceTable();
+    }
+    DeltaSnapshot snapshot = log.refreshSnapshot();
+    boolean isApplied = DeltaTransactions.hasApplied(snapshot, commit);
+    if (!isApplied && !DeltaTransactions.hasSeenToken(snapshot, token)) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          tableName
+              + " does not exist, so a write that was sent could still create it. The outcome is known once the table exists");
+    }
+    return isApplied;
+  }
+
+  @Override
   public void renewMarker(SinkCommit lastCommit) {
     lateFiles.startSweepIfDue();
     if (lastCommit.sequenceNumber() == 0 || System.currentTimeMillis() < nextRenewalCheckMillis) {

@@ -170,6 +170,12 @@ public final class DirectoryCommitter implements SinkCommitter {
   }
 
   @Override
+  public boolean probeCommit(SinkCommit commit) {
+    abortPendingWrites(true);
+    return isPublished(commit.ownerId());
+  }
+
+  @Override
   public void close() {}
 
   private String getCommitUri(String jobId) {

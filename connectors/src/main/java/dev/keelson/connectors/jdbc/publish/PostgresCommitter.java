@@ -2,6 +2,7 @@ package dev.keelson.connectors.jdbc.publish;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.jdbc.checksum.PacedScan;
 import dev.keelson.connectors.jdbc.metadata.ConnectionPool;
@@ -20,6 +21,7 @@ import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
@@ -188,6 +190,35 @@ public final class PostgresCommitter implements SinkCommitter {
     if (isCommitInDoubt && hasCompleteMarkerTable()) {
       fenceTable();
     }
+  }
+
+  @Override
+  public boolean probeCommit(SinkCommit commit) {
+    if (!hasCompleteMarkerTable()) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "The commit markers of %s are missing, or are being restored"
+              .formatted(sink.getTableIdentity()));
+    }
+    AtomicBoolean isApplied = new AtomicBoolean();
+    runTransaction(
+        List.of(sink),
+        (session, targets) -> {
+          new TableLocks(session, token).lockTables(targets, true);
+          advanceToken(sink, targets.getFirst());
+          CommitTable commits = new CommitTable(targets.getFirst());
+          // With this write, COMMIT waits until the synchronous standby has the marker too.
+          commits.writeToken(token);
+          isApplied.set(
+              commits
+                  .findEntry(
+                      commit.isStream() ? CommitTable.Kind.STREAM : CommitTable.Kind.BATCH,
+                      commit.ownerId())
+                  .filter(marker -> marker.counter() >= commit.sequenceNumber())
+                  .isPresent());
+          return true;
+        });
+    return isApplied.get();
   }
 
   /** A table or a row that a sweep creates would make a running restore skip all markers. */

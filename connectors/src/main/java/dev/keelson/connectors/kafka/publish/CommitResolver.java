@@ -111,6 +111,35 @@ record CommitResolver(
         : resolvePartitions(evidence, statement);
   }
 
+  /** Implements {@code SinkCommitter.probeCommit} for a fenced topic. */
+  boolean resolveOutcome(Optional<CommitMarker> marker) {
+    Progress progress = resolveProgress(marker);
+    if (progress.marker().sequenceNumber() >= commit.sequenceNumber()) {
+      return true;
+    }
+    if (!progress.committedPartitions().isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s holds the commit only in the partitions %s, because its other parts hung and were aborted"
+              .formatted(probe.table(), progress.committedPartitions()));
+    }
+    if (hasLostRecords()) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "%s lacks records of the commit that it had acknowledged; a broker is outdated, or the topic was truncated"
+              .formatted(probe.table()));
+    }
+    return false;
+  }
+
+  /**
+   * A deposed leader reports committed records as lost, so such a report does not prove an abort.
+   */
+  boolean hasLostRecords() {
+    return intents.getHighestSequenceNumberWithRecords() == commit.sequenceNumber()
+        && readEvidence(commit.sequenceNumber(), files.listHangingTransactions()).hasLostRecords();
+  }
+
   private Progress resolvePartitions(CommitEvidence evidence, CommitMarker predecessor) {
     Set<Integer> unknownPartitions = evidence.getUnknownPartitions();
     if (!unknownPartitions.isEmpty()

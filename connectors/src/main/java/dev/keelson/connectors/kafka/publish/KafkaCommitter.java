@@ -185,7 +185,11 @@ public final class KafkaCommitter implements SinkCommitter {
     Optional<CommitMarker> storedMarker = readMarker(current, commit);
     Progress progress = resolveProgress(current, commit, intents, storedMarker);
     boolean isApplied = progress.marker().isApplied(commit, table.toString());
-    if (!isApplied && progress.committedPartitions().isEmpty()) {
+    if (!isApplied
+        && progress.committedPartitions().isEmpty()
+        && (commit.isStream()
+            || !createResolver(current, commit, intents, KafkaIntent.getDefaultInstance())
+                .hasLostRecords())) {
       commit.writeTracker().reportAbsent();
     }
     if (!storedMarker.equals(Optional.of(progress.marker()))
@@ -336,6 +340,24 @@ public final class KafkaCommitter implements SinkCommitter {
     fenceTable();
   }
 
+  @Override
+  public boolean probeCommit(SinkCommit commit) {
+    abortPendingWrites(true);
+    AtomicBoolean isApplied = new AtomicBoolean();
+    runInSession(
+        getMarkerGroup(commit),
+        current -> {
+          CommitIntents intents = current.getFiles().locateIntents(commit);
+          isApplied.set(
+              createResolver(current, commit, intents, KafkaIntent.getDefaultInstance())
+                  .resolveOutcome(readMarker(current, commit)));
+          if (isApplied.get() && intents.getHighestSequenceNumber() == commit.sequenceNumber()) {
+            current.getCommitOffsets().confirmCommit(commit.ownerId());
+          }
+        });
+    return isApplied.get();
+  }
+
   private void completePendingCommit(
       HangingTransactions transactions, Predicate<String> matchesOwnerId) {
     new CommitOffsets(transactions.files(), token)
@@ -383,16 +405,20 @@ public final class KafkaCommitter implements SinkCommitter {
       CommitIntents intents,
       Optional<CommitMarker> marker,
       KafkaIntent openIntent) {
+    return createResolver(current, commit, intents, openIntent).resolveProgress(marker);
+  }
+
+  private CommitResolver createResolver(
+      TopicSession current, SinkCommit commit, CommitIntents intents, KafkaIntent openIntent) {
     return new CommitResolver(
-            commit,
-            getMarkerGroup(commit),
-            intents,
-            current.getFiles(),
-            new RecordProbe(table, getAdmin(), openIntent),
-            intents.getHighestSequenceNumber() == commit.sequenceNumber()
-                && current.getCommitOffsets().isUnconfirmed(commit.ownerId()),
-            lastAppliedCommit)
-        .resolveProgress(marker);
+        commit,
+        getMarkerGroup(commit),
+        intents,
+        current.getFiles(),
+        new RecordProbe(table, getAdmin(), openIntent),
+        intents.getHighestSequenceNumber() == commit.sequenceNumber()
+            && current.getCommitOffsets().isUnconfirmed(commit.ownerId()),
+        lastAppliedCommit);
   }
 
   private void restoreMarker(

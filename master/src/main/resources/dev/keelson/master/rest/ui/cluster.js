@@ -42,7 +42,7 @@ function createProgress(job) {
 function createJobTable(jobs) {
   const unfinishedJobs = jobs.filter((job) => job.endTimeMillis == null);
   const finishedJobs = jobs.filter((job) => job.endTimeMillis != null).sort((left, right) => right.endTimeMillis - left.endTimeMillis);
-  const listedJobs = finishedJobs.filter((job, index) => index < MAX_FINISHED_JOB_COUNT || job.state === "FAILED");
+  const listedJobs = finishedJobs.filter((job, index) => index < MAX_FINISHED_JOB_COUNT || ["FAILED", "ABANDONED"].includes(job.state));
   return createTable(
     {
       Job: (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.id),
@@ -73,6 +73,7 @@ export async function renderClusterPage(fetchJson, cluster) {
       "Running jobs": countJobs("RUNNING") + countJobs("COMMITTING"),
       "Queued jobs": countJobs("QUEUED"),
       "Failed jobs": countJobs("FAILED"),
+      "Abandoned jobs": countJobs("ABANDONED"),
     }),
     createSection(
       "Nodes",

@@ -121,6 +121,19 @@ function createStreamSections(job, samples, faultEntries) {
   ];
 }
 
+function createOutcomeTable(tables) {
+  return createTable(
+    {
+      Table: (table) => table.name,
+      Location: (table) => createElement("span", { class: "message" }, table.location),
+      Commit: (table) => createBadge(table.state),
+      Cause: (table) => createElement("span", { class: "message" }, table.cause ?? ""),
+    },
+    tables,
+    "",
+  );
+}
+
 export async function renderJobPage(fetchJson, jobId) {
   const [job, { entries }, { samples }] = await Promise.all(
     ["", "/logs", "/samples"].map((suffix) => fetchJson(`/jobs/${jobId}${suffix}`)),
@@ -130,6 +143,7 @@ export async function renderJobPage(fetchJson, jobId) {
     createElement("h1", {}, `Job ${job.id} `, createBadge(job.state), " ", createElement("small", { class: "muted" }, job.name)),
     job.error && createElement("p", { class: "alert ERROR message" }, `${job.error.code}: ${job.error.message}`),
     ...[...job.waitCauses, ...job.warnings].map((cause) => createElement("p", { class: "alert WARN message" }, cause)),
+    job.tables.length > 0 && createSection("Tables", createOutcomeTable(job.tables)),
     ...(job.stream ? createStreamSections : createBatchSections)(job, samples, faultEntries),
     createSection("Log", createEventTable(entries)),
   ];

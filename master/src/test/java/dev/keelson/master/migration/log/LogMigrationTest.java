@@ -2,12 +2,19 @@ package dev.keelson.master.migration.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.api.client.JobState;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.state.TableOutcomes;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.ExpiredRequest;
+import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.SinkDefinition;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +39,22 @@ class LogMigrationTest {
     assertThat(converted.getCanonicalTableIdentitiesList()).containsExactly("table");
     assertThat(converted.getSinkProfilesList()).hasSize(1);
     assertThat(converted.getNeedsAllPins()).isTrue();
+  }
+
+  @Test
+  void resolvedJobIsAbandonedInRecordsAndInASnapshot() {
+    applyRecord(LogRecord.newBuilder().setSubmission(FIRST_RELEASE_SUBMISSION));
+    applyRecord(
+        LogRecord.newBuilder()
+            .setCommitDecision(
+                CommitDecision.newBuilder().setCommit(Commit.newBuilder().setCheckpointId(1))));
+    applyRecord(LogRecord.newBuilder().setResolution(Failure.getDefaultInstance()));
+    assertThat(JobRecords.getState(getJob())).isEqualTo(JobState.ABANDONED);
+
+    restoreJob(JobRecord.newBuilder().setOutcome(JobOutcome.FAILED).setIsResolved(true));
+
+    assertThat(JobRecords.getState(getJob())).isEqualTo(JobState.ABANDONED);
+    assertThat(TableOutcomes.hasUnknownTable(getJob())).isTrue();
   }
 
   @Test

@@ -1,0 +1,39 @@
+# The outcome of an abandoned commit
+
+## Problem
+
+`job resolve` ended a batch job as `FAILED` although some tables held its commit, or got it later. A scheduler that reruns failed jobs then wrote those rows twice.
+Delta tables and directories have no prepared state, and a sent write cannot be recalled, so the partial outcome itself cannot be prevented. It needs its own state and an exact report.
+
+## Finding each table's state
+
+| Option | What it cannot decide |
+|---|---|
+| The leader's sets of published and in-doubt tables | Anything after a failover, a lost worker or during an attempt |
+| Fence the table, then read the commit's marker | A sink that is gone for good, which is the usual reason to resolve. A Delta table without a first version has nothing to fence. |
+| Log a record before each table's write | Nothing more than the next option, but it adds a round trip through the leader and the quorum per table |
+| A write intent and a fence in the cluster's storage | Only tables to which a write may really have been sent |
+
+The first, second and fourth are combined. An intent costs one empty object per table of a batch commit; stream checkpoints store none. Its latency was not measured.
+The fence has one object per token, because a delayed overwrite of a single object would lower it.
+
+Fencing a missing Delta table by creating an empty first version was rejected: `CREATE TABLE AS` would then fail on its rerun.
+
+A missing marker counts only within 7 days of the decision, the shortest time for which a Delta table must keep it. Later it leaves the table unknown.
+
+## Other paths from a failed job to output
+
+Each record that ends a decided batch commit was traced back to its evidence.
+
+- The leader inferred from "the first table lacks the commit" that no attempt had reached the others. That is false if the table was dropped or restored after a lost attempt.
+  The publisher now probes the other tables in doubt. Thanks to the intents, this needs no answer from a table that was never written.
+- The Kafka committer reported a commit as absent before it had checked whether the broker was a deposed leader, which shows committed records as lost.
+  Lost records no longer prove the absence of a batch commit. This was found by reading, and has no test.
+- A master log that is restored from an older copy runs a committed job again, and that run can fail. This stays a stated limit of a restore.
+
+## Tests
+
+`AbandonedJobTest` replaces the scripts `history/resolved_job_keeps_first_table.py` and `history/commit_appears_after_resolve.py`. They required "output only if `SUCCEEDED`", which an
+abandoned job cannot meet. The replacements use the same faults, and compare each table's reported state with its rows. `CommitFaultTest.operatorResolvesACommitThatASinkRefuses` now expects
+`ABANDONED` and the table states. In `PartialCommitTest`, one assertion on the text of the old error now checks the logged tables, and one that kept all staged files of a resolved job now
+requires those of an unpublished table to be deleted.

@@ -1,0 +1,134 @@
+package dev.keelson.master.commit;
+
+import static dev.keelson.protocol.log.TableOutcome.State.PUBLISHED;
+import static dev.keelson.protocol.log.TableOutcome.State.UNKNOWN;
+import static dev.keelson.protocol.log.TableOutcome.State.UNPUBLISHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.JobState;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.garbage.GarbageCollector;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.TableOutcomes;
+import dev.keelson.protocol.control.PublishRequest;
+import dev.keelson.protocol.control.SinkWrites;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.TableOutcome;
+import dev.keelson.storage.ObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutcomeProberTest {
+  private CommitFixture fixture;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) {
+    fixture = new CommitFixture(directory);
+  }
+
+  @Test
+  void tableToWhichNothingWasSentIsUnpublishedWithoutAnAnswer() {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.failSteps(".* fence b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.commitBatchJob("job");
+
+    resolveJob();
+
+    assertThat(listTableStates()).containsExactly(PUBLISHED, UNPUBLISHED);
+  }
+
+  @Test
+  void nextLeaderProbesAnUnknownTableUntilItAnswers() {
+    resolveBatchJobAfterLostResponse();
+    fixture.failOver();
+    fixture.failSteps(".* b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.advanceTime(Duration.ofHours(3).toMillis());
+    assertThat(listTableStates()).containsExactly(PUBLISHED, UNKNOWN);
+    assertThat(TableOutcomes.listOutcomes(fixture.getJob("job")).getLast().getCause())
+        .isEqualTo("injected");
+
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(Duration.ofMinutes(5).toMillis());
+
+    assertThat(listTableStates()).containsExactly(PUBLISHED, PUBLISHED);
+    assertThat(fixture.coordinator.getNextProbeMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void jobKeepsItsEvidenceAndItsHistoryEntryUntilNoTableIsUnknown() {
+    ObjectStore store = fixture.connectorContext.objectStore();
+    String intentUri = fixture.connectorContext.getWriteIntentDirectory("job") + "/sink-1";
+    store.writeObject(intentUri, new byte[0]);
+    resolveBatchJobAfterLostResponse();
+    List<PublishRequest.Operation> operations = new ArrayList<>();
+    GarbageCollector collector =
+        new GarbageCollector(
+            fixture.context,
+            Runnable::run,
+            Runnable::run,
+            job ->
+                operations.add(
+                    PublishRequests.createDeletionRequest(fixture.context, job).getOperation()),
+            _ -> true,
+            0,
+            0);
+
+    LongStream.range(0, 10).forEach(index -> collector.collectGarbage(200_000 * index));
+    assertThat(operations).containsOnly(PublishRequest.Operation.ABORT);
+    assertThat(store.getMetadata(intentUri)).isPresent();
+
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(1000);
+    LongStream.range(10, 20).forEach(index -> collector.collectGarbage(200_000 * index));
+    assertThat(operations).endsWith(PublishRequest.Operation.DELETE_STAGED_DATA);
+    assertThat(store.getMetadata(intentUri)).isEmpty();
+    assertThat(fixture.context.state().getJobs().listJobs()).isEmpty();
+  }
+
+  @Test
+  void resolvedStreamJobReportsItsFirstUnpublishedCheckpointAndStaysResumable() {
+    fixture.submitJob("job", true, "a", "b");
+    fixture.pausedWorkerIds.add("worker-1");
+    fixture.decideCheckpoint("job", StreamCheckpoint.newBuilder(), Garbage.getDefaultInstance());
+    fixture.endJob("job", JobOutcome.CANCELLED);
+    fixture.runCoordinator();
+    fixture.getTable("a").publish(1, "job", SinkWrites.newBuilder().setSequenceNumber(1).build());
+    fixture.pausedWorkerIds.clear();
+
+    resolveJob();
+
+    assertThat(listTableStates()).containsExactly(PUBLISHED, UNPUBLISHED);
+    assertThat(JobRecords.isResumable(fixture.getJob("job"))).isTrue();
+  }
+
+  private void resolveBatchJobAfterLostResponse() {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.failSteps("after publish b", ErrorCode.SERVICE_UNAVAILABLE);
+    fixture.commitBatchJob("job");
+    fixture.failSteps(".* b", ErrorCode.SERVICE_UNAVAILABLE);
+    resolveJob();
+  }
+
+  private void resolveJob() {
+    fixture
+        .context
+        .log()
+        .appendRecord(CommitRecords.createResolution(fixture.getJob("job"), List.of()));
+    fixture.runCoordinator();
+    assertThat(JobRecords.getState(fixture.getJob("job"))).isEqualTo(JobState.ABANDONED);
+  }
+
+  private List<TableOutcome.State> listTableStates() {
+    return TableOutcomes.listOutcomes(fixture.getJob("job")).stream()
+        .map(TableOutcome::getState)
+        .toList();
+  }
+}
