@@ -3,7 +3,6 @@ package dev.keelson.cli.client;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.planner.script.BlockComments;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.Statement;
@@ -29,22 +28,6 @@ import org.jspecify.annotations.Nullable;
  * precede every later statement.
  */
 final class ShellScript {
-  /** Of a block comment, this matches only the opening delimiter. */
-  private static final Pattern QUOTED_TEXT_OR_COMMENT =
-      Pattern.compile(
-          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\r\n]*+|/\\*");
-
-  /** The group is the declaration, from TABLE to the end of the options. */
-  private static final Pattern TABLE_DECLARATION =
-      Pattern.compile("(?is).*?\\b(TABLE.*?WITH\\s*\\([\\s_]*=[^)]*\\))");
-
-  private static final Pattern TABLE_NAME =
-      Pattern.compile("(?i)(CREATE TABLE\\s*[^\\s(]+)(\\s*\\()?");
-
-  private static final Pattern QUOTES = Pattern.compile("[\"`]+");
-
-  private static final Pattern STATEMENT_SET = Pattern.compile("(?i)\\s*(EXECUTE|BEGIN)\\b");
-
   private static final Pattern JOB_KIND_ERROR =
       Pattern.compile("has no effect on this job, which is a (stream|batch) job");
   private static final Pattern POSITION =
@@ -85,25 +68,6 @@ final class ShellScript {
         .toList();
   }
 
-  /** Returns whether {@code text} ends with a semicolon outside quotes and comments. */
-  static boolean isComplete(String text) {
-    return maskQuotedText(text).stripTrailing().endsWith(";");
-  }
-
-  /** Returns the statements of {@code text}, each with its semicolon. */
-  static List<String> splitStatements(String text) {
-    String masked = maskQuotedText(text);
-    List<String> statements = new ArrayList<>();
-    for (int start = 0, end = masked.indexOf(';');
-        end >= 0;
-        start = end + 1, end = masked.indexOf(';', start)) {
-      if (!masked.substring(start, end).isBlank()) {
-        statements.add(text.substring(start, end + 1));
-      }
-    }
-    return statements;
-  }
-
   /**
    * Returns a request that runs {@code text}, or only validates it if it is a definition. A SET
    * needs no job, and is validated here.
@@ -120,7 +84,7 @@ final class ShellScript {
     if (isReplacingDeclaration(statement)) {
       // The planner accepts OR REPLACE only together with an INSERT.
       precedingDefinitions = List.of();
-      lastStatement = extractDeclaration(text);
+      lastStatement = StatementText.extractDeclaration(text);
     }
     StringBuilder script = new StringBuilder();
     for (Definition definition : precedingDefinitions) {
@@ -194,11 +158,7 @@ final class ShellScript {
               table.query().getSql();
           default -> text;
         };
-    // A quote within an identifier is doubled in the text, but not in the name.
-    return Pattern.compile(
-            "(?iu)(?<!\\w)" + Pattern.quote(QUOTES.matcher(name).replaceAll("`")) + "(?!\\w)")
-        .matcher(QUOTES.matcher(searchedText).replaceAll("`"))
-        .find();
+    return StatementText.containsIdentifier(searchedText, name);
   }
 
   /**
@@ -260,7 +220,7 @@ final class ShellScript {
       Optional<String> declaration =
           createsUntypedTable(text)
               ? declareColumns(text, logMessages)
-              : Optional.of(extractDeclaration(text));
+              : Optional.of(StatementText.extractDeclaration(text));
       if (declaration.isPresent()) {
         definitions.add(
             index, new Definition(declaration.get(), name, isReplacingDeclaration(statement)));
@@ -339,7 +299,7 @@ final class ShellScript {
 
   private Statement parseStatement(String text) {
     List<Statement> statements = StatementParser.parseScript(text, this::findVariable);
-    if (statements.size() != 1 || STATEMENT_SET.matcher(maskQuotedText(text)).lookingAt()) {
+    if (statements.size() != 1 || StatementText.startsStatementSet(text)) {
       throw CommandException.createUsageError(
           "The shell runs each statement as its own job; run a statement set with 'keelson sql -f'");
     }
@@ -364,15 +324,6 @@ final class ShellScript {
     };
   }
 
-  /** Returns the CREATE TABLE statement {@code text} without OR REPLACE and without its query. */
-  private static String extractDeclaration(String text) {
-    Matcher declaration = TABLE_DECLARATION.matcher(maskQuotedText(text));
-    if (!declaration.lookingAt()) {
-      throw new IllegalStateException("The statement declares no table");
-    }
-    return "CREATE " + text.substring(declaration.start(1), declaration.end(1)) + ";";
-  }
-
   /** Rewrites the line numbers in {@code message} so that they count from the last statement. */
   String adjustPositions(String message) {
     return POSITION
@@ -395,18 +346,14 @@ final class ShellScript {
    * Returns the declaration in {@code text} with the column list in {@code logMessages}, if any.
    */
   Optional<String> declareColumns(String text, List<String> logMessages) {
-    String declaration = extractDeclaration(text);
-    Matcher name = TABLE_NAME.matcher(maskQuotedText(declaration));
+    String declaration = StatementText.extractDeclaration(text);
+
     Optional<String> columnList =
         CreatedColumns.findColumnList(parseStatement(text).subject().value(), logMessages);
-    if (columnList.isEmpty() || !name.lookingAt()) {
+    if (columnList.isEmpty()) {
       return Optional.empty();
     }
-    // A primary key's parentheses take the columns too.
-    String columns =
-        name.group(2) == null ? columnList.get() : columnList.get().replaceFirst("\\)$", ", ");
-    String typedDeclaration =
-        new StringBuilder(declaration).replace(name.end(1), name.end(), " " + columns).toString();
+    String typedDeclaration = StatementText.insertColumnList(declaration, columnList.get());
     try {
       var _ = parseStatement(typedDeclaration);
       return Optional.of(typedDeclaration);
@@ -431,22 +378,5 @@ final class ShellScript {
       case Statement.Executable _, Statement.Explain _ -> false;
       default -> true;
     };
-  }
-
-  /** Replaces comments by spaces and quoted text by underscores, keeping every index. */
-  private static String maskQuotedText(String text) {
-    StringBuilder masked = new StringBuilder();
-    Matcher match = QUOTED_TEXT_OR_COMMENT.matcher(text);
-    while (match.find(masked.length())) {
-      boolean isBlockComment = match.group().equals("/*");
-      int end =
-          isBlockComment
-              ? BlockComments.findEnd(text, match.start()).orElse(text.length())
-              : match.end();
-      masked.append(text, masked.length(), match.start());
-      masked.repeat(
-          isBlockComment || match.group().startsWith("--") ? ' ' : '_', end - match.start());
-    }
-    return masked.append(text, masked.length(), text.length()).toString();
   }
 }

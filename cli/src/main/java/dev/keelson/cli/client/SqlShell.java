@@ -108,7 +108,7 @@ final class SqlShell {
           if (EXIT_COMMAND.matcher(text).matches()) {
             return;
           }
-          ShellScript.splitStatements(text).forEach(this::runStatement);
+          StatementText.splitStatements(text).forEach(this::runStatement);
         } catch (UserInterruptException e) {
           // Ctrl-C at the prompt discards the line.
         } catch (EndOfFileException e) {
@@ -244,7 +244,7 @@ final class SqlShell {
     public ParsedLine parse(String line, int cursor, ParseContext context) {
       if (context == ParseContext.ACCEPT_LINE
           && !line.isBlank()
-          && !ShellScript.isComplete(line)
+          && !StatementText.isComplete(line)
           && !EXIT_COMMAND.matcher(line).matches()) {
         throw new EOFError(-1, -1, "The statement has no terminating semicolon");
       }

@@ -29,14 +29,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShellScriptTest {
   @Test
   void ignoresSemicolonsInQuotesAndComments() {
-    assertThat(ShellScript.isComplete("SELECT 'a;")).isFalse();
-    assertThat(ShellScript.isComplete("SELECT 1 -- done;")).isFalse();
-    assertThat(ShellScript.isComplete("/* /* old */ INSERT INTO t VALUES (1);")).isFalse();
-    assertThat(ShellScript.isComplete("/* scans/*.csv */ SELECT 1;")).isTrue();
-    assertThat(ShellScript.isComplete("SELECT 1; /* done */")).isTrue();
-    assertThat(ShellScript.isComplete("SELECT E'it\\'s;', 1;")).isTrue();
-    assertThat(ShellScript.isComplete("SELECT E'\\\\', a LIKE b ESCAPE'\\';")).isTrue();
-    assertThat(ShellScript.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
+    assertThat(StatementText.isComplete("SELECT 'a;")).isFalse();
+    assertThat(StatementText.isComplete("SELECT 1 -- done;")).isFalse();
+    assertThat(StatementText.isComplete("/* /* old */ INSERT INTO t VALUES (1);")).isFalse();
+    assertThat(StatementText.isComplete("/* scans/*.csv */ SELECT 1;")).isTrue();
+    assertThat(StatementText.isComplete("SELECT 1; /* done */")).isTrue();
+    assertThat(StatementText.isComplete("SELECT E'it\\'s;', 1;")).isTrue();
+    assertThat(StatementText.isComplete("SELECT E'\\\\', a LIKE b ESCAPE'\\';")).isTrue();
+    assertThat(StatementText.splitStatements("SELECT 'it''s;';; SELECT \"a;b\";"))
         .containsExactly("SELECT 'it''s;';", " SELECT \"a;b\";");
   }
 
@@ -76,9 +76,9 @@ class ShellScriptTest {
       } catch (KeelsonException _) {
         continue;
       }
-      if (ShellScript.isComplete(text)) {
+      if (StatementText.isComplete(text)) {
         comparedCount++;
-        assertThat(ShellScript.splitStatements(text))
+        assertThat(StatementText.splitStatements(text))
             .as(text)
             .flatMap(ShellScriptTest::parseQueries)
             .isEqualTo(expectedQueries);
@@ -146,9 +146,9 @@ class ShellScriptTest {
               .mapToObj(parts::get)
               .collect(Collectors.joining());
 
-      List<String> statements = ShellScript.splitStatements(text);
+      List<String> statements = StatementText.splitStatements(text);
 
-      assertThat(statements).as(text).allMatch(ShellScript::isComplete);
+      assertThat(statements).as(text).allMatch(StatementText::isComplete);
       int offset = 0;
       for (String statement : statements) {
         assertThat(text.indexOf(statement, offset)).as(text).isNotNegative();

@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds the end of a block comment, which may contain other block comments. */
-public final class BlockComments {
+final class BlockComments {
   /**
    * A slash and an asterisk directly after other text or before a dot are part of a glob, and open
    * no comment.
@@ -27,7 +27,7 @@ public final class BlockComments {
    * Returns the offset after the comment that opens at {@code start}, or nothing if it is never
    * closed.
    */
-  public static OptionalInt findEnd(String text, int start) {
+  static OptionalInt findEnd(String text, int start) {
     return scanToEnd(text, start, SQL_TOKEN);
   }
 

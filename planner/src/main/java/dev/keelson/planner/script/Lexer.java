@@ -75,17 +75,6 @@ final class Lexer {
 
   private Token readToken() {
     Cancellation.checkInterrupt();
-    char first = script.charAt(offset);
-    if (first == '\'' || first == '"' || first == '`') {
-      return readQuoted(first);
-    }
-    if (script.startsWith("--", offset)) {
-      int end = offset;
-      while (end < script.length() && script.charAt(end) != '\n' && script.charAt(end) != '\r') {
-        end++;
-      }
-      return consumeTrivia(end);
-    }
     if (script.startsWith("/*", offset)) {
       int end = script.indexOf("*/", offset + 2);
       if (end < 0) {
@@ -109,16 +98,17 @@ final class Lexer {
       // Every string is Unicode, whereas the query parser would limit this one to Latin-1.
       return consumeTrivia(offset + 1);
     }
-    int end = offset + 1;
-    if (Character.isWhitespace(first)) {
-      while (end < script.length() && Character.isWhitespace(script.charAt(end))) {
-        end++;
-      }
-      return consumeTrivia(end);
-    }
-    while (isWordPart(first) && end < script.length() && isWordPart(script.charAt(end))) {
-      end++;
-    }
+    Lexeme lexeme = Lexeme.readLexeme(script, offset);
+    return switch (lexeme.kind()) {
+      case TRIVIA -> consumeTrivia(lexeme.getEnd());
+      case STRING, QUOTED_IDENTIFIER -> readQuoted(lexeme);
+      default -> readWordOrSymbol(lexeme);
+    };
+  }
+
+  private Token readWordOrSymbol(Lexeme lexeme) {
+    String text = lexeme.text();
+    char first = text.charAt(0);
     nestingDepth += first == '(' ? 1 : first == ')' ? -1 : 0;
     if (nestingDepth > MAX_NESTING_DEPTH) {
       throw createError(
@@ -126,12 +116,12 @@ final class Lexer {
           "Parentheses are nested more than %d deep".formatted(MAX_NESTING_DEPTH));
     }
     // The time to convert a number is quadratic in its length.
-    if (Character.isDigit(first) && end - offset > MAX_NUMBER_LENGTH) {
+    if (Character.isDigit(first) && text.length() > MAX_NUMBER_LENGTH) {
       throw createError(
           ErrorCode.LIMIT_EXCEEDED,
           "A number has more than %d digits".formatted(MAX_NUMBER_LENGTH));
     }
-    String text = script.substring(offset, end);
+
     if (Character.isDigit(first) && !NUMBER_PART.matcher(text).matches()) {
       // The query parser would read the rest of 10L or 0x1F as an alias.
       throw createError(
@@ -143,9 +133,8 @@ final class Lexer {
     countOperator(text);
     countCaseOrBracket(text);
     // Most tokens of a long VALUES list are symbols, so they share their strings.
-    return isWordPart(first)
-        ? consumeToken(Kind.WORD, text, text, end)
-        : consumeToken(Kind.SYMBOL, text.intern(), text.intern(), end);
+    String value = lexeme.kind() == Kind.SYMBOL ? text.intern() : text;
+    return consumeToken(lexeme.kind(), value, value, lexeme.getEnd());
   }
 
   private void validateHints(String comment) {
@@ -184,21 +173,14 @@ final class Lexer {
     }
   }
 
-  private static boolean isWordPart(char character) {
-    return Character.isLetterOrDigit(character) || character == '_' || character == '$';
-  }
-
-  private Token readQuoted(char quote) {
-    int end = offset;
-    do {
-      end = script.indexOf(quote, end + 1) + 1;
-      if (end == 0) {
-        throw createError(ErrorCode.SYNTAX_ERROR, "The opening " + quote + " is never closed");
-      }
-    } while (end < script.length() && script.charAt(end) == quote);
-    String delimiter = String.valueOf(quote);
-    String value = script.substring(offset + 1, end - 1).replace(delimiter.repeat(2), delimiter);
-    if (quote != '\'') {
+  private Token readQuoted(Lexeme lexeme) {
+    if (!lexeme.isClosed()) {
+      throw createError(
+          ErrorCode.SYNTAX_ERROR, "The opening " + script.charAt(offset) + " is never closed");
+    }
+    int end = lexeme.getEnd();
+    String value = lexeme.getValue();
+    if (lexeme.kind() == Kind.QUOTED_IDENTIFIER) {
       return consumeToken(Kind.QUOTED_IDENTIFIER, value, addQuotes(value, "\""), end);
     }
     if (!followsString) {
@@ -219,13 +201,8 @@ final class Lexer {
     return consumeToken(Kind.STRING, resolvedValue, addQuotes(resolvedValue, "'"), end);
   }
 
-  /**
-   * Returns whether the string at {@link #offset} has the prefix E, which enables backslash
-   * escapes.
-   */
   private boolean isEscapeString() {
-    return script.regionMatches(true, offset - 1, "E", 0, 1)
-        && (offset == 1 || !isWordPart(script.charAt(offset - 2)));
+    return Lexeme.isEscapeString(script, offset);
   }
 
   static String addQuotes(String value, String quote) {

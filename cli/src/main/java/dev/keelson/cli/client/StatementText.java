@@ -1,0 +1,80 @@
+package dev.keelson.cli.client;
+
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
+import dev.keelson.planner.script.Lexeme;
+import dev.keelson.planner.script.Token;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Finds the parts of SQL text that the shell needs without a parser. The text may be incomplete.
+ */
+final class StatementText {
+  private StatementText() {}
+
+  /** Returns whether {@code text} ends with a semicolon outside quotes and comments. */
+  static boolean isComplete(String text) {
+    List<Lexeme> lexemes = Lexeme.listLexemes(text);
+    return !lexemes.isEmpty() && lexemes.getLast().matches(";");
+  }
+
+  /** Returns the statements of {@code text}, each with its semicolon. */
+  static List<String> splitStatements(String text) {
+    List<String> statements = new ArrayList<>();
+    int start = 0;
+    boolean isEmpty = true;
+    for (Lexeme lexeme : Lexeme.listLexemes(text)) {
+      if (lexeme.matches(";")) {
+        if (!isEmpty) {
+          statements.add(text.substring(start, lexeme.getEnd()));
+        }
+        start = lexeme.getEnd();
+      }
+      isEmpty = lexeme.matches(";");
+    }
+    return statements;
+  }
+
+  static boolean startsStatementSet(String text) {
+    return Lexeme.listLexemes(text).stream()
+        .limit(1)
+        .anyMatch(first -> first.matches("EXECUTE") || first.matches("BEGIN"));
+  }
+
+  static boolean containsIdentifier(String text, String name) {
+    return Lexeme.listLexemes(text).stream()
+        .anyMatch(
+            lexeme ->
+                lexeme.kind() != Token.Kind.STRING && lexeme.getValue().equalsIgnoreCase(name));
+  }
+
+  /**
+   * Returns the valid CREATE TABLE statement {@code text} without OR REPLACE and without its query.
+   */
+  static String extractDeclaration(String text) {
+    List<Lexeme> lexemes = Lexeme.listLexemes(text);
+    List<String> words = Lists.transform(lexemes, lexeme -> lexeme.text().toUpperCase(Locale.ROOT));
+    int optionsIndex = Collections.indexOfSubList(words, List.of("WITH", "("));
+    Preconditions.checkState(optionsIndex >= 0, "The statement declares no table");
+    int lastIndex = optionsIndex + words.subList(optionsIndex, words.size()).indexOf(")");
+    return "CREATE "
+        + text.substring(
+            lexemes.get(words.indexOf("TABLE")).start(), lexemes.get(lastIndex).getEnd())
+        + ";";
+  }
+
+  /** Adds {@code columnList}, which has parentheses, to a result of {@link #extractDeclaration}. */
+  static String insertColumnList(String declaration, String columnList) {
+    List<Lexeme> lexemes = Lexeme.listLexemes(declaration);
+    Lexeme name = lexemes.get(2);
+    Lexeme next = lexemes.get(3);
+    String head = declaration.substring(0, name.getEnd()) + " ";
+    // A primary key's parentheses take the columns too.
+    return next.matches("(")
+        ? head + columnList.replaceFirst("\\)$", ", ") + declaration.substring(next.getEnd())
+        : head + columnList + declaration.substring(name.getEnd());
+  }
+}
