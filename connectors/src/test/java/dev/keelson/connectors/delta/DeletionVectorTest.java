@@ -9,8 +9,10 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.RowIds;
 import dev.keelson.storage.ObjectStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -76,6 +78,22 @@ class DeletionVectorTest {
 
     replaceVector(writeVectorFile(0, 4096, 524_287, 524_288, ROW_COUNT - 1));
     assertThat(listMissingIds()).containsExactly(0, 4096, 524_287, 524_288, ROW_COUNT - 1);
+  }
+
+  @Test
+  void countsDeletedRowsInRowPositions() throws IOException {
+    replaceVector(writeVectorFile(0, 4096, 524_287, 524_288));
+
+    List<List<Object>> rows =
+        tables.readRows(
+            table.toBuilder()
+                .addAllColumns(TypeCodec.encodeFields(RowIds.COLUMNS))
+                .setHasRowIds(true)
+                .build());
+
+    assertThat(rows.stream().filter(row -> row.getFirst().equals(row.getLast())).count())
+        .isEqualTo(rows.size())
+        .isEqualTo(ROW_COUNT - 4);
   }
 
   @Test

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.storage.ObjectUris;
@@ -46,6 +49,18 @@ class DeltaLargeTableTest extends DeltaTableFixture {
                 .mapToLong(row -> (Long) row.get(0) + (Long) row.get(1))
                 .sum())
         .isEqualTo(101L * FILE_COUNT + 202);
+    TableDefinition withRowIds =
+        table.toBuilder()
+            .addAllColumns(TypeCodec.encodeFields(RowIds.COLUMNS))
+            .setHasRowIds(true)
+            .build();
+    assertThat(
+            tables.readRows(withRowIds).stream()
+                .map(row -> ByteString.copyFrom((byte[]) row.get(2)))
+                .distinct()
+                .count())
+        .isEqualTo(FILE_COUNT + 1);
+
     writeIds(Mode.OVERWRITE, 101);
     assertIds(101, 200);
   }

@@ -11,6 +11,7 @@ import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.RowIds;
 import java.util.List;
 import java.util.Optional;
@@ -29,26 +30,25 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     return new CorrectedTable(analysis, queries, name, table);
   }
 
-  /** Returns the start of a select list for {@link #removeRows}. */
-  QueryBuilder selectRowIds() {
-    return new QueryBuilder(name)
-        .addSyntax("SELECT")
-        .addIdentifiers(Lists.transform(RowIds.COLUMNS, Field::name));
+  /**
+   * Returns the definition for the new rows. Without PARTITIONED BY, it has the stored
+   * partitioning.
+   */
+  TableDefinition getSinkDefinition() {
+    TableDefinition declared = table.getSinkDefinition();
+    return declared.getPartitionColumnsCount() == 0 && table.isStored()
+        ? declared.toBuilder()
+            .addAllPartitionColumns(table.getStoredDefinition().getPartitionColumnsList())
+            .build()
+        : declared;
   }
 
-  /**
-   * Removes the stored rows for which {@code condition} is true.
-   *
-   * @return the values that follow the row ids in {@code selectList}, for each removed row
-   */
-  View removeRows(
-      QueryBuilder selectList,
-      Token alias,
-      Optional<ExpressionText> condition,
-      WritePlanner writes) {
-    addFromClause(selectList, alias);
-    condition.ifPresent(text -> selectList.addSyntax("WHERE").addExpression(text));
-    View rows = compileQuery(selectList, table.addRowIds());
+  /** Removes the stored rows for which {@code condition} is true, and returns them. */
+  View removeRows(Token alias, Optional<ExpressionText> condition, WritePlanner writes) {
+    QueryBuilder query = selectColumns(Nodes.concatenate(RowIds.COLUMNS, table.getColumns()));
+    addFromClause(query, alias);
+    condition.ifPresent(text -> query.addSyntax("WHERE").addExpression(text));
+    View rows = compileQuery(query, table.addRowIds());
     int idCount = RowIds.COLUMNS.size();
     int columnCount = rows.columns().size();
     writes.addRemoval(
@@ -62,13 +62,10 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
    * Returns {@code rows} with a further column for each of {@code values}, which can read the
    * others.
    */
-  View appendColumns(View rows, List<ExpressionText> values) {
-    QueryBuilder query =
-        new QueryBuilder(name)
-            .addSyntax("SELECT")
-            .addIdentifiers(Lists.transform(rows.columns(), Field::name));
+  View appendColumns(View rows, Token alias, List<ExpressionText> values) {
+    QueryBuilder query = selectColumns(rows.columns());
     values.forEach(value -> query.addSyntax(",").addExpression(value));
-    addFromClause(query, name);
+    addFromClause(query, alias);
     View extended = compileQuery(query, rows);
     if (SinkOrdering.hasUnlimitedOrder(rows.node())
         && !SinkOrdering.hasUnlimitedOrder(extended.node())) {
@@ -85,6 +82,12 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     if (writes.equals(analysis.getWrites())) {
       queries.getStaleReads().addWrite(name, table.getSinkDefinition());
     }
+  }
+
+  private QueryBuilder selectColumns(List<Field> columns) {
+    return new QueryBuilder(name)
+        .addSyntax("SELECT")
+        .addIdentifiers(Lists.transform(columns, Field::name));
   }
 
   private static void addFromClause(QueryBuilder query, Token alias) {

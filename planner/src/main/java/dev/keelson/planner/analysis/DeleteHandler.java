@@ -9,7 +9,7 @@ record DeleteHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   @Override
   public void handleStatement(Correction.Delete statement, WritePlanner writes) {
     CorrectedTable target = CorrectedTable.resolveTable(analysis, queries, statement.subject());
-    target.removeRows(target.selectRowIds(), statement.alias(), statement.condition(), writes);
+    target.removeRows(statement.alias(), statement.condition(), writes);
     target.recordWrite(writes);
   }
 }

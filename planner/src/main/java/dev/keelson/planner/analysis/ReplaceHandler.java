@@ -23,7 +23,7 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   public void handleStatement(Correction.Replace statement, WritePlanner writes) {
     Token name = statement.subject();
     CorrectedTable target = CorrectedTable.resolveTable(analysis, queries, name);
-    TableDefinition definition = target.table().getSinkDefinition();
+    TableDefinition definition = target.getSinkDefinition();
     View query = queries.compileOutput(name, statement.query(), name.value());
     List<Token> columnNames = statement.columnNames();
     if (!statement.partitionValues().isEmpty()) {
@@ -34,11 +34,12 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
               query.renameColumns(
                   Lists.transform(
                       Nodes.listRange(0, query.columns().size()), index -> "$column" + index)),
+              name,
               Lists.transform(statement.partitionValues(), Correction.Assignment::value));
     }
 
     if (target.table().isStored()) {
-      target.removeRows(target.selectRowIds(), name, Optional.of(statement.condition()), writes);
+      target.removeRows(name, Optional.of(statement.condition()), writes);
     }
     View newRows = writes.addSink(name, definition, Mode.ROW_CHANGES, columnNames, query);
     ExpressionText isTrue =
@@ -46,7 +47,7 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             .addExpression(statement.condition())
             .addSyntax("IS TRUE")
             .buildExpression();
-    writes.requireCondition(target.appendColumns(newRows, List.of(isTrue)).node());
+    writes.requireCondition(target.appendColumns(newRows, name, List.of(isTrue)).node());
     target.recordWrite(writes);
   }
 

@@ -44,7 +44,7 @@ public final class ScriptPlanner {
     writes.applyPrimaryKeys();
     writes.applyColumnConstraints(isStream);
     if (analysis.getProfiledStatement().orElse(null) instanceof Token statement
-        && (isStream || optimized.plan().roots().size() > 1)) {
+        && (isStream || writes.getSinks().size() + writes.getResults().size() > 1)) {
       throw statement.createError(
           ErrorCode.UNSUPPORTED,
           "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");

@@ -68,7 +68,8 @@ record CorrectionParser(TokenCursor cursor) implements FamilyParser {
 
   private Optional<ExpressionText> parseCondition() {
     return cursor.accept("WHERE")
-        ? Optional.of(cursor.readExpression(_ -> false))
+        ? Optional.of(
+            cursor.readExpression(_ -> cursor.isAt("LIMIT") || cursor.isAt("ORDER", "BY")))
         : Optional.empty();
   }
 }

@@ -40,6 +40,7 @@ class CorrectionTest {
           DELETE FROM T AS x WHERE x.email <> 'a' -- comment | 1,a,1 3,null,2
           DELETE FROM t "a b" WHERE EXISTS (SELECT * FROM t WHERE id = "a b".id + 1) | 3,null,2
           TRUNCATE TABLE t; INSERT INTO t (id, day) VALUES (4, 4); INSERT INTO t VALUES (5, 'e', 5) | 4,null,4 5,e,5
+          EXPLAIN ANALYZE UPDATE t SET id = 0 WHERE id = 1 | 0,a,1 2,b,1 3,null,2
           EXPLAIN DELETE FROM t | 1,a,1 2,b,1 3,null,2
           EXPLAIN INSERT INTO t REPLACE WHERE id = 1 VALUES (1, 'x', 1); DELETE FROM t WHERE id > 1 | 1,a,1
           UPDATE t x SET id = day, day = x.id, email = ARRAY['p', 'q'][2] WHERE id = 3 | 1,a,1 2,b,1 2,q,3
@@ -69,8 +70,8 @@ class CorrectionTest {
           DELETE FROM t WHERE | expected an expression
           DELETE FROM t WHERE id = 1) OR (TRUE | column 27
           DELETE FROM t WHERE (id = 1 | a closing parenthesis
-          DELETE FROM t WHERE id > 0 LIMIT 1 | ine 2
-          DELETE FROM t WHERE id > 0 ORDER BY id | ine 2
+          DELETE FROM t WHERE id > 0 LIMIT 1 | Found LIMIT
+          DELETE FROM t WHERE id > 0 ORDER BY id | Found ORDER
           DELETE FROM t WHERE id = 1 RETURNING id | column 28
           DELETE FROM t USING t u WHERE id = 1 | expected WHERE
           DELETE FROM t WHERE id = 1 AND absent = 1 | column 32
@@ -88,6 +89,7 @@ class CorrectionTest {
           CREATE TABLE u (id INT) WITH ('connector' = 'jdbc'); UPDATE u SET id = 1 | does not support DELETE
           CREATE TABLE s (id INT) WITH ('connector' = 'filesystem', 'path' = 's', 'format' = 'json', 'source.monitor-interval' = '1 s'); DELETE FROM t WHERE id IN (SELECT id FROM s) | A stream job cannot remove rows
           UPDATE t SET id = 1, ID = 2 | more than one value
+          UPDATE t SET id = SUM(id) | not being grouped
           UPDATE t SET absent = 1 | Column absent is unknown
           UPDATE t SET id = 1.5 | 1.5
           UPDATE t SET id = DATE '2027-01-01' | has type INTEGER
@@ -121,6 +123,19 @@ class CorrectionTest {
     tables.runScript("CREATE TABLE t " + columns + OPTIONS + "DELETE FROM t WHERE id IN (1, 6)");
 
     assertThat(readTable()).isEqualTo("2,b,1 3,null,2 4,null,3 5,long,3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET id = 7 WHERE day = 2",
+        "INSERT INTO t REPLACE WHERE day = 2 VALUES (7, NULL, 2)",
+        "INSERT OVERWRITE t PARTITION (day = 2) VALUES (7, NULL)"
+      })
+  void takesColumnsAndPartitioningFromStoredTable(String script) {
+    tables.runScript("CREATE TABLE t" + OPTIONS + script);
+
+    assertThat(readTable()).isEqualTo("1,a,1 2,b,1 7,null,2");
   }
 
   @Test
