@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.spi.function.SqlVersions;
@@ -12,7 +13,6 @@ import java.util.Set;
  *
  * @param operatorIds the operators in the resumed checkpoint
  * @param sourceIds the sources that have positions in that checkpoint
- * @param sqlVersion the rules to plan by, one of {@link SqlVersions}
  * @param columnsByTable the tables whose splits another plan reads. A table without a column list
  *     gets these columns, unless there are none.
  * @param conditionsByTable the only conjuncts that may prune those tables, as of {@code
@@ -22,7 +22,7 @@ public record ResumeContext(
     List<String> operatorIds,
     List<String> sourceIds,
     boolean isScriptUnchanged,
-    int sqlVersion,
+    PlanningRules rules,
     Map<String, List<FieldDescriptor>> columnsByTable,
     Map<String, Set<Expression>> conditionsByTable) {
   /** Has the same effect on a plan as resuming no job. */
@@ -32,6 +32,12 @@ public record ResumeContext(
   /** Creates a context whose tables have their declared or current columns. */
   public ResumeContext(
       List<String> operatorIds, List<String> sourceIds, boolean isScriptUnchanged, int sqlVersion) {
-    this(operatorIds, sourceIds, isScriptUnchanged, sqlVersion, Map.of(), Map.of());
+    this(
+        operatorIds,
+        sourceIds,
+        isScriptUnchanged,
+        PlanningRules.createForVersion(sqlVersion),
+        Map.of(),
+        Map.of());
   }
 }

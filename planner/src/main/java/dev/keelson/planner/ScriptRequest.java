@@ -1,7 +1,7 @@
 package dev.keelson.planner;
 
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.protocol.plan.FieldDescriptor;
-import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,8 +38,8 @@ public record ScriptRequest(
     return resume.filter(ResumeContext::isScriptUnchanged).isPresent();
   }
 
-  public int getSqlVersion() {
-    return resume.map(ResumeContext::sqlVersion).orElse(SqlVersions.CURRENT);
+  public PlanningRules getRules() {
+    return resume.map(ResumeContext::rules).orElse(PlanningRules.CURRENT);
   }
 
   /** Returns the table's entry in {@link ResumeContext#columnsByTable}. */

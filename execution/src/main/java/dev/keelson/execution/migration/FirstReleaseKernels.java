@@ -1,6 +1,5 @@
 package dev.keelson.execution.migration;
 
-import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -51,7 +50,7 @@ final class FirstReleaseKernels {
 
   static Kernel bindFunction(CallSignature call) {
     return BINDERS
-        .getOrDefault(call.function(), FunctionLibrary::bindFunction)
+        .getOrDefault(call.function(), ThirdReleaseKernels::bindFunction)
         .apply(createCall(call, call.resultType(), call.argumentTypes()));
   }
 
@@ -72,13 +71,8 @@ final class FirstReleaseKernels {
   }
 
   private static Kernel bindDateConstructor(CallSignature call) {
-    Kernel kernel = FunctionLibrary.bindFunction(call);
-    Kernel years = RowKernels.mapLongs(year -> year > 0 ? year : Math.decrementExact(year));
-    return (arguments, rowCount) -> {
-      Column[] converted = arguments.clone();
-      converted[0] = years.computeColumn(new Column[] {arguments[0]}, rowCount);
-      return kernel.computeColumn(converted, rowCount);
-    };
+    return ThirdReleaseKernels.convertArgument(
+        FunctionLibrary.bindFunction(call), 0, year -> year > 0 ? year : Math.decrementExact(year));
   }
 
   private static Kernel bindPower(CallSignature call) {

@@ -13,7 +13,8 @@ public final class FormerKernels {
   public static Kernel bindFunction(CallSignature call) {
     return switch (call.release()) {
       case FIRST -> FirstReleaseKernels.bindFunction(call);
-      case SECOND, THIRD, FOURTH -> FunctionLibrary.bindFunction(call);
+      case SECOND, THIRD -> ThirdReleaseKernels.bindFunction(call);
+      case FOURTH -> FunctionLibrary.bindFunction(call);
     };
   }
 }

@@ -125,7 +125,7 @@ final class SubmissionPlanner {
             .setRequestDigest(digests.computeRequestDigest(request))
             .setBaseDirectory(getBaseDirectory(request))
             .setIsStream(plan.hasStream())
-            .setSqlVersion(script.getSqlVersion())
+            .setSqlVersion(script.getRules().sqlVersion())
             .setReleaseNumber(Release.CURRENT.getNumber())
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
@@ -188,10 +188,10 @@ final class SubmissionPlanner {
     return streamAdmission.planResume(
         request,
         checkpoint,
-        (sqlVersion, columns, conditions) -> {
+        (rules, columns, conditions) -> {
           ResumeContext resume =
               new ResumeContext(
-                  operatorIds, sourceIds, isScriptUnchanged, sqlVersion, columns, conditions);
+                  operatorIds, sourceIds, isScriptUnchanged, rules, columns, conditions);
           return planAndPinInputs(script.withResume(resume), pins, requester);
         });
   }

@@ -34,7 +34,7 @@ public final class ScriptAnalysis {
   ScriptAnalysis(ScriptRequest request, ConnectorRegistry connectors) {
     this.request = request;
     this.connectors = connectors;
-    this.scope = new ScriptScope(scans::readsUnboundedTable, request.getSqlVersion());
+    this.scope = new ScriptScope(scans::readsUnboundedTable, request.getRules());
     this.writes = new WritePlanner(connectors);
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.planner.script.QueryText;
@@ -62,10 +63,13 @@ public final class RexTranslator {
   private boolean mixesTextWithNumbers;
 
   public RexTranslator(
-      QueryText query, long submissionTimeMicros, ClassLoader userClassLoader, int sqlVersion) {
-    this.versions = new CallVersions(sqlVersion);
+      QueryText query,
+      long submissionTimeMicros,
+      ClassLoader userClassLoader,
+      PlanningRules rules) {
+    this.versions = new CallVersions(rules);
     this.query = query;
-    this.callTranslator = new CallTranslator(submissionTimeMicros, sqlVersion);
+    this.callTranslator = new CallTranslator(submissionTimeMicros, rules.sqlVersion());
     this.userClassLoader = userClassLoader;
   }
 

@@ -33,7 +33,7 @@ record OptimizedPlan(
   static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
     TableScans scans = analysis.getScans();
 
-    new CallVersions(analysis.getScope().getSqlVersion()).markPlan(plan);
+    new CallVersions(analysis.getScope().getRules()).markPlan(plan);
 
     Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
     boolean checksOverwrites =

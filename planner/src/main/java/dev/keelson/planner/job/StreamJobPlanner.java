@@ -40,7 +40,7 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
             addDeadLetterSink());
     ResumeContext resume = request.resume().orElse(ResumeContext.EMPTY);
     job.setStream(
-        planner.planStream(resume.operatorIds(), resume.sourceIds(), resume.sqlVersion()));
+        planner.planStream(resume.operatorIds(), resume.sourceIds(), resume.rules().sqlVersion()));
     job.getStreamBuilder()
         .getSettingsBuilder()
         .addAllUnprunedTableNames(resume.columnsByTable().keySet())

@@ -19,9 +19,11 @@ import java.util.function.UnaryOperator;
  */
 public final class CallVersions {
   private final int sqlVersion;
+  private final Release kernelRelease;
 
-  public CallVersions(int sqlVersion) {
-    this.sqlVersion = sqlVersion;
+  public CallVersions(PlanningRules rules) {
+    this.sqlVersion = rules.sqlVersion();
+    this.kernelRelease = rules.kernelRelease();
   }
 
   /** Marks the calls of a plan that is not yet optimized. */
@@ -92,13 +94,14 @@ public final class CallVersions {
 
   /**
    * Returns {@code action} applied to {@code expression}, whose calls meanwhile bind the kernels of
-   * this version's release. Constants are then folded and calls validated as that release did.
+   * {@link PlanningRules#kernelRelease}. Constants are then folded and calls validated as that
+   * release did.
    */
   public Expression applyWithKernels(Expression expression, UnaryOperator<Expression> action) {
-    return sqlVersion > SqlVersions.INITIAL
+    return kernelRelease == Release.CURRENT
         ? action.apply(expression)
         : setFormerRelease(
-            action.apply(setFormerRelease(expression, Release.SECOND.getNumber())), 0);
+            action.apply(setFormerRelease(expression, kernelRelease.getNumber())), 0);
   }
 
   private static Expression setFormerRelease(Expression original, int releaseNumber) {

@@ -9,6 +9,7 @@ import dev.keelson.spi.function.Release;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Matches stream plans against the tables {@link SqlChanges} and {@link ConnectorChanges}. */
@@ -63,6 +64,21 @@ public final class MeaningChanges {
                             || newCalls.isAffected(change)
                             || change.affectsJob().test(job))))
         .toList();
+  }
+
+  /**
+   * Returns the last release that gives all function results that the state of {@code job} holds,
+   * unless this one does.
+   */
+  public static Optional<Release> findReleaseOfStoredResults(StoredJob job) {
+    StreamPlan plan = job.plan().getStream();
+    List<MeaningChange> changes =
+        Nodes.concatenate(
+            findChanges(job, plan), getChanges(job.submission().getSuppressedChangeIdsList()));
+    return Optional.of(
+            Release.getByNumber(
+                findFormerRelease(changes, change -> StateDependence.storesResults(plan, change))))
+        .filter(release -> release != Release.CURRENT);
   }
 
   public static boolean hasAffectedCall(StreamPlan plan, MeaningChange change) {

@@ -310,7 +310,18 @@ final class SqlChanges {
               "PARSE_URL with a key gives NULL for every part other than QUERY",
               matchFunction(BuiltInScalar.PARSE_URL)
                   .and(matchArgument(2, _ -> true))
-                  .and(matchText(1, part -> !part.equalsIgnoreCase("QUERY")))));
+                  .and(matchText(1, part -> !part.equalsIgnoreCase("QUERY")))),
+          declareForCalls(
+              "concat-arrays",
+              Release.FOURTH,
+              "CONCAT of arrays is an array instead of their joined text",
+              matchFunction(BuiltInScalar.CONCAT)
+                  .and(
+                      call ->
+                          Expressions.getArguments(call).stream()
+                                  .anyMatch(matchType(TypeKind.ARRAY))
+                              && Expressions.getArguments(call).stream()
+                                  .allMatch(matchType(TypeKind.ARRAY).or(Expressions::isNull)))));
 
   private SqlChanges() {}
 

@@ -56,6 +56,16 @@ public final class StateDependence {
   }
 
   public static boolean needsFormerResults(StreamPlan plan, MeaningChange change) {
+    return hasDependentInput(plan, change, false);
+  }
+
+  /** Also counts the results that are only accumulated. No edit may change their expression. */
+  static boolean storesResults(StreamPlan plan, MeaningChange change) {
+    return hasDependentInput(plan, change, true);
+  }
+
+  private static boolean hasDependentInput(
+      StreamPlan plan, MeaningChange change, boolean countsStoredValues) {
     StateDependence analysis = new StateDependence(change);
     RelationKinds kinds = new RelationKinds(plan);
     for (Stage stage : plan.getStagesList()) {
@@ -65,7 +75,11 @@ public final class StateDependence {
         List<Kind> inputKinds = kinds.listInputKinds(stage.getStageId(), node);
         for (int index = 0; index < inputs.size(); index++) {
           Relation input = inputs.get(index);
-          if (input.combineColumns(listKeyColumns(node, index)) != Influence.NONE
+          List<Integer> matchedColumns =
+              countsStoredValues && !node.getStream().getOperatorId().isEmpty()
+                  ? Nodes.listRange(0, input.columns().size())
+                  : listKeyColumns(node, index);
+          if (input.combineColumns(matchedColumns) != Influence.NONE
               || (inputKinds.get(index) == Kind.CHANGING
                   && findRetractedInfluence(node, input) == Influence.COMPUTED)) {
             return true;

@@ -43,10 +43,7 @@ public final class QueryCompiler {
     List<SqlCall> currentTimeCalls = new ArrayList<>();
     RexTranslator expressions =
         new RexTranslator(
-            query,
-            submissionTimeMicros,
-            scriptScope.getUserClassLoader(),
-            scriptScope.getSqlVersion());
+            query, submissionTimeMicros, scriptScope.getUserClassLoader(), scriptScope.getRules());
     RelTranslator translator = new RelTranslator(scriptScope, expressions);
     try {
       BoundQuery bound =

@@ -9,6 +9,8 @@ import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.PurityAnalysis;
 import dev.keelson.planner.expression.UserOperators;
+import dev.keelson.planner.logical.PlanningRules;
+import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class ScriptScope implements Environment {
   private final RandomCalls randomCalls = new RandomCalls();
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
+  private final Release kernelRelease;
   private final boolean usesFirstReleaseLayout;
   private long lastRecursionId;
   private int modifiedStarCount;
@@ -40,9 +43,10 @@ public final class ScriptScope implements Environment {
   private ClassLoader userClassLoader = ScriptScope.class.getClassLoader();
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
-  public ScriptScope(BooleanSupplier readsUnboundedTable, int sqlVersion) {
-    this.usesFirstReleaseLayout = sqlVersion == SqlVersions.FIRST_RELEASE;
-    this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : sqlVersion;
+  public ScriptScope(BooleanSupplier readsUnboundedTable, PlanningRules rules) {
+    this.kernelRelease = rules.kernelRelease();
+    this.usesFirstReleaseLayout = rules.sqlVersion() == SqlVersions.FIRST_RELEASE;
+    this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : rules.sqlVersion();
     this.readsUnboundedTable = readsUnboundedTable;
   }
 
@@ -151,6 +155,10 @@ public final class ScriptScope implements Environment {
   @Override
   public SqlOperatorTable getOperators() {
     return OperatorTable.addFunctions(functions.values(), sqlVersion);
+  }
+
+  public PlanningRules getRules() {
+    return new PlanningRules(sqlVersion, kernelRelease);
   }
 
   @Override

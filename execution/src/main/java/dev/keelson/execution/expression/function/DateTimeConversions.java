@@ -92,7 +92,7 @@ final class DateTimeConversions {
 
   private static Kernel bindFormatter(
       CallSignature call, Function<String, DateTimeFormatter> compiler) {
-    ArgumentCache<DateTimeFormatter> formatters = new ArgumentCache<>(call, 1, compiler);
+    ArgumentCache<DateTimeFormatter> formatters = createFormatterCache(call, compiler);
     boolean hasDate = call.getKind(0) != TypeKind.TIME;
     DigitFormat digits =
         hasDate
@@ -113,6 +113,22 @@ final class DateTimeConversions {
         });
   }
 
+  private static ArgumentCache<DateTimeFormatter> createFormatterCache(
+      CallSignature call, Function<String, DateTimeFormatter> compiler) {
+    return new ArgumentCache<>(
+        call,
+        1,
+        pattern -> {
+          boolean isJavaPattern =
+              call.function() == BuiltInScalar.DATE_FORMAT
+                  || DateTimeFormats.isJavaPattern(pattern);
+          if (isJavaPattern && !call.isBefore(Release.FOURTH)) {
+            ForeignPatterns.checkPattern(pattern);
+          }
+          return compiler.apply(pattern);
+        });
+  }
+
   private static Kernel bindFixedFormatter(CallSignature call, String pattern) {
     DateTimeFormatter formatter = DateTimeFormats.compileJavaPattern(pattern);
     return call.bindBytes(
@@ -128,9 +144,8 @@ final class DateTimeConversions {
           : CastFunctions.bindRoundingCast(call);
     }
     ArgumentCache<DateTimeFormatter> formatters =
-        new ArgumentCache<>(
+        createFormatterCache(
             call,
-            1,
             call.function() == BuiltInScalar.TO_TIMESTAMP_V0
                 ? DateTimeFormats::compileAsFirstRelease
                 : DateTimeFormats::compileParser);

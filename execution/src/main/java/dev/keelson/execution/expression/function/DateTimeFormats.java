@@ -75,7 +75,6 @@ public final class DateTimeFormats {
 
   /** Compiles a pattern of {@link DateTimeFormatter}, as Spark and Flink use. */
   static DateTimeFormatter compileJavaPattern(String pattern) {
-    ForeignPatterns.checkPattern(pattern);
     try {
       // Strict resolution needs an era for the letter y.
       return finishFormatter(

@@ -25,7 +25,7 @@ public final class RowKernels {
 
   /** Appends exactly one value. */
   @FunctionalInterface
-  interface RowWriter<B extends ColumnBuilder> {
+  public interface RowWriter<B extends ColumnBuilder> {
     void writeRow(Column[] arguments, int rowIndex, B output);
   }
 
@@ -37,7 +37,7 @@ public final class RowKernels {
     return ((LongColumn) column).getDouble(rowIndex);
   }
 
-  static String getString(Column column, int rowIndex) {
+  public static String getString(Column column, int rowIndex) {
     reserveCopy(column, rowIndex);
     return ((BytesColumn) column).getString(rowIndex);
   }
@@ -58,7 +58,7 @@ public final class RowKernels {
   }
 
   /** Applies {@code function} to the last two arguments. */
-  static Kernel mapLongPairs(LongBinaryOperator function) {
+  public static Kernel mapLongPairs(LongBinaryOperator function) {
     return (arguments, rowCount) -> {
       long[] left = ((LongColumn) arguments[arguments.length - 2]).getValues();
       long[] right = ((LongColumn) arguments[arguments.length - 1]).getValues();
@@ -93,7 +93,7 @@ public final class RowKernels {
             ColumnBuilder.create(type.getLayout(), rowCount));
   }
 
-  static Kernel writeBytes(RowWriter<BytesColumnBuilder> writer) {
+  public static Kernel writeBytes(RowWriter<BytesColumnBuilder> writer) {
     return (arguments, rowCount) ->
         writeColumn(
             writer,

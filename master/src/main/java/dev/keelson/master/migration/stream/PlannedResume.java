@@ -9,13 +9,18 @@ import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
 import dev.keelson.master.stream.resume.SuccessorPlanner;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.migration.FirstReleaseFunctions;
+import dev.keelson.planner.migration.MeaningChanges;
+import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.option.ResumeOptions;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -40,17 +45,18 @@ public record PlannedResume(
     REPLANNED_CONDITIONS,
     /** The job keeps an earlier plan only because the conditions of the new one differ. */
     KEPT_CONDITIONS,
-    /** Only an earlier SQL version accepts the script. */
+    /** Only an earlier release accepts the script. */
     REFUSED_SCRIPT
   }
 
   public static PlannedResume planResume(Predecessor stored, SuccessorPlanner planner)
       throws InterruptedException, IncompatibleResumeException {
     int storedVersion = StoredStreams.getSqlVersion(stored.job().getSubmission());
+    PlanningRules rules = PlanningRules.createForVersion(storedVersion);
     Set<Finding> findings = EnumSet.noneOf(Finding.class);
     Predecessor predecessor = convertPlan(stored);
     if (stored.checkpoint().getCheckpointId() != 0 && stored.findDescription().isEmpty()) {
-      JobPlan former = planner.planScript(storedVersion);
+      JobPlan former = planner.planScript(rules);
       predecessor = OperatorIdMatcher.reconstructPlan(former, stored);
       List<String> storedIds = StatefulOperator.listIds(stored.checkpoint());
       if (!storedIds.isEmpty()
@@ -60,7 +66,7 @@ public record PlannedResume(
       }
     }
     try {
-      JobPlan plan = planner.planScript(SqlVersions.CURRENT);
+      JobPlan plan = planner.planScript(PlanningRules.CURRENT);
       if (ResumedStream.canRunOwnPlan(plan, predecessor)) {
         return new PlannedResume(plan, SqlVersions.CURRENT, stored, predecessor, findings);
       }
@@ -75,20 +81,39 @@ public record PlannedResume(
         findings.add(Finding.KEPT_CONDITIONS);
       }
     } catch (KeelsonException e) {
-      if (storedVersion == SqlVersions.CURRENT
-          || !stored.isScriptUnchanged()
-          || !(e instanceof SqlException
-              || e.getErrorCode().getCategory() == ErrorCode.Category.REQUEST)) {
-        throw e;
-      }
+      rules = findRulesAfterRefusal(e, rules, predecessor);
       findings.add(Finding.REFUSED_SCRIPT);
     }
     return new PlannedResume(
-        planner.planSuccessor(storedVersion, predecessor),
-        storedVersion,
-        stored,
-        predecessor,
-        findings);
+        planner.planSuccessor(rules, predecessor), storedVersion, stored, predecessor, findings);
+  }
+
+  /**
+   * Returns the rules for a script that this release refuses with {@code error}. Throws that error
+   * if an edit can correct the script without losing state.
+   */
+  private static PlanningRules findRulesAfterRefusal(
+      KeelsonException error, PlanningRules storedRules, Predecessor predecessor) {
+    if (!(error instanceof SqlException)
+        && error.getErrorCode().getCategory() != ErrorCode.Category.REQUEST) {
+      throw error;
+    }
+    Optional<Release> stateRelease =
+        predecessor
+            .plan()
+            .flatMap(
+                plan ->
+                    MeaningChanges.findReleaseOfStoredResults(
+                        new StoredJob(
+                            predecessor.job().getSubmission(),
+                            plan,
+                            predecessor.checkpoint(),
+                            true)));
+    if (!storedRules.equals(PlanningRules.CURRENT)
+        && (predecessor.isScriptUnchanged() || stateRelease.isPresent())) {
+      return storedRules;
+    }
+    return new PlanningRules(storedRules.sqlVersion(), stateRelease.orElseThrow(() -> error));
   }
 
   private static boolean differsOnlyInConditions(JobPlan plan, Predecessor predecessor) {

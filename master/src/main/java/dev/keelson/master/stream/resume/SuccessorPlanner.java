@@ -2,6 +2,7 @@ package dev.keelson.master.stream.resume;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -15,28 +16,28 @@ import java.util.Set;
  */
 public interface SuccessorPlanner {
   JobPlan planScript(
-      int sqlVersion,
+      PlanningRules rules,
       Map<String, List<FieldDescriptor>> columnsByTable,
       Map<String, Set<Expression>> conditionsByTable)
       throws InterruptedException;
 
-  default JobPlan planScript(int sqlVersion) throws InterruptedException {
-    return planScript(sqlVersion, Map.of(), Map.of());
+  default JobPlan planScript(PlanningRules rules) throws InterruptedException {
+    return planScript(rules, Map.of(), Map.of());
   }
 
   /**
    * Plans the script with the table columns of {@code predecessor}, if it keeps that job's plan.
    */
-  default JobPlan planSuccessor(int sqlVersion, Predecessor predecessor)
+  default JobPlan planSuccessor(PlanningRules rules, Predecessor predecessor)
       throws InterruptedException {
-    JobPlan plan = planScript(sqlVersion);
+    JobPlan plan = planScript(rules);
     Map<String, List<FieldDescriptor>> columnsByTable =
         ResumedStream.findFormerColumns(plan, predecessor);
     if (!columnsByTable.isEmpty()) {
       try {
         plan =
             planScript(
-                sqlVersion,
+                rules,
                 columnsByTable,
                 StateDescriber.findCommonConditions(predecessor.plan().orElseThrow().getStream()));
       } catch (SqlException e) {

@@ -7,6 +7,7 @@ import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeTestSupport;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.migration.MeaningChanges;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -175,6 +176,34 @@ final class PlannedResumeTest extends ResumeTestSupport {
   }
 
   @Test
+  void refusedPatternMustBeCorrectedUnlessStateHoldsItsResults() throws Exception {
+    String output = TABLES + "SELECT k, LENGTH(DATE_FORMAT(MAX(t), 'YYYY')) FROM events GROUP BY k";
+    String stored =
+        TABLES + "SELECT k, %d * SUM(LENGTH(DATE_FORMAT(t, 'YYYY'))) FROM events GROUP BY k";
+    assertThatThrownBy(
+            () -> resumeJob(output, storeJob(output, Release.THIRD), "foreign-date-patterns"))
+        .hasMessageContaining("The pattern 'YYYY'");
+    Successor corrected =
+        acceptChanges(
+            output.replace("YYYY", "yyyy"),
+            storeJob(output, Release.THIRD).markEdited(),
+            "foreign-date-patterns");
+    assertThat(corrected.submission().getSuppressedChangeIdsList()).isEmpty();
+
+    Successor successor =
+        acceptChanges(
+            stored.formatted(2),
+            storeJob(stored.formatted(2), Release.THIRD),
+            "foreign-date-patterns");
+
+    assertThat(
+            resumeJob(stored.formatted(3), stopJob(successor, false), "")
+                .submission()
+                .getSuppressedChangeIdsList())
+        .containsExactly("foreign-date-patterns");
+  }
+
+  @Test
   void readsTableWhoseEarlierRowsAreUnknownOnlyAfterAcceptance() throws Exception {
     Predecessor job = storeJob(FILTERED, Release.FIRST).withPlan(Optional.empty());
     addRate(2);
@@ -329,7 +358,9 @@ final class PlannedResumeTest extends ResumeTestSupport {
             .setSqlVersion(
                 release.isBefore(Release.THIRD) ? SqlVersions.INITIAL : SqlVersions.CURRENT)
             .setReleaseNumber(release.isBefore(Release.FOURTH) ? 0 : release.getNumber());
-    JobPlan plan = planScript(script, StoredStreams.getSqlVersion(submission.build()));
+    JobPlan plan =
+        planScript(
+            script, new PlanningRules(StoredStreams.getSqlVersion(submission.build()), release));
     Predecessor job = createPredecessor(plan, true);
     return new Predecessor(
         job.job().toBuilder().setSubmission(submission.addAllSinks(plan.getSinksList())).build(),
@@ -379,8 +410,7 @@ final class PlannedResumeTest extends ResumeTestSupport {
             ? ""
             : "SET 'stream.resume.accept-changes' = '%s';".formatted(acceptedIds);
     PlannedResume resume =
-        PlannedResume.planResume(
-            job, (sqlVersion, _, _) -> planScript(option + script, sqlVersion));
+        PlannedResume.planResume(job, (rules, _, _) -> planScript(option + script, rules));
     Submission.Builder submission =
         Submission.newBuilder()
             .setScriptDigest(1)

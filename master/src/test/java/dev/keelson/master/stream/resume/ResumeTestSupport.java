@@ -3,6 +3,7 @@ package dev.keelson.master.stream.resume;
 import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
@@ -111,12 +112,16 @@ public abstract class ResumeTestSupport {
   }
 
   protected JobPlan planScript(String script, int sqlVersion) {
-    return planScript(script, sqlVersion, Map.of(), StreamPlan.getDefaultInstance());
+    return planScript(script, PlanningRules.createForVersion(sqlVersion));
+  }
+
+  protected JobPlan planScript(String script, PlanningRules rules) {
+    return planScript(script, rules, Map.of(), StreamPlan.getDefaultInstance());
   }
 
   protected JobPlan planScript(
       String script,
-      int sqlVersion,
+      PlanningRules rules,
       Map<String, List<FieldDescriptor>> columnsByTable,
       StreamPlan keptPlan) {
     return ScriptPlanner.planScript(
@@ -126,7 +131,7 @@ public abstract class ResumeTestSupport {
                     List.of(),
                     List.of(),
                     false,
-                    sqlVersion,
+                    rules,
                     columnsByTable,
                     StateDescriber.findCommonConditions(keptPlan))),
         new ConnectorContext(

@@ -8,6 +8,7 @@ import com.google.protobuf.TextFormat;
 import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.EncryptionKey;
+import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.control.SinkWrites;
@@ -22,7 +23,6 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
-import dev.keelson.spi.function.SqlVersions;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
@@ -420,7 +420,7 @@ final class ResumedStreamTest extends ResumeTestSupport {
     JobPlan plan =
         planScript(
             replanned,
-            SqlVersions.CURRENT,
+            PlanningRules.CURRENT,
             ResumedStream.findFormerColumns(planScript(replanned), predecessor),
             predecessor.plan().orElseThrow().getStream());
 
