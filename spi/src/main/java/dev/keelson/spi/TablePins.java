@@ -19,6 +19,14 @@ public interface TablePins {
   /** A source calls this before it reads which version of the table is the latest. */
   void pinTable(String tableIdentity);
 
+  /**
+   * Pins a table of which the job may need only the schema. The pin ends with the planning, unless
+   * {@link #pinTable} follows, which then counts from this call.
+   */
+  default void pinTableDuringPlanning(String tableIdentity) {
+    pinTable(tableIdentity);
+  }
+
   /** Pins a table whose rows the job reads, after any publication to it has ended. */
   default void beginRead(String tableIdentity) {
     pinTable(tableIdentity);

@@ -119,7 +119,7 @@ public interface TableSink {
 
   /**
    * While a job is planned, returns {@code table} with the stored table's letter case of its column
-   * names.
+   * names, and its stored lengths. Throws if the stored table rules out the declaration.
    */
   default TableDefinition resolveColumnNames(TableDefinition table) {
     return table;

@@ -1,11 +1,12 @@
 package dev.keelson.connectors.delta;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.schema.TablePropertyCheck;
 import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -23,7 +24,11 @@ import java.util.Set;
 /** Delta Lake tables in object storage. */
 public final class DeltaConnector implements Connector {
   private record Options(
-      String tableUri, ParquetFormat format, DeltaRetention retention, boolean skipsLostFiles) {}
+      String tableUri,
+      ParquetFormat format,
+      DeltaRetention retention,
+      boolean skipsLostFiles,
+      List<String> ignoredProperties) {}
 
   @Override
   public String getName() {
@@ -47,13 +52,13 @@ public final class DeltaConnector implements Connector {
 
   @Override
   public List<String> getRecoveryKeys() {
-    return List.of("sink.on-data-loss");
+    return List.of("sink.on-data-loss", TablePropertyCheck.IGNORED_PROPERTIES_OPTION);
   }
 
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
-    context.pins().pinTable(ObjectUris.resolveCanonicalUri(options.tableUri));
+    context.pins().pinTableDuringPlanning(ObjectUris.resolveCanonicalUri(options.tableUri));
     return new DeltaSource(context, options.tableUri, options.format, table);
   }
 
@@ -71,16 +76,11 @@ public final class DeltaConnector implements Connector {
             options.tableUri,
             options.format,
             layout,
-            sink.getMode(),
+            sink,
             keyIndexes,
-            sink.getOmittedColumnsList(),
-            table.getNotNullColumnsList(),
-            new ColumnConstraints(table.toBuilder().clearNotNullColumns().build()),
             options.retention,
-            sink.getReadSet(),
-            options.skipsLostFiles,
-            sink.getHasQueryColumnNames(),
-            sink.getResumableUpsertJobIdsMap()));
+            options.skipsLostFiles),
+        options.ignoredProperties);
   }
 
   private static Options parseOptions(TableDefinition table, ConnectorContext context) {
@@ -90,7 +90,11 @@ public final class DeltaConnector implements Connector {
             options.getPathUri(),
             ParquetFormat.createFormat(context.objectStore(), options),
             DeltaRetention.parseOptions(options),
-            options.getChoice("sink.on-data-loss", "fail", "skip").equals("skip"));
+            options.getChoice("sink.on-data-loss", "fail", "skip").equals("skip"),
+            Splitter.on(',')
+                .trimResults()
+                .splitToList(
+                    options.findString(TablePropertyCheck.IGNORED_PROPERTIES_OPTION).orElse("")));
     options.rejectUnknownOptions();
     return parsed;
   }

@@ -1,10 +1,17 @@
 package dev.keelson.connectors.delta;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.connectors.delta.integrity.DetachedCommits;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.publish.DeltaCommitter;
+import dev.keelson.connectors.delta.schema.ColumnNameCheck;
+import dev.keelson.connectors.delta.schema.ColumnProperties;
+import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
+import dev.keelson.connectors.delta.schema.TablePropertyCheck;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.delta.write.RowRemover;
 import dev.keelson.protocol.plan.ReadSet;
@@ -22,11 +29,12 @@ import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Writes a Delta table. */
-record DeltaSink(DeltaTarget target) implements TableSink {
+record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements TableSink {
   @Override
   public String getTableIdentity() {
     return target.tableUri();
@@ -40,7 +48,7 @@ record DeltaSink(DeltaTarget target) implements TableSink {
   /** An upsert finds the values of its omitted columns one hash partition at a time. */
   @Override
   public boolean keepsRowOrder() {
-    return target.omittedIndexes().isEmpty();
+    return target.definition().getOmittedColumnsList().isEmpty();
   }
 
   @Override
@@ -66,6 +74,7 @@ record DeltaSink(DeltaTarget target) implements TableSink {
     if (SinkModes.replacesRows(target.mode()) || target.mode() == Mode.ROW_CHANGES) {
       target.context().pins().pinTable(target.getRewritePinName());
     }
+    target.context().pins().pinTable(resolveCanonicalIdentity());
     DeltaSnapshot snapshot = table.getSnapshot();
     return Optional.of(
         ReadSet.Scan.newBuilder()
@@ -76,28 +85,37 @@ record DeltaSink(DeltaTarget target) implements TableSink {
 
   @Override
   public TableDefinition resolveColumnNames(TableDefinition table) {
-    if (SinkModes.definesSchema(target.mode())) {
-      return table;
-    }
     try (DeltaLog log = target.openLog()) {
       DeltaSnapshot snapshot = log.refreshSnapshot();
-      return DeltaCompatibility.adoptStoredLengths(
-          snapshot, DeltaCompatibility.adoptStoredNames(snapshot, table));
+      DeltaProtocol.checkWritable(snapshot);
+      TablePropertyCheck.checkProperties(snapshot, ignoredProperties);
+      JsonNode schema = snapshot.getSchema();
+      TableDefinition resolved = table;
+      if (SinkModes.definesSchema(target.mode()) || !snapshot.exists()) {
+        ColumnNameCheck.checkNames(target, schema);
+        schema = ColumnProperties.createSchema(target, schema);
+      } else {
+        StoredPrimaryKey.checkDeclaredKey(target, snapshot);
+        resolved = DeltaCompatibility.adoptStoredNames(snapshot, table);
+      }
+      ColumnProperties.checkNestedConstraints(schema, target);
+      return ColumnProperties.adoptLengths(schema, resolved);
     }
   }
 
   @Override
   public List<String> listWarnings() {
-    if (target.mode() != Mode.REPLACE || !target.layout().partitionIndexes().isEmpty()) {
-      return List.of();
-    }
     try (DeltaLog log = target.openLog()) {
-      List<String> names = log.refreshSnapshot().getPartitionColumnNames();
-      return names.isEmpty()
-          ? List.of()
-          : List.of(
+      List<String> warnings = new ArrayList<>(DetachedCommits.listWarnings(log.getFiles()));
+      if (target.mode() == Mode.REPLACE && target.layout().partitionIndexes().isEmpty()) {
+        List<String> names = log.refreshSnapshot().getPartitionColumnNames();
+        if (!names.isEmpty()) {
+          warnings.add(
               "%s will no longer be partitioned; to keep its partitioning, add PARTITIONED BY (%s)"
                   .formatted(target.getDisplayName(), String.join(", ", names)));
+        }
+      }
+      return warnings;
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.delta.integrity.CommitDigests;
 import dev.keelson.connectors.delta.metadata.DeltaListing;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
@@ -79,7 +80,12 @@ final class DeltaSource implements TableSource.Correctable {
         .resolveOnce(
             DeltaSnapshot.class,
             ObjectUris.resolveCanonicalUri(tableUri),
-            () -> new DeltaLog(context, format, tableUri).refreshSnapshot());
+            () -> {
+              DeltaLog log = new DeltaLog(context, format, tableUri);
+              DeltaSnapshot snapshot = log.refreshSnapshot();
+              new CommitDigests(log).checkCommits();
+              return snapshot;
+            });
   }
 
   String getTableUri() {

@@ -36,6 +36,10 @@ public final class ColumnConstraints {
     }
   }
 
+  public static ColumnConstraints ofLengths(TableDefinition table) {
+    return new ColumnConstraints(table.toBuilder().clearNotNullColumns().build());
+  }
+
   public boolean isEmpty() {
     return constraints.isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import com.google.common.collect.Maps;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.JobRecord;
@@ -30,10 +31,18 @@ public final class PinnedTables {
   public final class Session implements TablePins, AutoCloseable {
     private final Map<String, Long> pinMillisByTable = new ConcurrentHashMap<>();
 
+    private final Set<String> tablesPinnedByJob = ConcurrentHashMap.newKeySet();
+
     private Session() {}
 
     @Override
     public void pinTable(String tableIdentity) {
+      pinTableDuringPlanning(tableIdentity);
+      tablesPinnedByJob.add(tableIdentity);
+    }
+
+    @Override
+    public void pinTableDuringPlanning(String tableIdentity) {
       pinMillisByTable.putIfAbsent(tableIdentity, clock.millis());
     }
 
@@ -44,7 +53,7 @@ public final class PinnedTables {
     }
 
     public Map<String, Long> getPinMillisByTable() {
-      return Map.copyOf(pinMillisByTable);
+      return Map.copyOf(Maps.filterKeys(pinMillisByTable, tablesPinnedByJob::contains));
     }
 
     @Override

@@ -128,6 +128,11 @@ public final class ReadIsolation {
         }
 
         @Override
+        public void pinTableDuringPlanning(String tableIdentity) {
+          pins.pinTableDuringPlanning(tableIdentity);
+        }
+
+        @Override
         public void beginRead(String tableIdentity) {
           ReadSession.this.beginRead(tableIdentity);
           scannedIdentities.add(tableIdentity);

@@ -127,6 +127,13 @@ public final class WritePlanner {
           "This write to %s cannot keep the order of its rows; remove the ORDER BY"
               .formatted(name.value()));
     }
+    String identity = name.reportErrors(declaredSink::getTableIdentity);
+    Sink earlier = sinks.get(identity);
+    // After a statement that replaces the table, its stored constraints no longer apply.
+    TableSink resolvingSink =
+        earlier != null && SinkModes.definesSchema(earlier.getDefinition().getMode())
+            ? connectors.createSink(earlier.getDefinition())
+            : declaredSink;
     SinkDefinition definition =
         declaration.toBuilder()
             .addAllDefaultedColumns(
@@ -144,10 +151,8 @@ public final class WritePlanner {
                     .map(key -> ColumnAssignment.findColumn(name, allNames, key))
                     .toList())
             .setTable(
-                name.reportErrors(() -> declaredSink.resolveColumnNames(declaration.getTable())))
+                name.reportErrors(() -> resolvingSink.resolveColumnNames(declaration.getTable())))
             .build();
-    String identity = name.reportErrors(declaredSink::getTableIdentity);
-    Sink earlier = sinks.get(identity);
     if (earlier != null
         && earlier.getDefinition().getMode() == Mode.ROW_CHANGES
         && mode == Mode.APPEND

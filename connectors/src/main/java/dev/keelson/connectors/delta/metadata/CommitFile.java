@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.ObjectMetadata;
@@ -15,7 +16,9 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,12 @@ public final class CommitFile implements LogEntries {
   /** A commit of up to this size is read with one request. */
   public static final int MAX_HEAD_BYTES = 256 << 10;
 
+  public static final String ENGINE_NAME = "Keelson";
+
   private static final int READ_BYTES = 2 << 20;
+
+  /** Covers the first entry of a commit that Keelson wrote, which has a random id. */
+  private static final int DIGESTED_BYTES = 256;
 
   private final ObjectStore store;
   private final String uri;
@@ -64,6 +72,42 @@ public final class CommitFile implements LogEntries {
         : findObject()
             .filter(object -> Arrays.equals(head, readCommit(store, object).head))
             .isPresent();
+  }
+
+  public long getLength() {
+    return length;
+  }
+
+  /** Returns a value that identifies a commit of Keelson. Requires the file's head. */
+  public String computeDigest() {
+    return Hashing.murmur3_128()
+        .hashBytes(head, 0, (int) Math.min(length, DIGESTED_BYTES))
+        .toString();
+  }
+
+  /** Returns whether {@code uri} exists with another length or digest, usually by one request. */
+  public static boolean isReplaced(ObjectStore store, String uri, long length, String digest) {
+    byte[] head = new byte[Math.clamp(length, 0, DIGESTED_BYTES)];
+    try {
+      store.readRange(
+          new ObjectMetadata(uri, length, "").ignoreVersion(), 0, ByteBuffer.wrap(head));
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.INPUT_CHANGED) {
+        throw e;
+      }
+      return store.getMetadata(uri).isPresent();
+    }
+    return !new CommitFile(store, uri, length, head).computeDigest().equals(digest);
+  }
+
+  public boolean isWrittenByKeelson() {
+    return hasEntry(entry -> entry.at("/commitInfo/engineInfo").asText().equals(ENGINE_NAME));
+  }
+
+  public boolean hasEntry(Predicate<JsonNode> condition) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    forEachEntry(entry -> isFound.set(isFound.get() || condition.test(entry)));
+    return isFound.get();
   }
 
   /** Requires a file of at most {@link #MAX_HEAD_BYTES}. */

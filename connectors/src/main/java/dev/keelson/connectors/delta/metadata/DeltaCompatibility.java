@@ -15,13 +15,10 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Checks that rows can be added to an existing Delta table. */
 public final class DeltaCompatibility {
-  private static final Pattern SPARK_STRING_TYPE = Pattern.compile("(?:var)?char\\((\\d{1,9})\\)");
 
   private DeltaCompatibility() {}
 
@@ -36,7 +33,7 @@ public final class DeltaCompatibility {
     List<Field> columns = normalizeColumns(layout);
     List<Field> omittedColumns =
         tableColumns.stream().filter(column -> !columns.contains(column)).toList();
-    List<String> requiredNames = listNotNullColumns(snapshot);
+    List<String> requiredNames = listNotNullColumns(snapshot.getSchema());
     if (!tableColumns.containsAll(columns)
         || omittedColumns.stream()
             .anyMatch(column -> !allowsOmittedColumns || requiredNames.contains(column.name()))) {
@@ -49,9 +46,7 @@ public final class DeltaCompatibility {
           snapshot, "PARTITIONED BY", snapshot.getPartitionColumnNames(), partitionNames);
     }
     for (JsonNode field : snapshot.getSchema().path("fields")) {
-      if (Stream.of("nullable", "containsNull", "valueContainsNull")
-          .flatMap(key -> field.path("type").findValues(key).stream())
-          .anyMatch(flag -> !flag.asBoolean(true))) {
+      if (hasNestedNotNull(field)) {
         throw new KeelsonException(
             ErrorCode.UNSUPPORTED,
             "Cannot write Delta table %s: column %s has a nested NOT NULL constraint"
@@ -91,28 +86,6 @@ public final class DeltaCompatibility {
         .getMaxLengthsMap()
         .forEach((name, length) -> renamed.putMaxLengths(renamer.apply(name), length));
     return renamed.build();
-  }
-
-  /**
-   * Returns {@code table} with the lengths of the columns that Spark has declared as VARCHAR(n) or
-   * CHAR(n).
-   */
-  public static TableDefinition adoptStoredLengths(DeltaSnapshot snapshot, TableDefinition table) {
-    TableDefinition.Builder limited = table.toBuilder();
-    for (JsonNode field : snapshot.getSchema().path("fields")) {
-      String name = field.path("name").asText();
-      Matcher type =
-          SPARK_STRING_TYPE.matcher(field.at("/metadata/__CHAR_VARCHAR_TYPE_STRING").asText());
-      if (type.matches()
-          && table.getColumnsList().stream().anyMatch(column -> column.getName().equals(name))) {
-        limited.putMaxLengths(
-            name,
-            Math.min(
-                Integer.parseInt(type.group(1)),
-                table.getMaxLengthsOrDefault(name, Integer.MAX_VALUE)));
-      }
-    }
-    return limited.build();
   }
 
   private static List<Field> renameFields(List<Field> fields, List<Field> storedFields) {
@@ -159,10 +132,14 @@ public final class DeltaCompatibility {
             .equals(Lists.transform(layout.getPartitionColumns(), Field::name));
   }
 
-  /** Returns the NOT NULL constraints of a table that another engine created. */
-  public static List<String> listNotNullColumns(DeltaSnapshot snapshot) {
-    return snapshot
-        .getSchema()
+  public static boolean hasNestedNotNull(JsonNode field) {
+    return Stream.of("nullable", "containsNull", "valueContainsNull")
+        .flatMap(key -> field.path("type").findValues(key).stream())
+        .anyMatch(flag -> !flag.asBoolean(true));
+  }
+
+  public static List<String> listNotNullColumns(JsonNode schema) {
+    return schema
         .path("fields")
         .valueStream()
         .filter(field -> !field.path("nullable").asBoolean(true))

@@ -101,6 +101,11 @@ public final class DeltaLog implements AutoCloseable {
     return checkpointVersion;
   }
 
+  /** Returns the commit file of the snapshot's version, if it has one. */
+  public Optional<CommitFile> findLastCommit() {
+    return Optional.ofNullable(lastCommit);
+  }
+
   public DeltaLogFiles getFiles() {
     return files;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,15 +96,22 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
   /** Returns the first {@code maxCount} files of the log, in ascending order. */
   public List<ObjectMetadata> listOldestFiles(int maxCount) {
     TreeSet<ObjectMetadata> files = new TreeSet<>(Comparator.comparing(ObjectMetadata::uri));
-    store.visitObjects(
-        logUri,
-        file -> {
-          if (VERSIONED_NAME.matcher(getName(file)).matches()
-              && files.add(file)
-              && files.size() > maxCount) {
-            files.removeLast();
-          }
-        });
+    try {
+      store.visitObjects(
+          logUri,
+          file -> {
+            if (VERSIONED_NAME.matcher(getName(file)).matches()
+                && files.add(file)
+                && files.size() > maxCount) {
+              files.removeLast();
+              if (!ObjectUris.isFileUri(logUri)) {
+                throw new ListingCompleteException();
+              }
+            }
+          });
+    } catch (ListingCompleteException _) {
+      // S3 lists keys in ascending order, so the remaining files are newer.
+    }
     return List.copyOf(files);
   }
 
@@ -113,5 +121,9 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
 
   private String getPrefix(long version) {
     return String.format(Locale.ROOT, "%s/%020d", logUri, version);
+  }
+
+  private static final class ListingCompleteException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 }

@@ -3,14 +3,15 @@ package dev.keelson.connectors.delta.metadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The table features that this connector supports. It refuses every other one by name. */
 public final class DeltaProtocol {
@@ -27,6 +28,17 @@ public final class DeltaProtocol {
   /** The feature that each legacy writer version from 3 adds. */
   private static final List<String> LEGACY_WRITER_FEATURES =
       List.of("checkConstraints", "changeDataFeed", "columnMapping", "identityColumns");
+
+  /** Matches {@code key=value} of the properties without which another engine reads wrong rows. */
+  private static final Pattern REQUIRED_PROPERTY =
+      Pattern.compile(
+"""
+delta\\.(constraints\\..*
+|universalFormat\\.enabledFormats=.+
+|compatibility\\.symlinkFormatManifest\\.enabled=true
+|enable(ChangeDataFeed|InCommitTimestamps|RowTracking|IcebergCompatV\\d)=true)
+""",
+          Pattern.CASE_INSENSITIVE | Pattern.COMMENTS | Pattern.DOTALL);
 
   private DeltaProtocol() {}
 
@@ -61,6 +73,18 @@ public final class DeltaProtocol {
       features.add("delta.invariants");
     }
     checkFeatures(snapshot, "write", features);
+    checkFeatures(
+        snapshot,
+        "write",
+        snapshot.getProperties().entrySet().stream()
+            .filter(
+                property ->
+                    REQUIRED_PROPERTY
+                        .matcher(property.getKey() + "=" + property.getValue())
+                        .matches())
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList());
   }
 
   public static boolean mapsColumns(DeltaSnapshot snapshot) {
@@ -71,29 +95,40 @@ public final class DeltaProtocol {
     return snapshot.getProperty("delta.columnMapping.mode").orElse("none").toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the protocol action that {@code columns} need, unless the table already has it. */
-  public static Optional<JsonNode> createUpgrade(DeltaSnapshot snapshot, List<Field> columns) {
-    JsonNode current = snapshot.getProtocol();
-    ObjectNode protocol = DeltaJson.createObject();
-    if (!DeltaSchema.containsKind(columns, TypeKind.TIMESTAMP)) {
-      return snapshot.exists()
-          ? Optional.empty()
-          : Optional.of(protocol.put("minReaderVersion", 1).put("minWriterVersion", 2));
+  /** Returns the protocol action that {@code schema} needs, unless the table already has it. */
+  public static Optional<JsonNode> createUpgrade(DeltaSnapshot snapshot, JsonNode schema) {
+    ObjectNode protocol = snapshot.getProtocol().deepCopy();
+    if (DeltaSchema.containsKind(DeltaSchema.decodeColumns(schema), TypeKind.TIMESTAMP)) {
+      addFeature(protocol, "readerFeatures", TIMESTAMP_NTZ);
+      addFeature(protocol, "writerFeatures", TIMESTAMP_NTZ);
+      if (protocol.path("minWriterVersion").asInt() == 2) {
+        addFeature(protocol, "writerFeatures", "appendOnly");
+        addFeature(protocol, "writerFeatures", "invariants");
+      }
+      protocol
+          .put("minReaderVersion", READER_FEATURES_VERSION)
+          .put("minWriterVersion", WRITER_FEATURES_VERSION);
+    } else if (!snapshot.exists()) {
+      protocol.put("minReaderVersion", 1).put("minWriterVersion", 2);
     }
-    List<String> readerFeatures = DeltaJson.getStrings(current.path("readerFeatures"));
-    if (readerFeatures.contains(TIMESTAMP_NTZ)) {
-      return Optional.empty();
+    // Spark counts NOT NULL as an invariant, which writer version 2 has introduced.
+    if (!DeltaCompatibility.listNotNullColumns(schema).isEmpty()) {
+      if (protocol.path("minWriterVersion").asInt() == WRITER_FEATURES_VERSION) {
+        addFeature(protocol, "writerFeatures", "invariants");
+      } else if (protocol.path("minWriterVersion").asInt() < 2) {
+        protocol.put("minWriterVersion", 2);
+      }
     }
-    List<String> writerFeatures =
-        current.path("minWriterVersion").asInt() == 2
-            ? List.of("appendOnly", "invariants")
-            : DeltaJson.getStrings(current.path("writerFeatures"));
-    protocol
-        .put("minReaderVersion", READER_FEATURES_VERSION)
-        .put("minWriterVersion", WRITER_FEATURES_VERSION);
-    readerFeatures.forEach(protocol.putArray("readerFeatures").add(TIMESTAMP_NTZ)::add);
-    writerFeatures.forEach(protocol.putArray("writerFeatures").add(TIMESTAMP_NTZ)::add);
-    return Optional.of(protocol);
+    // The text is compared, because a checkpoint gives the same numbers another node type.
+    return protocol.toString().equals(snapshot.getProtocol().toString())
+        ? Optional.empty()
+        : Optional.of(protocol);
+  }
+
+  private static void addFeature(ObjectNode protocol, String listName, String feature) {
+    if (!DeltaJson.getStrings(protocol.path(listName)).contains(feature)) {
+      protocol.withArrayProperty(listName).add(feature);
+    }
   }
 
   private static void checkFeatures(

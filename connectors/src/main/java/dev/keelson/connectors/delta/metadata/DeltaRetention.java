@@ -7,7 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -41,8 +41,10 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
    */
   private static final Duration STREAM_LOG_RETENTION = Duration.ofDays(1);
 
+  private static final Pattern INTERVAL_TERM =
+      Pattern.compile("(\\d{1,9}) +(week|day|hour|minute|second|millisecond|microsecond)s? *");
   private static final Pattern INTERVAL =
-      Pattern.compile("(?:interval +)?(\\d{1,9}) +(week|day|hour|minute|second|millisecond)s?");
+      Pattern.compile("(?:interval +)?(?:" + INTERVAL_TERM + "){1,7}");
 
   public static DeltaRetention parseOptions(TableOptions options) {
     return new DeltaRetention(
@@ -161,13 +163,20 @@ public record DeltaRetention(Optional<Duration> vacuumOption, Optional<Duration>
 
   /** Returns nothing for another form than {@link #INTERVAL}. */
   public static Optional<Duration> parseInterval(String text) {
-    Matcher interval = INTERVAL.matcher(text.strip().toLowerCase(Locale.ROOT));
-    if (!interval.matches()) {
+    String interval = text.strip().toLowerCase(Locale.ROOT);
+    if (!INTERVAL.matcher(interval).matches()) {
       return Optional.empty();
     }
+    return INTERVAL_TERM
+        .matcher(interval)
+        .results()
+        .map(DeltaRetention::parseTerm)
+        .reduce(Duration::plus);
+  }
+
+  private static Duration parseTerm(MatchResult term) {
     String unitName =
-        interval.group(2).replace("millisecond", "milli").toUpperCase(Locale.ROOT) + "S";
-    return Optional.of(
-        ChronoUnit.valueOf(unitName).getDuration().multipliedBy(Long.parseLong(interval.group(1))));
+        term.group(2).replaceFirst("(milli|micro)second", "$1").toUpperCase(Locale.ROOT) + "S";
+    return ChronoUnit.valueOf(unitName).getDuration().multipliedBy(Long.parseLong(term.group(1)));
   }
 }

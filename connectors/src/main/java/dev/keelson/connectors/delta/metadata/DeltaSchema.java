@@ -53,6 +53,10 @@ public final class DeltaSchema {
     return decodeFields(struct, field -> field.path("name").asText());
   }
 
+  public static DataType decodeFieldType(JsonNode field) {
+    return decodeType(field.path("type"), nested -> nested.path("name").asText());
+  }
+
   /** Returns the columns with the names that files have under column mapping. */
   public static List<Field> decodeStoredColumns(JsonNode struct) {
     return decodeFields(

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The state of a Delta table after replaying its log up to a version. Not thread-safe. */
 public final class DeltaSnapshot {
@@ -103,6 +104,14 @@ public final class DeltaSnapshot {
 
   public List<String> getPartitionColumnNames() {
     return DeltaJson.getStrings(metadata.path("partitionColumns"));
+  }
+
+  public Map<String, String> getProperties() {
+    return metadata
+        .path("configuration")
+        .propertyStream()
+        .filter(property -> property.getValue().isTextual())
+        .collect(Collectors.toMap(Map.Entry::getKey, property -> property.getValue().asText()));
   }
 
   public Optional<String> getProperty(String key) {

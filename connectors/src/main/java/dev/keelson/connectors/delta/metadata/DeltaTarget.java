@@ -1,7 +1,6 @@
 package dev.keelson.connectors.delta.metadata;
 
 import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -10,7 +9,6 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -20,21 +18,22 @@ public record DeltaTarget(
     String tableUri,
     ParquetFormat format,
     TableLayout layout,
-    SinkDefinition.Mode mode,
+    SinkDefinition definition,
     List<Integer> keyIndexes,
-    List<Integer> omittedIndexes,
-    List<String> notNullColumns,
-    ColumnConstraints lengths,
     DeltaRetention retention,
-    ReadSet readSet,
-    boolean skipsLostFiles,
-    boolean hasQueryColumnNames,
-    Map<String, String> resumableUpsertJobIdsByOwner) {
-
+    boolean skipsLostFiles) {
   private static final String REWRITE_PIN_SUFFIX = "#rewrite";
 
   /** A file's deletion time precedes its commit, and may come from another node's clock. */
   private static final Duration PIN_MARGIN = Duration.ofMinutes(10);
+
+  public SinkDefinition.Mode mode() {
+    return definition.getMode();
+  }
+
+  public ReadSet readSet() {
+    return definition.getReadSet();
+  }
 
   public ObjectStore getStore() {
     return context.objectStore();

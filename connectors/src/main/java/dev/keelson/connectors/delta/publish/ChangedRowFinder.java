@@ -2,7 +2,9 @@ package dev.keelson.connectors.delta.publish;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -21,19 +23,22 @@ import dev.keelson.storage.ChunkBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a table that have one of the keys of an upsert. */
 final class ChangedRowFinder implements AutoCloseable {
-  private static final int KEY_OVERHEAD_BYTES = 100;
+  private static final int KEY_OVERHEAD_BYTES = 116;
   private static final int FILE_OVERHEAD_BYTES = 2000;
 
   /**
@@ -50,7 +55,11 @@ final class ChangedRowFinder implements AutoCloseable {
   private final LongSummaryStatistics[] keyRanges;
   private final Map<String, ChangedFile> changedFilesByUri = new LinkedHashMap<>();
   private final MemoryReservation memory;
-  private Set<ByteString> keys = new HashSet<>();
+
+  /** For each key of the current search, whether a row of the table has it. */
+  private Map<ByteString, AtomicBoolean> keys = new HashMap<>();
+
+  private volatile @Nullable String repeatedKey;
   private long keyBytes;
   private long resultBytes;
 
@@ -70,7 +79,7 @@ final class ChangedRowFinder implements AutoCloseable {
   void addKeys(RowBatch rows) {
     for (int row = 0; row < rows.getRowCount(); row++) {
       ByteString key = keyEncoder.encodeKey(rows, row);
-      keys.add(key);
+      keys.put(key, new AtomicBoolean());
       keyBytes += KEY_OVERHEAD_BYTES + key.size();
     }
     for (int index = 0; index < keyIndexes.length; index++) {
@@ -91,6 +100,11 @@ final class ChangedRowFinder implements AutoCloseable {
     return changedFilesByUri.values();
   }
 
+  /** After {@link #findChangedFiles}, returns an added key that several of the rows have. */
+  Optional<String> findRepeatedKey() {
+    return Optional.ofNullable(repeatedKey);
+  }
+
   @Override
   public void close() {
     memory.close();
@@ -104,7 +118,7 @@ final class ChangedRowFinder implements AutoCloseable {
                 ParallelRequests.mapInParallel(chunk, this::searchFile).forEach(this::addResult));
     fileTraversal.accept(files);
     files.flush();
-    keys = new HashSet<>();
+    keys = new HashMap<>();
     keyBytes = 0;
     Arrays.setAll(keyRanges, _ -> new LongSummaryStatistics());
     memory.resize(resultBytes);
@@ -148,13 +162,29 @@ final class ChangedRowFinder implements AutoCloseable {
           batch -> {
             int firstRow = rowCount.getAndAdd(batch.getRowCount());
             for (int row = 0; row < batch.getRowCount(); row++) {
-              if (keys.contains(encoder.encodeKey(batch, row))) {
+              AtomicBoolean isFound = keys.get(encoder.encodeKey(batch, row));
+              if (isFound != null) {
+                if (isFound.getAndSet(true) && repeatedKey == null) {
+                  repeatedKey = formatKey(batch, row);
+                }
                 result.rowIndexes.set(firstRow + row);
               }
             }
           });
     }
     return result;
+  }
+
+  private String formatKey(RowBatch keyColumns, int rowIndex) {
+    StringJoiner text = new StringJoiner(", ");
+    for (int index = 0; index < keyIndexes.length; index++) {
+      Field column = target.layout().columns().get(keyIndexes[index]);
+      text.add(
+          column.name()
+              + "="
+              + ColumnValues.getText(column.type(), keyColumns.getColumn(index), rowIndex));
+    }
+    return text.toString();
   }
 
   /** Returns {@code key IS NULL OR key BETWEEN min AND max}, which prunes files by statistics. */

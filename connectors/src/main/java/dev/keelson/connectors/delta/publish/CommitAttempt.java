@@ -1,8 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -10,10 +8,12 @@ import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.schema.ColumnProperties;
+import dev.keelson.connectors.delta.schema.MetadataActions;
+import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.file.write.PartitionedWriter;
@@ -26,7 +26,6 @@ import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Checks one commit against the log's snapshot, and produces the entries of the next version. */
@@ -39,6 +38,9 @@ final class CommitAttempt implements AutoCloseable {
 
   /** The job's columns, followed by those that only the table has. */
   private final TableLayout tableLayout;
+
+  /** The table's schema after the commit. */
+  private final JsonNode schema;
 
   private final ReplacedFiles replacedFiles;
   private final RowConstraints constraints;
@@ -69,11 +71,11 @@ final class CommitAttempt implements AutoCloseable {
         definesSchema()
             ? target.layout()
             : DeltaCompatibility.resolveLayout(snapshot, target.layout(), allowsOmittedColumns);
-    List<String> notNullColumns = new ArrayList<>(target.notNullColumns());
-    if (!definesSchema()) {
-      notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(snapshot));
-    }
-    constraints = new RowConstraints(target, notNullColumns, omitsRejectedRows);
+    schema =
+        definesSchema()
+            ? ColumnProperties.createSchema(target, snapshot.getSchema())
+            : snapshot.getSchema();
+    constraints = new RowConstraints(target, schema, omitsRejectedRows);
     replacedFiles = new ReplacedFiles(target, log, mode);
   }
 
@@ -119,9 +121,12 @@ final class CommitAttempt implements AutoCloseable {
   private void writeChanges(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
     replacedFiles.planRemovals(commit);
     if (definesSchema()) {
-      DeltaProtocol.createUpgrade(snapshot, target.layout().columns())
+      DeltaProtocol.createUpgrade(snapshot, schema)
           .ifPresent(protocol -> output.accept(DeltaJson.createEntry("protocol", protocol)));
-      output.accept(DeltaJson.createEntry("metaData", createMetadata()));
+      output.accept(
+          DeltaJson.createEntry(
+              "metaData",
+              MetadataActions.createMetadata(target, snapshot, schema, commit.isStream())));
     }
     if (mode == Mode.REPLACE && !isRewrite()) {
       DeltaTransactions.getStreamOwnerIds(snapshot)
@@ -282,11 +287,14 @@ final class CommitAttempt implements AutoCloseable {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT, tableName + " has delta.appendOnly set and refuses " + mode);
     }
-    if (target.hasQueryColumnNames() && commit.sequenceNumber() <= 1 && !definesSchema()) {
-      DeltaCompatibility.checkColumnOrder(snapshot, target.layout());
+    if (commit.sequenceNumber() <= 1 && !definesSchema()) {
+      StoredPrimaryKey.checkDeclaredKey(target, snapshot);
+      if (target.definition().getHasQueryColumnNames()) {
+        DeltaCompatibility.checkColumnOrder(snapshot, target.layout());
+      }
     }
     for (String ownerId : DeltaTransactions.getStreamOwnerIds(snapshot)) {
-      if (target.resumableUpsertJobIdsByOwner().get(ownerId) instanceof String jobId) {
+      if (target.definition().getResumableUpsertJobIdsMap().get(ownerId) instanceof String jobId) {
         throw new KeelsonException(
             ErrorCode.SINK_CONFLICT,
             "Cannot correct %s: stream job %s upserts it and can be resumed, and its next event for a key would undo the correction. Correct the job's input, or rewrite the table with CREATE OR REPLACE TABLE ... AS"
@@ -295,21 +303,5 @@ final class CommitAttempt implements AutoCloseable {
     }
     FencingChecks.checkStreamOwner(
         commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);
-  }
-
-  /** Keeps the identity and the properties of a table that is replaced. */
-  private ObjectNode createMetadata() {
-    ObjectNode metadata = snapshot.getMetadata().deepCopy();
-    if (!snapshot.exists()) {
-      metadata
-          .put("id", UUID.randomUUID().toString())
-          .put("createdTime", System.currentTimeMillis());
-      metadata.putObject("format").put("provider", "parquet").putObject("options");
-      target.retention().addProperties(metadata.putObject("configuration"), commit.isStream());
-    }
-    metadata.put("schemaString", DeltaSchema.encodeColumns(target.layout().columns()).toString());
-    ArrayNode partitionColumns = metadata.putArray("partitionColumns");
-    target.layout().getPartitionColumns().forEach(column -> partitionColumns.add(column.name()));
-    return metadata;
   }
 }

@@ -70,7 +70,7 @@ final class CommitSummary {
   }
 
   boolean isWrittenByKeelson() {
-    return information.path("engineInfo").asText().equals(DeltaLogWriter.ENGINE_NAME);
+    return information.path("engineInfo").asText().equals(CommitFile.ENGINE_NAME);
   }
 
   /** A commit without a time never expires. */

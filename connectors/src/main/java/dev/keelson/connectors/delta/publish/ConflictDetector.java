@@ -9,6 +9,7 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.schema.ColumnProperties;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.RangeFilter;
@@ -141,11 +142,17 @@ final class ConflictDetector implements AutoCloseable {
         });
   }
 
-  /** An upsert could replace an appended row, and a new layout would not fit the appended files. */
+  /**
+   * An upsert could replace an appended row, and a new layout or constraint might not fit the
+   * appended files.
+   */
   private boolean canKeepAppends() {
     return switch (target.mode()) {
       case APPEND, CREATE, OVERWRITE, ROW_CHANGES -> true;
-      case REPLACE -> DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout());
+      case REPLACE ->
+          DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout())
+              && ColumnProperties.impliesConstraints(
+                  log.getSnapshot().getSchema(), target.definition().getTable());
       case UPSERT -> false;
       case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
     };

@@ -5,6 +5,7 @@ import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.integrity.CommitDigests;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
@@ -76,6 +77,9 @@ public final class DeltaCommitter implements SinkCommitter {
     retryOnNewVersion(
         snapshot -> {
           if (DeltaTransactions.getMarker(snapshot, commit).checkPending(commit, tableName)) {
+            if (commit.sequenceNumber() <= 1) {
+              new CommitDigests(log).checkCommits();
+            }
             rollbacks.checkPredecessors(commit);
             try (CommitAttempt attempt =
                 new CommitAttempt(target, log, fileVerifier, commit, false)) {
@@ -172,6 +176,7 @@ public final class DeltaCommitter implements SinkCommitter {
     retryOnNewVersion(
         snapshot -> {
           if (DeltaTransactions.getMarker(snapshot, commit).isApplied(commit, tableName)) {
+            maintenance.recordFoundCommit(commit);
             maintenance.checkpointLargeLog();
             return true;
           }
@@ -224,6 +229,7 @@ public final class DeltaCommitter implements SinkCommitter {
     }
     if (isCommitted) {
       rollbacks.recordOwnCommit();
+      maintenance.recordCreatedCommit(commit);
       maintenance.maintainTable(commit.isStream());
       lateFiles.recordPublishedCommit(commit);
     }

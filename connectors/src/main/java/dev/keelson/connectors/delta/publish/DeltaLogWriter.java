@@ -25,6 +25,7 @@ import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
+import dev.keelson.storage.ObjectUris;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes commits and checkpoints of any size in bounded memory. */
 final class DeltaLogWriter {
-  static final String ENGINE_NAME = "Keelson";
 
   private final DeltaLog log;
   private final ParquetFormat format;
@@ -58,7 +58,7 @@ final class DeltaLogWriter {
             .put("timestamp", System.currentTimeMillis())
             .put("operation", operation)
             .put("isBlindAppend", isBlindAppend)
-            .put("engineInfo", ENGINE_NAME)
+            .put("engineInfo", CommitFile.ENGINE_NAME)
             .put("txnId", UUID.randomUUID().toString());
     try (CommitUpload commit =
         new CommitUpload(log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1))) {
@@ -142,6 +142,10 @@ final class DeltaLogWriter {
         });
     String hintUri = log.getFiles().getHintUri();
     byte[] hintBytes = hint.toString().getBytes(UTF_8);
+    if (ObjectUris.isFileUri(hintUri)) {
+      // Hadoop would verify the new hint against its checksum of the old one.
+      store.deleteObject(log.getFiles().logUri() + "/._last_checkpoint.crc");
+    }
     store.writeObject(hintUri, hintBytes);
     checkSnapshotStored(
         () -> {

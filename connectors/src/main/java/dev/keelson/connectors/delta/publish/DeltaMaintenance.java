@@ -1,13 +1,18 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.google.common.primitives.Ints;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.integrity.CommitDigests;
+import dev.keelson.connectors.delta.metadata.CommitFile;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +26,15 @@ import org.slf4j.LoggerFactory;
  */
 final class DeltaMaintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeltaMaintenance.class);
-  private static final int CHECKPOINT_INTERVAL = 100;
+  private static final int DEFAULT_CHECKPOINT_INTERVAL = 100;
 
   /** Readers need memory for each file action after the checkpoint, so this many make one due. */
   private static final int MAX_COMMIT_ACTION_COUNT = 10_000;
 
   /** A cleanup lists the whole log, so a stream runs only this many per retention period. */
   private static final int LOG_CLEANUPS_PER_RETENTION = 8;
+
+  private static final int MAX_SEARCHED_VERSION_COUNT = 32;
 
   private final DeltaTarget target;
   private final DeltaLog log;
@@ -62,7 +69,7 @@ final class DeltaMaintenance implements AutoCloseable {
           DeltaSnapshot snapshot = log.getSnapshot();
           boolean isCheckpointDue =
               isLogLarge()
-                  || snapshot.getVersion() - log.getCheckpointVersion() >= CHECKPOINT_INTERVAL;
+                  || snapshot.getVersion() - log.getCheckpointVersion() >= getCheckpointInterval();
           DeltaVacuum vacuum =
               new DeltaVacuum(target, snapshot, rewrittenFiles, target.getPinCutoffMillis());
           // A nightly job would reach a checkpoint only every few months.
@@ -79,6 +86,44 @@ final class DeltaMaintenance implements AutoCloseable {
         });
   }
 
+  /** Records the digest of the version that this committer has just created for a batch job. */
+  void recordCreatedCommit(SinkCommit commit) {
+    long version = log.getSnapshot().getVersion();
+    if (!commit.isStream()) {
+      log.findLastCommit().ifPresent(file -> recordDigest(commit, version, file));
+    }
+  }
+
+  /** Records the digest of a batch commit that an earlier attempt has added to the log. */
+  void recordFoundCommit(SinkCommit commit) {
+    if (commit.isStream()) {
+      return;
+    }
+    long lastVersion = log.getSnapshot().getVersion();
+    for (long version = lastVersion;
+        version >= 0 && version > lastVersion - MAX_SEARCHED_VERSION_COUNT;
+        version--) {
+      Optional<CommitFile> file = log.getFiles().readCommit(version);
+      if (file.isPresent()
+          && file.get().hasEntry(entry -> DeltaTransactions.isMarkerEntry(entry, commit))) {
+        recordDigest(commit, version, file.get());
+        return;
+      }
+    }
+  }
+
+  private void recordDigest(SinkCommit commit, long version, CommitFile file) {
+    try {
+      new CommitDigests(log).recordCommit(commit.ownerId(), version, file);
+    } catch (KeelsonException e) {
+      LOGGER.warn(
+          "An overwrite of version {} of {} would stay undetected: {}",
+          version,
+          target.getDisplayName(),
+          e.getMessage());
+    }
+  }
+
   /** Runs for a commit that was found in the log, such as the first one of a table. */
   void checkpointLargeLog() {
     if (isLogLarge()) {
@@ -92,6 +137,14 @@ final class DeltaMaintenance implements AutoCloseable {
       logCleanup.cancel(true);
     }
     runLoggingFailure(compactor::cancelRewrite);
+  }
+
+  private int getCheckpointInterval() {
+    return log.getSnapshot()
+        .getProperty("delta.checkpointInterval")
+        .map(Ints::tryParse)
+        .filter(interval -> interval > 0)
+        .orElse(DEFAULT_CHECKPOINT_INTERVAL);
   }
 
   private boolean isLogLarge() {

@@ -2,6 +2,8 @@ package dev.keelson.connectors.delta.publish;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
@@ -54,6 +56,7 @@ final class DeltaMerger implements AutoCloseable {
             });
       }
       Collection<ChangedRowFinder.ChangedFile> changedFiles = finder.findChangedFiles();
+      finder.findRepeatedKey().ifPresent(this::rejectRepeatedKey);
       for (ChangedRowFinder.ChangedFile changed : changedFiles) {
         readChangedFile(changed, output);
         removedFiles.accept(changed.file());
@@ -76,6 +79,13 @@ final class DeltaMerger implements AutoCloseable {
   public void close() {
 
     omittedColumns.close();
+  }
+
+  private void rejectRepeatedKey(String key) {
+    throw new KeelsonException(
+        ErrorCode.SINK_CONFLICT,
+        "%s has several rows with the primary key (%s), which an upsert would replace by one. Declare a key that is unique in the table, or delete the duplicates"
+            .formatted(target.getDisplayName(), key));
   }
 
   /** Saves the omitted values of the replaced rows, and emits the other rows. */

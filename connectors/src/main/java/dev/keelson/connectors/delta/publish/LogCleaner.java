@@ -1,8 +1,10 @@
 package dev.keelson.connectors.delta.publish;
 
+import dev.keelson.connectors.delta.integrity.DetachedCommits;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -29,7 +31,13 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, long foreignCutoffMill
 
   /** Returns whether the log may have more expired files. */
   private boolean deleteOldestFiles() {
-    List<ObjectMetadata> oldestFiles = files.listOldestFiles(MAX_FILE_COUNT);
+    List<ObjectMetadata> oldestFiles = new ArrayList<>(files.listOldestFiles(MAX_FILE_COUNT));
+    boolean isTruncated = oldestFiles.size() == MAX_FILE_COUNT;
+    // These files are the only evidence of lost commits, so the user deletes them.
+    for (ObjectMetadata commit : DetachedCommits.findCommits(files, oldestFiles)) {
+      LOGGER.warn(DetachedCommits.formatWarning(commit));
+      oldestFiles.remove(commit);
+    }
     int start = 0;
     for (DeltaLogFiles.Checkpoint checkpoint : files.findCheckpoints(oldestFiles)) {
       Optional<CommitSummary> commit =
@@ -49,7 +57,7 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, long foreignCutoffMill
       }
       start = end;
     }
-    return start > 0 && oldestFiles.size() == MAX_FILE_COUNT;
+    return start > 0 && isTruncated;
   }
 
   private boolean tryDeleteFiles(List<ObjectMetadata> expiredFiles, boolean deletesForeignFiles) {
@@ -77,10 +85,7 @@ record LogCleaner(DeltaLogFiles files, long cutoffMillis, long foreignCutoffMill
   private boolean isForeign(ObjectMetadata file) {
     long version = files.getVersion(file);
     return file.uri().equals(files.getCommitUri(version))
-        ? files
-            .readCommit(version)
-            .filter(commit -> !new CommitSummary(commit).isWrittenByKeelson())
-            .isPresent()
+        ? files.readCommit(version).filter(commit -> !commit.isWrittenByKeelson()).isPresent()
         : !file.uri().equals(files.getCheckpointUri(version));
   }
 }

@@ -60,7 +60,7 @@ final class OmittedColumns implements AutoCloseable {
             .filter(
                 index ->
                     index >= target.layout().columns().size()
-                        || target.omittedIndexes().contains(index))
+                        || target.definition().getOmittedColumnsList().contains(index))
             .toArray();
     keyEncoder = new RowKeys(Ints.toArray(target.keyIndexes()));
     memory = target.context().createMemoryReservation();

@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
@@ -10,13 +11,18 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.delta.schema.ColumnProperties;
 import dev.keelson.connectors.publish.RejectedRows;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonEncoder;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.RejectedRow;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -32,13 +38,23 @@ final class RowConstraints implements AutoCloseable {
   private final DeltaTarget target;
   private final List<Field> columns;
   private final List<String> notNullColumns;
+  private final ColumnConstraints lengths;
+
+  /** Whether the table got a length after the job's planning, which its writers did not check. */
+  private final boolean hasUncheckedLengths;
+
   private final boolean omitsRejectedRows;
   private final RejectedRows rejectedRows;
 
   /** Without {@code omitsRejectedRows}, the first rejected row causes {@code ROW_REJECTED}. */
-  RowConstraints(DeltaTarget target, List<String> notNullColumns, boolean omitsRejectedRows) {
+  RowConstraints(DeltaTarget target, JsonNode schema, boolean omitsRejectedRows) {
     this.target = target;
-    this.notNullColumns = notNullColumns;
+    TableDefinition declaredTable = target.definition().getTable();
+    notNullColumns = new ArrayList<>(declaredTable.getNotNullColumnsList());
+    notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(schema));
+    TableDefinition table = ColumnProperties.adoptLengths(schema, declaredTable);
+    lengths = ColumnConstraints.ofLengths(table);
+    hasUncheckedLengths = !table.equals(declaredTable);
     this.omitsRejectedRows = omitsRejectedRows;
     columns = target.layout().columns();
     rejectedRows = new RejectedRows(target.context().createMemoryReservation());
@@ -46,7 +62,7 @@ final class RowConstraints implements AutoCloseable {
 
   boolean canRejectRows() {
     return !notNullColumns.isEmpty()
-        || !target.lengths().isEmpty()
+        || !lengths.isEmpty()
         || target.layout().getPartitionColumns().stream()
             .anyMatch(column -> column.type().kind() == TypeKind.VARCHAR);
   }
@@ -79,7 +95,8 @@ final class RowConstraints implements AutoCloseable {
     if (file.getHasRemainingRows()) {
       return true;
     }
-    return !file.getMayViolateLengths()
+    return !hasUncheckedLengths
+        && !file.getMayViolateLengths()
         && Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
         && file.getPartitionValuesList().stream()
             .noneMatch(
@@ -131,7 +148,7 @@ final class RowConstraints implements AutoCloseable {
                 .formatted(columns.get(index).name(), target.getDisplayName()));
       }
     }
-    return target.lengths().findViolation(rows, rowIndex);
+    return lengths.findViolation(rows, rowIndex);
   }
 
   private void rejectRow(RowBatch rows, int rowIndex, String reason) {

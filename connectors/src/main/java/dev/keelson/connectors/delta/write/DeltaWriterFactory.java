@@ -2,14 +2,19 @@ package dev.keelson.connectors.delta.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.write.SinkWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,7 +33,7 @@ public final class DeltaWriterFactory {
     }
     PartitionedWriter writer =
         createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
-    writer.setLengths(target.lengths());
+    writer.setLengths(ColumnConstraints.ofLengths(target.definition().getTable()));
     if (target.mode() == Mode.OVERWRITE) {
       writer.reportEmptyOutput();
     }
@@ -37,13 +42,34 @@ public final class DeltaWriterFactory {
 
   public static PartitionedWriter createFileWriter(
       DeltaTarget target, TableLayout layout, String directoryUri, String writerName) {
-    return new PartitionedWriter(
-        target.getStore(),
-        target.format(),
-        layout,
-        directoryUri,
-        writerName,
-        DeltaWriterFactory::formatDirectories);
+    PartitionedWriter writer =
+        new PartitionedWriter(
+            target.getStore(),
+            target.format(),
+            layout,
+            directoryUri,
+            writerName,
+            DeltaWriterFactory::formatDirectories);
+    writer.setValueFormatter(values -> padInstants(layout.getPartitionColumns(), values));
+    return writer;
+  }
+
+  /**
+   * Gives each instant six fractional digits, as Spark does. Delta 4.0 compares the texts to find
+   * the files that a dynamic partition overwrite replaces.
+   */
+  private static List<PartitionValue> padInstants(
+      List<Field> columns, List<PartitionValue> values) {
+    List<PartitionValue> paddedValues = new ArrayList<>(values);
+    for (int index = 0; index < values.size(); index++) {
+      PartitionValue value = values.get(index);
+      if (columns.get(index).type().kind() == TypeKind.TIMESTAMP_TZ && value.hasText()) {
+        String[] parts = value.getText().split("[.Z]", -1);
+        String text = parts[0] + "." + Strings.padEnd(parts[1], 6, '0') + "Z";
+        paddedValues.set(index, value.toBuilder().setText(text).build());
+      }
+    }
+    return paddedValues;
   }
 
   /**

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class PartitionedWriter implements SinkWriter {
   private boolean reportsEmptyOutput;
   private @Nullable ColumnConstraints lengths;
   private boolean hasLengthViolation;
+  private UnaryOperator<List<PartitionValue>> valueFormatter = UnaryOperator.identity();
   private long targetFileRowCount = Long.MAX_VALUE;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
@@ -102,6 +104,11 @@ public final class PartitionedWriter implements SinkWriter {
   /** Marks the files of each commit that has a row which violates {@code lengths}. */
   public void setLengths(ColumnConstraints lengths) {
     this.lengths = lengths;
+  }
+
+  /** Changes the text of each partition's values, which are in the order of the layout's. */
+  public void setValueFormatter(UnaryOperator<List<PartitionValue>> formatter) {
+    valueFormatter = formatter;
   }
 
   /** Ends each file at about {@code rowCount} rows, even if it is small. */
@@ -172,7 +179,10 @@ public final class PartitionedWriter implements SinkWriter {
           partitions
               .computeIfAbsent(
                   key,
-                  _ -> new Partition(layout.getPartitionValues(batch, rows[0]), new ArrayList<>()))
+                  _ ->
+                      new Partition(
+                          valueFormatter.apply(layout.getPartitionValues(batch, rows[0])),
+                          new ArrayList<>()))
               .blocks
               .add(block);
           bufferedBytes += block.length + BLOCK_OVERHEAD_BYTES;

@@ -11,9 +11,7 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.parquet.ParquetFormat;
-import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
@@ -46,16 +44,10 @@ class LateFileCleanerTest {
             tableUri,
             ParquetFormat.createFormat(context.objectStore(), options),
             TableLayout.createLayout(table),
-            SinkDefinition.Mode.APPEND,
+            SinkDefinition.newBuilder().setTable(table).build(),
             List.of(),
-            List.of(),
-            List.of(),
-            new ColumnConstraints(table),
             DeltaRetention.parseOptions(options),
-            ReadSet.getDefaultInstance(),
-            false,
-            false,
-            Map.of());
+            false);
     SinkCommit lastCommit = stageCommit(target, 2, "e2-x1-t0");
     SinkCommit nextCommit = stageCommit(target, 3, "e2-x1-t1");
     AtomicLong nowMillis = new AtomicLong();

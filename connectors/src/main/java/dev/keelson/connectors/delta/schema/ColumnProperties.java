@@ -1,0 +1,134 @@
+package dev.keelson.connectors.delta.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Stores the NOT NULL constraints, lengths and comments of columns in a Delta schema. */
+public final class ColumnProperties {
+  private static final String COMMENT = "comment";
+  private static final String SPARK_STRING_TYPE = "__CHAR_VARCHAR_TYPE_STRING";
+
+  /** Delta has no binary type with a length, so only Keelson enforces this one. */
+  private static final String BINARY_LENGTH = "keelson.maxLength";
+
+  private static final Pattern LIMITED_STRING = Pattern.compile("(?:var)?char\\((\\d{1,9})\\)");
+
+  private ColumnProperties() {}
+
+  /** Returns the schema with which {@code target} creates a table or replaces its schema. */
+  public static JsonNode createSchema(DeltaTarget target, JsonNode storedSchema) {
+    JsonNode schema = DeltaSchema.encodeColumns(target.layout().columns());
+    for (JsonNode field : schema.path("fields")) {
+      addDeclaredProperties(target.definition().getTable(), (ObjectNode) field);
+      if (target.definition().getKeepsColumnProperties()) {
+        findField(storedSchema, field.path("name").asText())
+            .ifPresent(storedField -> copyProperties(storedField, (ObjectNode) field));
+      }
+    }
+    return schema;
+  }
+
+  /** Returns {@code table} with the lengths in {@code schema} that are below the declared ones. */
+  public static TableDefinition adoptLengths(JsonNode schema, TableDefinition table) {
+    TableDefinition.Builder limited = table.toBuilder();
+    for (FieldDescriptor column : table.getColumnsList()) {
+      int length = getMaxLength(schema, column.getName());
+      if (length < table.getMaxLengthsOrDefault(column.getName(), Integer.MAX_VALUE)) {
+        limited.putMaxLengths(column.getName(), length);
+      }
+    }
+    return limited.build();
+  }
+
+  /** Returns whether every row that {@code schema} allows satisfies the declared constraints. */
+  public static boolean impliesConstraints(JsonNode schema, TableDefinition table) {
+    return DeltaCompatibility.listNotNullColumns(schema).containsAll(table.getNotNullColumnsList())
+        && table.getMaxLengthsMap().entrySet().stream()
+            .allMatch(length -> getMaxLength(schema, length.getKey()) <= length.getValue());
+  }
+
+  /** Refuses to write a column with a constraint inside a ROW, ARRAY or MAP: none is checked. */
+  public static void checkNestedConstraints(JsonNode schema, DeltaTarget target) {
+    for (FieldDescriptor column : target.definition().getTable().getColumnsList()) {
+      if (findField(schema, column.getName())
+          .filter(ColumnProperties::hasNestedConstraint)
+          .isPresent()) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "Cannot write %s: column %s has a nested NOT NULL constraint or length. To drop it, use CREATE OR REPLACE TABLE with a column list"
+                .formatted(target.getDisplayName(), column.getName()));
+      }
+    }
+  }
+
+  private static boolean hasNestedConstraint(JsonNode field) {
+    return DeltaCompatibility.hasNestedNotNull(field)
+        || (field.path("type").isObject() && field.path("metadata").has(SPARK_STRING_TYPE));
+  }
+
+  private static void addDeclaredProperties(TableDefinition table, ObjectNode field) {
+    String name = field.path("name").asText();
+    ObjectNode metadata = field.withObjectProperty("metadata");
+    field.put("nullable", !table.getNotNullColumnsList().contains(name));
+    int length = table.getMaxLengthsOrDefault(name, Integer.MAX_VALUE);
+    if (length < Integer.MAX_VALUE && field.path("type").asText().equals("string")) {
+      metadata.put(SPARK_STRING_TYPE, "varchar(" + length + ")");
+    } else if (length < Integer.MAX_VALUE) {
+      metadata.put(BINARY_LENGTH, length);
+    }
+    if (table.containsColumnComments(name)) {
+      metadata.put(COMMENT, table.getColumnCommentsOrThrow(name));
+    }
+  }
+
+  /** A column with another type keeps only its comment and its NOT NULL constraint. */
+  private static void copyProperties(JsonNode storedField, ObjectNode field) {
+    field.put("nullable", storedField.path("nullable").asBoolean(true));
+    ObjectNode metadata = storedField.<ObjectNode>deepCopy().withObjectProperty("metadata");
+    if (hasSameType(storedField, field)) {
+      field.set("type", storedField.get("type"));
+    } else {
+      metadata.retain(COMMENT);
+    }
+    field.set("metadata", metadata);
+  }
+
+  private static boolean hasSameType(JsonNode storedField, JsonNode field) {
+    try {
+      return DeltaSchema.decodeFieldType(storedField).equals(DeltaSchema.decodeFieldType(field));
+    } catch (KeelsonException _) {
+      // The stored type is unsupported, unlike that of `field`.
+      return false;
+    }
+  }
+
+  private static int getMaxLength(JsonNode schema, String columnName) {
+    Optional<JsonNode> metadata =
+        findField(schema, columnName).map(field -> field.path("metadata"));
+    if (metadata.isEmpty()) {
+      return Integer.MAX_VALUE;
+    }
+    Matcher type = LIMITED_STRING.matcher(metadata.get().path(SPARK_STRING_TYPE).asText());
+    return type.matches()
+        ? Integer.parseInt(type.group(1))
+        : metadata.get().path(BINARY_LENGTH).asInt(Integer.MAX_VALUE);
+  }
+
+  static Optional<JsonNode> findField(JsonNode schema, String name) {
+    return schema
+        .path("fields")
+        .valueStream()
+        .filter(field -> field.path("name").asText().equalsIgnoreCase(name))
+        .findFirst();
+  }
+}

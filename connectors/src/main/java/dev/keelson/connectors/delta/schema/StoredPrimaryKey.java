@@ -1,0 +1,75 @@
+package dev.keelson.connectors.delta.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The primary key with which Keelson created a table. Delta has none, so it is a property. */
+public final class StoredPrimaryKey {
+  private static final String PROPERTY = "keelson.primaryKey";
+
+  private StoredPrimaryKey() {}
+
+  /** Refuses a write with another key than the table's, and an append, which would ignore it. */
+  public static void checkDeclaredKey(DeltaTarget target, DeltaSnapshot snapshot) {
+    List<String> storedKey = getStoredKey(snapshot);
+    List<String> declaredKey = getDeclaredKey(target);
+    if (storedKey.isEmpty() || (declaredKey.isEmpty() && target.mode() != Mode.APPEND)) {
+      return;
+    }
+    if (!toNameSet(storedKey).equals(toNameSet(declaredKey))) {
+      throw new KeelsonException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s has the primary key %s, but the job declares %s. Declare PRIMARY KEY (%s) NOT ENFORCED, or change the key with CREATE OR REPLACE TABLE and a column list"
+              .formatted(
+                  target.getDisplayName(),
+                  storedKey,
+                  declaredKey.isEmpty() ? "none" : declaredKey,
+                  String.join(", ", storedKey)));
+    }
+  }
+
+  /**
+   * Sets or removes the key in the {@code configuration} of a table with the new {@code schema}.
+   */
+  static void updateProperty(
+      DeltaTarget target, DeltaSnapshot snapshot, JsonNode schema, ObjectNode configuration) {
+    if (!target.keyIndexes().isEmpty()) {
+      ArrayNode names = configuration.arrayNode();
+      getDeclaredKey(target).forEach(names::add);
+      configuration.put(PROPERTY, names.toString());
+    } else if (!target.definition().getKeepsColumnProperties()
+        || getStoredKey(snapshot).stream()
+            .anyMatch(name -> ColumnProperties.findField(schema, name).isEmpty())) {
+      configuration.remove(PROPERTY);
+    }
+  }
+
+  private static List<String> getStoredKey(DeltaSnapshot snapshot) {
+    return DeltaJson.getStrings(
+        DeltaJson.parseJson(
+            snapshot.getProperty(PROPERTY).orElse("[]"),
+            "Property %s of %s".formatted(PROPERTY, snapshot.getTableUri())));
+  }
+
+  private static List<String> getDeclaredKey(DeltaTarget target) {
+    return target.keyIndexes().stream()
+        .map(index -> target.layout().columns().get(index).name())
+        .toList();
+  }
+
+  private static Set<String> toNameSet(List<String> names) {
+    Set<String> nameSet = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    nameSet.addAll(names);
+    return nameSet;
+  }
+}
