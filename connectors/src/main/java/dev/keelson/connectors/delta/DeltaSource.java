@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
@@ -16,6 +17,7 @@ import dev.keelson.connectors.delta.metadata.FileSample;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.delta.read.FileGroupReader;
 import dev.keelson.connectors.delta.read.RowIdSource;
+import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
@@ -34,11 +36,14 @@ import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectUris;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -50,6 +55,7 @@ final class DeltaSource implements TableSource.Correctable {
   private final Supplier<DeltaListing> listing;
   private final FileTableSource dataFiles;
   private final boolean hasRowIds;
+  private final Set<String> warnings = new ConcurrentSkipListSet<>();
   private final TableSource.Bounded files;
 
   DeltaSource(
@@ -118,7 +124,19 @@ final class DeltaSource implements TableSource.Correctable {
     Predicate<List<PartitionValue>> partitionFilter =
         values -> PartitionPaths.canMatch(values, filter);
     FileSample sample = new FileSample();
-    listing.get().forEachFile(partitionFilter, sample::addFile);
+    ZonelessPartitionTimes zonelessTimes =
+        new ZonelessPartitionTimes(
+            getStoredColumns(), Arrays.stream(columns).mapToObj(getColumns()::get).toList());
+    // The values of pruned partitions count too, because another zone could select them.
+    listing
+        .get()
+        .forEachFile(
+            values -> {
+              zonelessTimes.addPartition(values);
+              return partitionFilter.test(values);
+            },
+            sample::addFile);
+    warnings.addAll(zonelessTimes.listWarnings(tableUri));
     if (sample.getFileCount() <= FileGroupWriter.MAX_SPLIT_COUNT
         || context.plannedJobId().isEmpty()) {
       return files.listSplits(columns, conditions);
@@ -132,6 +150,11 @@ final class DeltaSource implements TableSource.Correctable {
       listing.get().forEachFile(partitionFilter, groups::addFile);
       return groups.completeSplits(tableUri);
     }
+  }
+
+  @Override
+  public List<String> listWarnings() {
+    return List.copyOf(Sets.union(warnings, Set.copyOf(dataFiles.listWarnings())));
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.RejectedRow;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
@@ -303,9 +304,16 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     tables.writeRows(table, Mode.CREATE, List.of(createRow(1L, time)));
     String content = new String(store.readObject(getCommitUri(0)).orElseThrow(), UTF_8);
     assertThat(content).contains("\"region\":\"2027-01-04T05:06:07.123456Z\"");
+    assertThat(listScanWarnings(1)).isEmpty();
     store.writeObject(
         getCommitUri(0),
         content.replace(time.toString(), "2027-01-04 05:06:07.123456").getBytes(UTF_8));
+
+    assertThat(listScanWarnings(0)).isEmpty();
+    assertThat(listScanWarnings(1))
+        .singleElement()
+        .asString()
+        .contains("column region", "without a time zone");
 
     tables.writeRows(table, Mode.OVERWRITE, List.of(createRow(2L, time)));
 
@@ -360,5 +368,11 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     tables.writeRows(
         extended, Mode.APPEND, List.of(createRow(98L, 0L, "a"), createRow(99L, 0L, "b")));
     return extended;
+  }
+
+  private List<String> listScanWarnings(int columnIndex) {
+    var source = (TableSource.Bounded) tables.createSource(table);
+    source.listSplits(new int[] {columnIndex}, List.of());
+    return source.listWarnings();
   }
 }
