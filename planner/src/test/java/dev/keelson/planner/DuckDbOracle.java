@@ -19,7 +19,7 @@ import java.util.Properties;
 import java.util.regex.Pattern;
 
 /** Gives the same tables to DuckDB and to scripts, and compares the rows of a query on both. */
-final class DuckDbOracle implements AutoCloseable {
+public final class DuckDbOracle implements AutoCloseable {
   private static final int FILES_PER_TABLE = 3;
   private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
@@ -41,7 +41,7 @@ final class DuckDbOracle implements AutoCloseable {
   private final Path directory;
   private final StringBuilder declarations = new StringBuilder();
 
-  DuckDbOracle(Path directory) throws SQLException {
+  public DuckDbOracle(Path directory) throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("threads", "2");
@@ -51,14 +51,14 @@ final class DuckDbOracle implements AutoCloseable {
     execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'");
   }
 
-  void execute(String sql) throws SQLException {
+  public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
   }
 
   /** Writes each DuckDB table as several Parquet files, and declares it for scripts. */
-  void exportTables() throws SQLException {
+  public void exportTables() throws SQLException {
     for (List<Object> row : queryRows("SELECT table_name FROM duckdb_tables()")) {
       Object name = row.getFirst();
       Path tableDirectory = directory.resolve(name.toString());
@@ -73,13 +73,13 @@ final class DuckDbOracle implements AutoCloseable {
   }
 
   /** Declares the Parquet files in the subdirectory {@code name} for scripts. */
-  void declareTable(String name) {
+  public void declareTable(String name) {
     declarations.append(
         "CREATE TABLE %s WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s');%n"
             .formatted(name, directory.resolve(name)));
   }
 
-  String getDeclarations() {
+  public String getDeclarations() {
     return declarations.toString();
   }
 
@@ -102,7 +102,8 @@ final class DuckDbOracle implements AutoCloseable {
    * Asserts that a query gives DuckDB's rows in each of {@code configurations}. If DuckDB cannot
    * run it, {@code text} continues with the line {@code -- DuckDB:} and an equivalent query.
    */
-  void assertSameRows(String text, List<PlanConfiguration> configurations) throws SQLException {
+  public void assertSameRows(String text, List<PlanConfiguration> configurations)
+      throws SQLException {
     List<String> variants = List.of(text.split("\n-- DuckDB:\n", 2));
     String query = variants.getFirst();
     List<List<Object>> expectedRows = queryRows(variants.getLast());

@@ -62,7 +62,7 @@ import java.util.stream.IntStream;
 public final class LocalJobRunner {
   private static final int BATCHES_PER_REVOCATION = 23;
 
-  static final ClusterShape DEFAULT_CLUSTER = new ClusterShape(2, 4, 256 << 20);
+  public static final ClusterShape DEFAULT_CLUSTER = new ClusterShape(2, 4, 256 << 20);
 
   /** The rows of each result and sink by index, and the stages in the order of their ids. */
   public record JobResult(
@@ -77,14 +77,14 @@ public final class LocalJobRunner {
       return results.getOrDefault(0, List.of());
     }
 
-    List<PlanNode> listNodes(PlanNode.KindCase kind) {
+    public List<PlanNode> listNodes(PlanNode.KindCase kind) {
       return stages.stream()
           .flatMap(stage -> stage.getFragment().getNodesList().stream())
           .filter(node -> node.getKindCase() == kind)
           .toList();
     }
 
-    String describeStages() {
+    public String describeStages() {
       StringBuilder text = new StringBuilder();
       for (Stage stage : stages) {
         text.append(
@@ -135,7 +135,7 @@ public final class LocalJobRunner {
   }
 
   /** Plans {@code script} as the resume of a job that an earlier release started. */
-  static JobPlan planInitialVersion(String script, Path directory) {
+  public static JobPlan planInitialVersion(String script, Path directory) {
     return ScriptPlanner.planScript(
         new ScriptRequest("job", script, Map.of(), directory.toString(), 0)
             .withResume(new ResumeContext(List.of(), List.of(), false, SqlVersions.INITIAL)),

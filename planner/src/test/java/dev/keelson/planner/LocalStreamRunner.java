@@ -143,7 +143,7 @@ public final class LocalStreamRunner implements AutoCloseable {
     this(plan, directory, random, StoreSizes.DEFAULT);
   }
 
-  LocalStreamRunner(JobPlan plan, Path directory, Random random, StoreSizes storeSizes) {
+  public LocalStreamRunner(JobPlan plan, Path directory, Random random, StoreSizes storeSizes) {
     this.storeSizes = storeSizes;
     this.directory = directory;
     this.random = random;
@@ -185,11 +185,11 @@ public final class LocalStreamRunner implements AutoCloseable {
     }
   }
 
-  JobPlan getPlan() {
+  public JobPlan getPlan() {
     return plan;
   }
 
-  Stream<SourceFilter> listReaders() {
+  public Stream<SourceFilter> listReaders() {
     return tasks.stream().flatMap(task -> task.source.stream());
   }
 
@@ -240,7 +240,7 @@ public final class LocalStreamRunner implements AutoCloseable {
   }
 
   /** Changes the checkpoint that the next restart restores. */
-  void editCheckpoint(Consumer<StreamCheckpoint.Builder> edit) {
+  public void editCheckpoint(Consumer<StreamCheckpoint.Builder> edit) {
     StreamCheckpoint.Builder builder = checkpoint.toBuilder();
     edit.accept(builder);
     checkpoint = builder.build();
@@ -250,7 +250,7 @@ public final class LocalStreamRunner implements AutoCloseable {
     return committedRows.get(sinkIndex);
   }
 
-  long getStateBytes() {
+  public long getStateBytes() {
     return checkpoint.getOperatorsList().stream()
         .flatMap(operator -> operator.getFilesList().stream())
         .mapToLong(StateFile::getByteCount)

@@ -20,7 +20,7 @@ public enum PlanConfiguration {
   DISTORTED_SIZES(Map.of(), 256 << 20),
   LOW_MEMORY(Map.of("batch.join.broadcast.max-rows", "20"), 1 << 20);
 
-  static final List<PlanConfiguration> ALL = List.of(values());
+  public static final List<PlanConfiguration> ALL = List.of(values());
 
   private final ImmutableMap<String, String> options;
   private final long taskMemoryBytes;
@@ -39,7 +39,7 @@ public enum PlanConfiguration {
     return this == BROADCAST_JOINS || this == SKEW_SPLITS || this == LOW_MEMORY;
   }
 
-  boolean distortsSizes() {
+  public boolean distortsSizes() {
     return this == DISTORTED_SIZES;
   }
 

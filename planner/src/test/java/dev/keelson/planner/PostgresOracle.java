@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a query on Keelson and on a PostgreSQL server, and compares types, rows and errors. */
-final class PostgresOracle implements AutoCloseable {
+public final class PostgresOracle implements AutoCloseable {
   private static final Pattern OUTERMOST_ORDER_BY = Pattern.compile("ORDER BY\\s[^()]*$");
 
   private static final int MIN_QUOTIENT_SCALE = 16;
@@ -37,7 +37,7 @@ final class PostgresOracle implements AutoCloseable {
   /** The engines use different libraries for transcendental functions. */
   private static final int MAX_ULP_COUNT = 2;
 
-  enum Verdict {
+  public enum Verdict {
     SAME_ROWS,
     BOTH_FAIL,
     DIFFERENT_ROWS,
@@ -52,7 +52,7 @@ final class PostgresOracle implements AutoCloseable {
   }
 
   /** The result of one engine. The lists are empty if {@code error} is set. */
-  record Outcome(List<TypeKind> types, List<List<Object>> rows, @Nullable Throwable error) {
+  public record Outcome(List<TypeKind> types, List<List<Object>> rows, @Nullable Throwable error) {
     @Override
     public String toString() {
       return error == null
@@ -61,7 +61,7 @@ final class PostgresOracle implements AutoCloseable {
     }
   }
 
-  record Comparison(String query, Verdict verdict, Outcome actual, Outcome expected) {
+  public record Comparison(String query, Verdict verdict, Outcome actual, Outcome expected) {
     @Override
     public String toString() {
       return "%s: %s%n  Keelson: %s%n  PostgreSQL: %s".formatted(verdict, query, actual, expected);
@@ -73,7 +73,7 @@ final class PostgresOracle implements AutoCloseable {
   private final Path directory;
   private final StringBuilder declarations = new StringBuilder();
 
-  PostgresOracle(Path directory) throws IOException, SQLException {
+  public PostgresOracle(Path directory) throws IOException, SQLException {
     this.directory = directory;
     this.server = PostgresServer.start();
     this.connection = server.openConnection();
@@ -81,7 +81,7 @@ final class PostgresOracle implements AutoCloseable {
   }
 
   /** Defines the view {@code name} in both engines. */
-  void createView(String name, String query) throws SQLException {
+  public void createView(String name, String query) throws SQLException {
     String statement = "CREATE VIEW %s AS %s;%n".formatted(name, query);
     executeStatement(statement);
     declarations.append(statement);
@@ -93,18 +93,18 @@ final class PostgresOracle implements AutoCloseable {
     }
   }
 
-  void assertSameRows(String query) {
+  public void assertSameRows(String query) {
     Comparison comparison = compareQuery(query);
     assertThat(comparison.verdict()).as(comparison::toString).isEqualTo(Verdict.SAME_ROWS);
   }
 
   /** Row order counts only if {@code query} ends with ORDER BY. */
-  Comparison compareQuery(String query) {
+  public Comparison compareQuery(String query) {
     return compareOutcome(runOnKeelson(query), query);
   }
 
   /** Compares {@code actual} with the outcome of {@code query} on PostgreSQL. */
-  Comparison compareOutcome(Outcome actual, String query) {
+  public Comparison compareOutcome(Outcome actual, String query) {
     Outcome expected = runOnPostgres(query);
     return new Comparison(query, findVerdict(query, actual, expected), actual, expected);
   }
