@@ -6,6 +6,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -20,12 +21,11 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 
 /** Kafka topics whose record values are JSON objects. */
 public final class KafkaConnector implements Connector {
-  private static final String LAST_APPLIED_COMMIT = "sink.last-applied-commit";
+
   private static final String OFFSET_RESET = "properties.auto.offset.reset";
   private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofMillis(500);
 
@@ -46,7 +46,8 @@ public final class KafkaConnector implements Connector {
 
   @Override
   public List<String> getRecoveryKeys() {
-    return List.of("scan.on-data-loss", "sink.last-applied-commit");
+    return List.of(
+        "scan.on-data-loss", SinkOptions.LAST_APPLIED_COMMIT, SinkOptions.KEY_PARTITION_COUNT);
   }
 
   @Override
@@ -83,7 +84,7 @@ public final class KafkaConnector implements Connector {
         new ColumnConstraints(table),
         keyIndexes,
         sink.getMode() == SinkDefinition.Mode.UPSERT,
-        options.findLong(LAST_APPLIED_COMMIT).map(OptionalLong::of).orElse(OptionalLong.empty()));
+        SinkOptions.parseOptions(options, keyIndexes.length > 0));
   }
 
   private static TableSource parseSource(
@@ -94,7 +95,7 @@ public final class KafkaConnector implements Connector {
     List<Field> columns = TableColumns.getDeclaredColumns(definition);
     options.getChoice("format", "json");
     options.getChoice("value.format", "json");
-    var _ = options.findLong(LAST_APPLIED_COMMIT);
+    var _ = SinkOptions.parseOptions(options, definition.getPrimaryKeyCount() > 0);
     options.getChoice("sink.delivery-guarantee", "exactly-once");
     JsonLinesFormat.acceptOptions(options);
     String startupMode =

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.publish.KafkaCommitter;
 import dev.keelson.connectors.kafka.write.RecordEncoder;
 import dev.keelson.connectors.write.ColumnConstraints;
@@ -12,14 +13,13 @@ import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** Writes a topic. Tasks stage encoded records, and one transaction sends each commit. */
 final class KafkaSink implements TableSink {
   private final ConnectorContext context;
   private final KafkaTable table;
   private final boolean hasKeys;
-  private final OptionalLong lastAppliedCommit;
+  private final SinkOptions options;
   private final RecordEncoder encoder;
 
   KafkaSink(
@@ -29,8 +29,8 @@ final class KafkaSink implements TableSink {
       ColumnConstraints constraints,
       int[] keyIndexes,
       boolean isUpsert,
-      OptionalLong lastAppliedCommit) {
-    this.lastAppliedCommit = lastAppliedCommit;
+      SinkOptions options) {
+    this.options = options;
     this.context = context;
     this.table = table;
     hasKeys = keyIndexes.length > 0;
@@ -59,6 +59,6 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new KafkaCommitter(context, table, hasKeys, lastAppliedCommit, token);
+    return new KafkaCommitter(context, table, hasKeys, options, token);
   }
 }

@@ -37,6 +37,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -153,6 +154,58 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
     publishCommit(stageCommit(1, false, 0));
 
     assertThat(readRecords().stream().map(ConsumerRecord::partition).distinct()).hasSize(12);
+  }
+
+  @Test
+  void keepsAKeyInItsPartitionThatFollowsManyRecordsOfAnother() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      for (int index = 0; index < 2000; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, findKeyOfPartition(0), "1"));
+      }
+      producer.send(new ProducerRecord<>(topic, 0, findKeyOfPartition(1), "1")).get();
+    }
+
+    publishCommit(stageCommit(1, false, 0));
+
+    assertThat(readRecords().stream().map(ConsumerRecord::partition).distinct()).containsExactly(0);
+  }
+
+  @Test
+  void asksForTheKeyPartitionCountIfNoneExplainsAllKeys() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 1, findKeyOfPartition(0), "1")).get();
+    }
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> committer.verifyCommit(stageCommit(1, false, 0)),
+          "sink.key-partition-count");
+    }
+    assertFailure(ErrorCode.INVALID_OPTION, () -> writeWithKeyPartitionCount(3), "at most");
+
+    writeWithKeyPartitionCount(1);
+
+    assertThat(readRecords().stream().filter(record -> record.partition() == 0)).hasSize(20);
+    assertFailure(
+        ErrorCode.INVALID_OPTION, () -> writeWithKeyPartitionCount(2), "has written the topic, 1");
+  }
+
+  private void writeWithKeyPartitionCount(int count) {
+    tables.writeRows(
+        table.toBuilder().putOptions("sink.key-partition-count", Integer.toString(count)).build(),
+        Mode.APPEND,
+        listIds(20).stream().map(id -> List.<Object>of(id + 100)).toList());
+  }
+
+  /** Returns a key that Kafka's default partitioner assigns to {@code partition} of two. */
+  private static String findKeyOfPartition(int partition) {
+    return listIds(100).stream()
+        .map(id -> "{\"id\":" + id + "}")
+        .filter(key -> BuiltInPartitioner.partitionForKey(key.getBytes(UTF_8), 2) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -1,11 +1,14 @@
 package dev.keelson.connectors.kafka.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.publish.CommitResolver.Progress;
 import dev.keelson.connectors.kafka.read.RecordProbe;
 import dev.keelson.connectors.publish.CommitMarker;
@@ -19,7 +22,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -55,7 +57,7 @@ public final class KafkaCommitter implements SinkCommitter {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
 
   private final ConnectorContext context;
-  private final OptionalLong lastAppliedCommit;
+  private final SinkOptions options;
   private final KafkaTable table;
   private final boolean hasKeys;
   private final FencingToken token;
@@ -79,9 +81,9 @@ public final class KafkaCommitter implements SinkCommitter {
       ConnectorContext context,
       KafkaTable table,
       boolean hasKeys,
-      OptionalLong lastAppliedCommit,
+      SinkOptions options,
       FencingToken token) {
-    this.lastAppliedCommit = lastAppliedCommit;
+    this.options = options;
     this.context = context;
     this.hasKeys = hasKeys;
     this.table = table;
@@ -124,6 +126,10 @@ public final class KafkaCommitter implements SinkCommitter {
           current.commitTransaction();
         });
     if (isPending.get()) {
+      if (hasKeys) {
+        // This can read the whole topic, so no transaction is open.
+        pinKeyPartitionCount(requireNonNull(session));
+      }
       new StagedRecords(context, table, 1, 0).readAllRecords(commit.pendingWrites(), _ -> {});
     }
   }
@@ -250,10 +256,7 @@ public final class KafkaCommitter implements SinkCommitter {
     if (!hasKeys) {
       return current.checkTopic().partitions().size();
     }
-    if (keyPartitionCount == 0) {
-      keyPartitionCount =
-          locateKeyPartitionCount(current).pinCount(current.checkTopic().partitions());
-    }
+    pinKeyPartitionCount(current);
     if (System.nanoTime() - nextSharingNanos >= 0) {
       locateKeyPartitionCount(current).shareCount();
       nextSharingNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
@@ -261,8 +264,15 @@ public final class KafkaCommitter implements SinkCommitter {
     return keyPartitionCount;
   }
 
+  private void pinKeyPartitionCount(TopicSession current) {
+    if (keyPartitionCount == 0) {
+      keyPartitionCount = locateKeyPartitionCount(current).pinCount(current.checkTopic());
+    }
+  }
+
   private KeyPartitionCount locateKeyPartitionCount(TopicSession current) {
-    return new KeyPartitionCount(table, getAdmin(), current.getFiles(), getGroupName("keys"));
+    return new KeyPartitionCount(
+        table, getAdmin(), current.getFiles(), getGroupName("keys"), options.keyPartitionCount());
   }
 
   /**
@@ -418,7 +428,7 @@ public final class KafkaCommitter implements SinkCommitter {
         new RecordProbe(table, getAdmin(), openIntent),
         intents.getHighestSequenceNumber() == commit.sequenceNumber()
             && current.getCommitOffsets().isUnconfirmed(commit.ownerId()),
-        lastAppliedCommit);
+        options.lastAppliedCommit());
   }
 
   private void restoreMarker(

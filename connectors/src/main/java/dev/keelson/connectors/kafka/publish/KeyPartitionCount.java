@@ -1,28 +1,23 @@
 package dev.keelson.connectors.kafka.publish;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
-import java.time.Duration;
-import java.util.HashMap;
+import dev.keelson.connectors.kafka.metadata.SinkOptions;
+import dev.keelson.connectors.kafka.metadata.TopicLayout;
+import dev.keelson.connectors.kafka.read.RawRecord;
+import dev.keelson.connectors.kafka.read.RecordConsumer;
+import dev.keelson.connectors.kafka.read.RecordScanner;
+import dev.keelson.protocol.connector.KafkaRange;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Chooses the number of partitions among which keys are hashed. With the current count of a topic
@@ -30,17 +25,37 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param group has the count as its offset, for the clusters with other storage, until that expires
  */
-record KeyPartitionCount(KafkaTable table, Admin admin, TopicFiles files, String group) {
-  private static final int SAMPLE_RECORD_COUNT = 500;
+record KeyPartitionCount(
+    KafkaTable table,
+    Admin admin,
+    TopicFiles files,
+    String group,
+    Optional<Integer> declaredCount) {
+  int pinCount(TopicLayout layout) {
+    int partitionCount = layout.partitions().size();
+    if (declaredCount.orElse(0) > partitionCount) {
+      throw createOptionError("at most the topic's partition count, " + partitionCount);
+    }
+    int count =
+        files.pinKeyPartitionCount(
+            () -> {
+              long sharedCount = new GroupOffsets(table, admin).readOffset(group, false).offset();
+              return sharedCount > 0 && sharedCount <= partitionCount
+                  ? (int) sharedCount
+                  : declaredCount.orElseGet(() -> findCountOfAllKeys(layout));
+            });
+    if (count != declaredCount.orElse(count)) {
+      throw createOptionError("the count with which Keelson has written the topic, " + count);
+    }
+    return count;
+  }
 
-  int pinCount(List<TopicPartition> partitions) {
-    return files.pinKeyPartitionCount(
-        () -> {
-          long sharedCount = new GroupOffsets(table, admin).readOffset(group, false).offset();
-          return sharedCount > 0 && sharedCount <= partitions.size()
-              ? (int) sharedCount
-              : inferCount(partitions);
-        });
+  private KeelsonException createOptionError(String expectation) {
+    return new KeelsonException(
+        ErrorCode.INVALID_OPTION,
+        "%s: '%s' is %d; expected %s"
+            .formatted(
+                table, SinkOptions.KEY_PARTITION_COUNT, declaredCount.orElseThrow(), expectation));
   }
 
   /** Writes the pinned count to the group, if there is one. */
@@ -52,71 +67,49 @@ record KeyPartitionCount(KafkaTable table, Admin admin, TopicFiles files, String
                 new GroupOffsets(table, admin).alterOffset(group, new OffsetAndMetadata(count)));
   }
 
-  /**
-   * Returns the highest count that explains the partitions of the first keys, or else the current
-   * one. A few keys of librdkafka, whose default hash is CRC32, can match a lower count by chance.
-   */
-  private int inferCount(List<TopicPartition> partitions) {
-    TreeSet<Integer> counts =
-        IntStream.rangeClosed(1, partitions.size())
-            .boxed()
-            .collect(Collectors.toCollection(TreeSet::new));
-    AtomicBoolean matchesCrc32 = new AtomicBoolean(true);
-    readFirstRecords(
-        partitions,
-        record -> {
-          if (record.key() != null) {
-            // This sink's keys are JSON objects, and must stay even if they match CRC32 by chance.
-            if (Bytes.indexOf(record.key(), (byte) '{') == 0
-                || Hashing.crc32().hashBytes(record.key()).padToLong() % partitions.size()
-                    != record.partition()) {
-              matchesCrc32.set(false);
-            }
-            counts.removeIf(
-                count ->
-                    BuiltInPartitioner.partitionForKey(record.key(), count) != record.partition());
-          }
-        });
-    return counts.isEmpty() || matchesCrc32.get() ? partitions.size() : counts.last();
+  /** Returns the highest count that keeps every key of the topic in its partition. */
+  private int findCountOfAllKeys(TopicLayout layout) {
+    BitSet counts = new BitSet();
+    counts.set(1, layout.partitions().size() + 1);
+    if (layout.partitions().size() > 1) {
+      scanTopic(layout, record -> removeOtherCounts(record, counts));
+    }
+    return counts.length() - 1;
   }
 
-  private void readFirstRecords(
-      List<TopicPartition> partitions, Consumer<ConsumerRecord<byte[], byte[]>> output) {
-    Map<TopicPartition, Long> startOffsets =
-        OffsetSelector.selectEarliest().resolveOffsets(table, admin, partitions);
-    Map<TopicPartition, Long> endOffsets =
-        new HashMap<>(
-            OffsetSelector.selectHighWatermark().resolveOffsets(table, admin, partitions));
-    endOffsets.entrySet().removeAll(startOffsets.entrySet());
-    if (endOffsets.isEmpty() || partitions.size() == 1) {
+  private void removeOtherCounts(RawRecord record, BitSet counts) {
+    byte[] key = record.copyKey().toByteArray();
+    // This sink's keys are JSON objects, so it never updates any other key.
+    if (key.length == 0 || key[0] != '{') {
       return;
     }
-    try (KafkaConsumer<byte[], byte[]> consumer =
-        table.createConsumer(SAMPLE_RECORD_COUNT, IsolationLevel.READ_UNCOMMITTED)) {
-      consumer.assign(List.copyOf(endOffsets.keySet()));
-      long progressNanos = System.nanoTime();
-      while (!endOffsets.isEmpty()) {
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(100));
-        records.forEach(output);
-        List<TopicPartition> sampledPartitions =
-            endOffsets.entrySet().stream()
-                .filter(
-                    end ->
-                        records.partitions().contains(end.getKey())
-                            || consumer.position(end.getKey(), KafkaTable.REQUEST_TIMEOUT)
-                                >= end.getValue())
-                .map(Map.Entry::getKey)
-                .toList();
-        consumer.pause(sampledPartitions);
-        sampledPartitions.forEach(endOffsets::remove);
-        if (!sampledPartitions.isEmpty()) {
-          progressNanos = System.nanoTime();
-        } else if (System.nanoTime() - progressNanos > KafkaTable.REQUEST_TIMEOUT.toNanos()) {
-          throw new KeelsonException(
-              ErrorCode.SERVICE_UNAVAILABLE,
-              "%s: cannot read the first records of %s".formatted(table, endOffsets.keySet()));
-        }
-      }
+    for (int count = counts.nextSetBit(0); count > 0; count = counts.nextSetBit(count + 1)) {
+      counts.set(count, BuiltInPartitioner.partitionForKey(key, count) == record.getPartition());
+    }
+    if (counts.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s has keys that Kafka's default partitioner assigns to their partitions under no single partition count, so an update or a deletion could miss its key's partition. Write a new topic or, if the job changes none of those keys, set '%s'"
+              .formatted(table, SinkOptions.KEY_PARTITION_COUNT));
+    }
+  }
+
+  private void scanTopic(TopicLayout layout, RecordConsumer output) {
+    Function<OffsetSelector, Map<Integer, Long>> resolver =
+        selector ->
+            OffsetSelector.indexOffsets(selector.resolveOffsets(table, admin, layout.partitions()));
+    List<KafkaRange> ranges =
+        RecordScanner.listRanges(
+            layout.topicId().toString(),
+            resolver.apply(OffsetSelector.selectEarliest()),
+            resolver.apply(OffsetSelector.selectHighWatermark()));
+    try {
+      RecordScanner.scanRanges(table, ranges, output);
+    } catch (KeelsonException e) {
+      // Retention has deleted records during the scan, which the next attempt repeats.
+      throw e.getErrorCode() == ErrorCode.OFFSET_OUT_OF_RANGE
+          ? new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()), e)
+          : e;
     }
   }
 }
