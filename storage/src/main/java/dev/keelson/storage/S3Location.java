@@ -43,6 +43,13 @@ record S3Location(String bucket, String key) {
     try {
       return request.get();
     } catch (SdkException | UncheckedIOException e) {
+      // The SDK wraps what a response handler throws.
+      for (Throwable cause = e.getCause(); cause != null; cause = cause.getCause()) {
+        if (cause instanceof KeelsonException error
+            && error.getErrorCode() == ErrorCode.LIMIT_EXCEEDED) {
+          throw error;
+        }
+      }
       throw new KeelsonException(
           classifyFailure(e), "Cannot %s %s: %s".formatted(operation, getUri(), e.getMessage()), e);
     }

@@ -2,6 +2,7 @@ package dev.keelson.storage;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryBudget;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +32,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects in S3 or a compatible server. The version is the entity tag. */
 final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final int MAX_OBJECT_BYTES =
+      (int) Math.min(1 << 30, MemoryBudget.getProcessBudget().getMaxUnreservedAllocationBytes());
+
   private static final int NOT_FOUND = 404;
 
   private final S3Client client;
@@ -266,10 +270,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private byte[] readAllBytes(String uri, GetObjectResponse response, InputStream body) {
     if (response.contentLength() != null) {
-      return readBody(body, ByteBuffer.allocate(Math.toIntExact(response.contentLength()))).array();
+      return readBody(body, ByteBuffer.allocate(checkObjectLength(uri, response.contentLength())))
+          .array();
     }
     try {
-      byte[] content = body.readAllBytes();
+      byte[] content = body.readNBytes(MAX_OBJECT_BYTES + 1);
+      checkObjectLength(uri, content.length);
       // Chunked framing reveals a truncation, but a body that ends with its connection does not.
       if (response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()
           && getMetadata(uri).filter(object -> object.length() == content.length).isEmpty()) {
@@ -280,6 +286,16 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     } catch (IOException e) {
       throw RetryableException.create("Cannot read the response: " + e, e);
     }
+  }
+
+  private static int checkObjectLength(String uri, long length) {
+    if (length > MAX_OBJECT_BYTES) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s has over %d bytes, the most that this node reads at once; give it more --memory"
+              .formatted(uri, MAX_OBJECT_BYTES));
+    }
+    return (int) length;
   }
 
   private static ByteBuffer readBody(InputStream body, ByteBuffer destination) {

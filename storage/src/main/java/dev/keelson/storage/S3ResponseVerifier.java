@@ -29,6 +29,9 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
  * unchecked exception.
  */
 final class S3ResponseVerifier implements ExecutionInterceptor {
+  /** The longest document lists 1,000 escaped keys of 1 KiB each. */
+  private static final int MAX_DOCUMENT_BYTES = 8 << 20;
+
   /** Captures the root element's name, and the slash of an empty element. */
   private static final Pattern ROOT_TAG =
       Pattern.compile(
@@ -43,7 +46,12 @@ final class S3ResponseVerifier implements ExecutionInterceptor {
       return context.responseBody();
     }
     try (InputStream body = context.responseBody().orElseGet(InputStream::nullInputStream)) {
-      byte[] content = body.readAllBytes();
+      byte[] content = body.readNBytes(MAX_DOCUMENT_BYTES + 1);
+      if (content.length > MAX_DOCUMENT_BYTES) {
+        throw new IOException(
+            "the body with status %d has over %d bytes; expected an S3 document"
+                .formatted(context.httpResponse().statusCode(), MAX_DOCUMENT_BYTES));
+      }
       if (requiresDocument && !isCompleteDocument(new String(content, ISO_8859_1))) {
         throw new EOFException(
             "the body of %d bytes with status %d is not a complete S3 document"

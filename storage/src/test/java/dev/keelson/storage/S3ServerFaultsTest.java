@@ -35,6 +35,37 @@ class S3ServerFaultsTest extends FakeS3Fixture {
   }
 
   @Test
+  void refusesAnObjectLengthBeyondTheHeap() throws IOException {
+    startServer(
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2_000_000_000);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+
+    assertThatThrownBy(() -> store.readObject("s3://bucket/key"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void retriesAnErrorResponseWithAnEndlessBody() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    startServer(
+        exchange -> {
+          if (requestCount.incrementAndGet() > 1) {
+            sendResponse(exchange, 200, "a");
+            return;
+          }
+          exchange.sendResponseHeaders(500, 0);
+          while (true) {
+            exchange.getResponseBody().write(new byte[1 << 16]);
+          }
+        });
+
+    assertThat(store.readObject("s3://bucket/key").orElseThrow()).containsExactly('a');
+  }
+
+  @Test
   void retriesTruncatedResponse() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     startServer(

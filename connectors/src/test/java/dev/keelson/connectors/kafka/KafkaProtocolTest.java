@@ -8,6 +8,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.connectors.kafka.network.FakeBroker;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableSource;
 import dev.keelson.testservices.LoopbackPorts;
@@ -19,6 +20,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,39 @@ class KafkaProtocolTest {
     }
   }
 
+  @Test
+  void namesAnAdvertisedAddressOfAnotherService() throws IOException {
+    try (ServerSocket broker = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ServerSocket otherService = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> advertisePort(broker, otherService.getLocalPort()));
+      Thread.startVirtualThread(
+          () -> {
+            while (!otherService.isClosed()) {
+              sendAlert(otherService);
+            }
+          });
+      TableDefinition table =
+          TestTables.defineTable(
+                  List.of(new Field("id", DataType.BIGINT)),
+                  "connector",
+                  "kafka",
+                  "topic",
+                  "events")
+              .toBuilder()
+              .putOptions("properties.bootstrap.servers", "127.0.0.1:" + broker.getLocalPort())
+              .putOptions("properties.request.timeout.ms", "4000")
+              .putOptions("properties.default.api.timeout.ms", "4000")
+              .build();
+      var source = (TableSource.Unbounded) new TestTables(directory).createSource(table);
+
+      assertFailure(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          source::resolveStartPositions,
+          otherService.getLocalPort() + " does not answer in Kafka's protocol",
+          "advertised.listeners");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -81,6 +117,26 @@ class KafkaProtocolTest {
         .extracting(Throwables::getStackTraceAsString)
         .asString()
         .doesNotContain(PostgresServer.PASSWORD);
+  }
+
+  /** Answers as a broker without topics whose advertised port is {@code port}. */
+  private static void advertisePort(ServerSocket server, int port) {
+    MetadataResponseData metadata = new MetadataResponseData().setClusterId("cluster");
+    metadata
+        .brokers()
+        .add(
+            new MetadataResponseData.MetadataResponseBroker()
+                .setNodeId(1)
+                .setHost("127.0.0.1")
+                .setPort(port));
+    try (Socket client = server.accept()) {
+      Thread.startVirtualThread(() -> advertisePort(server, port));
+      while (true) {
+        FakeBroker.answerRequest(client, metadata);
+      }
+    } catch (IOException _) {
+      // The client has closed the connection.
+    }
   }
 
   private static void sendAlert(ServerSocket server) {

@@ -1,25 +1,19 @@
 package dev.keelson.connectors.kafka.metadata;
 
-import com.google.common.primitives.Ints;
 import dev.keelson.spi.read.ReaderStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.Metadata;
-import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -36,21 +30,16 @@ public final class BrokerClient implements AutoCloseable {
   private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 2;
   private static final long POLL_TIMEOUT_MILLIS = 20;
 
-  /**
-   * A response may exceed {@code fetch.max.bytes} by one batch, which by default a broker limits to
-   * this size. A longer response is not in Kafka's protocol, and its length is not allocated.
-   */
-  private static final long MAX_BATCH_BYTES = 100 << 20;
-
   private final MonotonicTime time = new MonotonicTime();
-  private final Metrics metrics = new Metrics();
+
   private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
   private final NetworkClient client;
   private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
-  public BrokerClient(String topic, ConsumerConfig configuration) {
+  public BrokerClient(KafkaTable table, ConsumerConfig configuration) {
+    String topic = table.getTopic();
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
     metadata =
         new Metadata(
@@ -78,41 +67,16 @@ public final class BrokerClient implements AutoCloseable {
         };
     List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
-    Selector selector =
-        new Selector(
-            Ints.saturatedCast(
-                configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG) + MAX_BATCH_BYTES),
-            configuration.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-            metrics,
-            time,
-            "keelson",
-            Map.of(),
-            false,
-            ClientUtils.createChannelBuilder(configuration, time, logContext),
-            logContext);
     client =
-        new NetworkClient(
-            selector,
-            metadata,
-            configuration.getString(ConsumerConfig.CLIENT_ID_CONFIG),
-            MAX_IN_FLIGHT_REQUEST_COUNT,
-            configuration.getLong(ConsumerConfig.RECONNECT_BACKOFF_MS_CONFIG),
-            configuration.getLong(ConsumerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
-            configuration.getInt(ConsumerConfig.SEND_BUFFER_CONFIG),
-            configuration.getInt(ConsumerConfig.RECEIVE_BUFFER_CONFIG),
-            configuration.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
-            configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
-            configuration.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
-            time,
-            true,
-            apiVersions,
-            logContext,
-            configuration.getLong(
-                CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
-            MetadataRecoveryStrategy.forName(
-                configuration.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
-            ClientUtils.bootstrapConfiguration(configuration, servers),
-            configuration.getBoolean("metadata.cluster.check.enable"));
+        table
+            .getClients()
+            .createFetchClient(
+                configuration,
+                metadata,
+                MAX_IN_FLIGHT_REQUEST_COUNT,
+                apiVersions,
+                time,
+                logContext);
   }
 
   /** Returns when the current metadata was requested. */
@@ -179,8 +143,7 @@ public final class BrokerClient implements AutoCloseable {
 
   @Override
   public void close() {
-    try (metrics;
-        metadata) {
+    try (metadata) {
       client.close();
     }
   }

@@ -8,6 +8,8 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.network.KafkaClients;
+import dev.keelson.connectors.kafka.network.MonitoredProducer;
 import dev.keelson.spi.TableOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,11 +28,8 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -46,8 +45,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
 
@@ -67,6 +64,8 @@ public final class KafkaTable {
   private final TableOptions options;
   private final String topic;
   private final Map<String, String> properties;
+
+  private volatile String refusedResponseNote = "";
 
   public KafkaTable(TableOptions options) {
     this.options = options;
@@ -103,10 +102,20 @@ public final class KafkaTable {
     return Optional.ofNullable(properties.get(key));
   }
 
+  KafkaClients getClients() {
+    return new KafkaClients(
+        description -> refusedResponseNote = " (last refused response: %s)".formatted(description));
+  }
+
+  /** Returns a suffix for a timeout's message, which is empty unless a response was refused. */
+  public String getRefusedResponseNote() {
+    return refusedResponseNote;
+  }
+
   public Admin createAdmin() {
     Map<String, Object> configuration = createAdminConfiguration();
     configuration.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
-    return runRequest(() -> Admin.create(configuration));
+    return runRequest(() -> getClients().createAdmin(configuration));
   }
 
   private Map<String, Object> createAdminConfiguration() {
@@ -127,7 +136,7 @@ public final class KafkaTable {
           Map<String, Object> configuration =
               createFetchConfiguration(Duration.ofMillis(500)).originals();
           configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, address);
-          try (BrokerClient client = new BrokerClient(topic, new ConsumerConfig(configuration))) {
+          try (BrokerClient client = new BrokerClient(this, new ConsumerConfig(configuration))) {
             return new LeaderMonitor(topic, client)
                 .awaitLeaders()
                 .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
@@ -160,23 +169,7 @@ public final class KafkaTable {
         () -> new ConsumerConfig(addProperties(configuration, ConsumerConfig.configNames())));
   }
 
-  /** Creates a consumer without a group, which starts at the earliest offsets. */
-  public KafkaConsumer<byte[], byte[]> createConsumer(
-      int maxPollRecordCount, IsolationLevel isolationLevel) {
-    Map<String, Object> configuration = createFetchConfiguration(REQUEST_TIMEOUT).originals();
-    configuration.keySet().removeIf(key -> key.startsWith("group."));
-    configuration.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-    configuration.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    configuration.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, maxPollRecordCount);
-    configuration.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolationLevel.toString());
-    configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
-    return runRequest(
-        () ->
-            new KafkaConsumer<>(
-                configuration, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
-  }
-
-  public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+  public MonitoredProducer createProducer(String transactionalId) {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
     configuration.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
@@ -194,10 +187,7 @@ public final class KafkaTable {
                     ProducerConfig.BATCH_SIZE_CONFIG, Math.min(bytes, getBufferBytes())));
     configuration.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     configuration.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
-    return runRequest(
-        () ->
-            new KafkaProducer<>(
-                configuration, new ByteArraySerializer(), new ByteArraySerializer()));
+    return runRequest(() -> getClients().createProducer(configuration));
   }
 
   public TopicLayout readLayout(Admin admin) {
@@ -335,7 +325,11 @@ public final class KafkaTable {
     String stackTrace = Throwables.getStackTraceAsString(failure);
     return new KeelsonException(
         code,
-        "%s: %s".formatted(this, redactVariables(message)),
+        "%s: %s%s"
+            .formatted(
+                this,
+                redactVariables(message),
+                code == ErrorCode.SERVICE_UNAVAILABLE ? refusedResponseNote : ""),
         redactVariables(stackTrace).equals(stackTrace) ? failure : null);
   }
 

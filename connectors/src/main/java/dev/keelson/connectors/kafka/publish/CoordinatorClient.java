@@ -42,7 +42,7 @@ final class CoordinatorClient implements AutoCloseable {
         table.runRequest(
             () ->
                 new BrokerClient(
-                    table.getTopic(), table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT)));
+                    table, table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT)));
   }
 
   /** Fences the earlier producers of the transactional id, and ends their transaction. */

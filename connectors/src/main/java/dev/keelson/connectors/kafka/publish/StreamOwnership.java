@@ -40,7 +40,7 @@ record StreamOwnership(KafkaTable table, Admin admin, String group, String clust
   /** Writes {@code marker} if the group has none, and throws if another owner has been faster. */
   void claimTopic(SinkCommit commit, CommitMarker marker) {
     GroupOffsets offsets = new GroupOffsets(table, admin);
-    KafkaProducer<byte[], byte[]> producer = table.createProducer(group);
+    KafkaProducer<byte[], byte[]> producer = table.createProducer(group).producer();
     try {
       producer.initTransactions();
       if (offsets.readOffset(group, true).metadata().isEmpty()) {

@@ -8,6 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.TopicLayout;
+import dev.keelson.connectors.kafka.network.MonitoredProducer;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.protocol.connector.KafkaRecordIdentity;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.metrics.Metrics;
 
 /**
  * The exclusive use of a topic by one publisher of a cluster. All of them have one transactional id
@@ -38,6 +40,7 @@ final class TopicSession implements AutoCloseable {
   private final GroupOffsets offsets;
   private final FencingToken token;
   private final KafkaProducer<byte[], byte[]> producer;
+  private final Metrics networkMetrics;
   private final Set<String> writtenGroups = new HashSet<>();
   private final Supplier<CommitOffsets> commitOffsets;
   private boolean hasSentRecords;
@@ -53,7 +56,9 @@ final class TopicSession implements AutoCloseable {
     table = transactions.table();
     commitOffsets = Suppliers.memoize(() -> new CommitOffsets(transactions.files(), token));
     offsets = new GroupOffsets(table, transactions.admin());
-    producer = table.createProducer(transactions.transactionalId());
+    MonitoredProducer monitored = table.createProducer(transactions.transactionalId());
+    producer = monitored.producer();
+    networkMetrics = monitored.networkMetrics();
   }
 
   /** Opens a session in which nothing hangs in the topic's partitions or in {@code groups}. */
@@ -231,7 +236,7 @@ final class TopicSession implements AutoCloseable {
   private double countClosedConnections() {
     return (Double)
         Iterables.find(
-                producer.metrics().values(),
+                networkMetrics.metrics().values(),
                 metric -> metric.metricName().name().equals("connection-close-total"))
             .metricValue();
   }

@@ -32,8 +32,7 @@ record ActiveSegmentProbe(KafkaTable table, TopicPartition partition) {
     return table.runRequest(
         () -> {
           try (BrokerClient client =
-              new BrokerClient(
-                  table.getTopic(), table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT))) {
+              new BrokerClient(table, table.createFetchConfiguration(KafkaTable.REQUEST_TIMEOUT))) {
             var _ = new LeaderMonitor(table.getTopic(), client).awaitLeaders();
             Metadata.LeaderAndEpoch current = client.getMetadata().currentLeader(partition);
             Node leader = current.leader.orElseThrow(this::createOutageError);

@@ -1,6 +1,9 @@
 package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.formats.io.BufferPool;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +13,8 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 /** Decompresses record batches into one reused array. Not thread-safe. */
 final class BatchDecompressor implements AutoCloseable {
   private static final int MIN_BUFFER_BYTES = 64 << 10;
+  private static final long MAX_BUFFER_BYTES =
+      Math.min(1 << 30, MemoryBudget.getProcessBudget().getMaxUnreservedAllocationBytes());
 
   private final BufferSupplier codecBuffers = BufferSupplier.create();
   private byte[] buffer = BufferPool.EMPTY_BUFFER;
@@ -19,7 +24,13 @@ final class BatchDecompressor implements AutoCloseable {
     try (InputStream input = batch.recordInputStream(codecBuffers)) {
       int length = input.readNBytes(buffer, 0, getCapacity());
       while (length == getCapacity()) {
-        int capacity = Math.max(MIN_BUFFER_BYTES, Math.multiplyExact(2, length));
+        if (2L * length > MAX_BUFFER_BYTES) {
+          throw new KeelsonException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The Kafka record batch at offset %d has over %d bytes once it is decompressed; give the workers more --memory"
+                  .formatted(batch.baseOffset(), length));
+        }
+        int capacity = Math.max(MIN_BUFFER_BYTES, 2 * length);
         buffer = BufferPool.compactBuffer(buffer, 0, length, capacity);
         length += input.readNBytes(buffer, length, getCapacity() - length);
       }

@@ -143,7 +143,7 @@ final class PartitionFetcher implements AutoCloseable {
     this.lossHandler = lossHandler;
     this.table = table;
     configuration = table.createFetchConfiguration(metadataMaxAge);
-    client = table.runRequest(() -> new BrokerClient(table.getTopic(), configuration));
+    client = table.runRequest(() -> new BrokerClient(table, configuration));
     replication = new ReplicationMonitor(table.getTopic(), client);
     leaders = new LeaderMonitor(table.getTopic(), client);
   }

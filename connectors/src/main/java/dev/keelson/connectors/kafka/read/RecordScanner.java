@@ -143,7 +143,7 @@ public final class RecordScanner implements AutoCloseable {
                 PROGRESS_TIMEOUT.toSeconds(),
                 cursor.isBlockedByTransaction()
                     ? ", because a transaction is open at offset " + cursor.getStableOffset()
-                    : ""));
+                    : table.getRefusedResponseNote()));
   }
 
   @Override

@@ -139,11 +139,12 @@ public final class TopicReader implements AutoCloseable {
       if (cursor.getTimeSinceResponse().compareTo(RESPONSE_TIMEOUT) > 0) {
         partitionBacklog = OptionalLong.empty();
         outageCause =
-            "partition %d of %s has been unreachable for %d s"
+            "partition %d of %s has been unreachable for %d s%s"
                 .formatted(
                     cursor.getPartition().partition(),
                     table,
-                    cursor.getTimeSinceResponse().toSeconds());
+                    cursor.getTimeSinceResponse().toSeconds(),
+                    table.getRefusedResponseNote());
       } else if (cursor.isBlockedByTransaction()
           && cursor.getCompleteTimeMillis()
               < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {
