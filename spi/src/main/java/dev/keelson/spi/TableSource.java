@@ -98,6 +98,9 @@ public sealed interface TableSource {
     List<Field> getStoredColumns();
 
     List<String> getPartitionColumnNames();
+
+    /** Returns the columns of the primary key that the table has stored, if any. */
+    List<String> getKeyColumnNames();
   }
 
   /**

@@ -27,6 +27,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShellScriptTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t;",
+        "UPDATE t SET id = id + 1;",
+        "TRUNCATE TABLE t;",
+        "INSERT INTO t REPLACE WHERE id = 1 VALUES (1);",
+        "INSERT OVERWRITE t PARTITION (day = 1) VALUES (1);"
+      })
+  void runsCorrectionOnlyOnce(String statement) {
+    ShellScript script = new ShellScript(Map.of());
+    assertThat(script.buildRequest(statement).orElseThrow().script()).isEqualTo(statement);
+
+    script.recordStatement(statement);
+
+    assertThat(script.buildRequest("SELECT 1;").orElseThrow().script()).isEqualTo("SELECT 1;");
+  }
+
   @Test
   void ignoresSemicolonsInQuotesAndComments() {
     assertThat(StatementText.isComplete("SELECT 'a;")).isFalse();

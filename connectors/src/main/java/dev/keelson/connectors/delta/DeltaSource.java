@@ -17,6 +17,7 @@ import dev.keelson.connectors.delta.metadata.FileSample;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.delta.read.FileGroupReader;
 import dev.keelson.connectors.delta.read.RowIdSource;
+import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.FileTableSource;
@@ -115,6 +116,11 @@ final class DeltaSource implements TableSource.Correctable {
   @Override
   public List<String> getPartitionColumnNames() {
     return getSnapshot().getPartitionColumnNames();
+  }
+
+  @Override
+  public List<String> getKeyColumnNames() {
+    return StoredPrimaryKey.getStoredKey(getSnapshot());
   }
 
   @Override

@@ -31,16 +31,21 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
   }
 
   /**
-   * Returns the definition for the new rows. Without PARTITIONED BY, it has the stored
-   * partitioning.
+   * Returns the definition for the new rows. It has the stored partitioning and key unless they are
+   * declared.
    */
   TableDefinition getSinkDefinition() {
-    TableDefinition declared = table.getSinkDefinition();
-    return declared.getPartitionColumnsCount() == 0 && table.isStored()
-        ? declared.toBuilder()
-            .addAllPartitionColumns(table.getStoredDefinition().getPartitionColumnsList())
-            .build()
-        : declared;
+    TableDefinition.Builder definition = table.getSinkDefinition().toBuilder();
+    if (table.isStored()) {
+      TableDefinition stored = table.getStoredDefinition();
+      if (definition.getPartitionColumnsCount() == 0) {
+        definition.addAllPartitionColumns(stored.getPartitionColumnsList());
+      }
+      if (definition.getPrimaryKeyCount() == 0) {
+        definition.addAllPrimaryKey(stored.getPrimaryKeyList());
+      }
+    }
+    return definition.build();
   }
 
   /** Removes the stored rows for which {@code condition} is true, and returns them. */

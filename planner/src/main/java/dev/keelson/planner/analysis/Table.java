@@ -209,7 +209,8 @@ public final class Table implements Relation {
   }
 
   /**
-   * Returns the stored columns and partitioning, without the constraints that the script declares.
+   * Returns the stored columns, partitioning and key, without the constraints that the script
+   * declares.
    */
   TableDefinition getStoredDefinition() {
     TableSource.Correctable stored = (TableSource.Correctable) getSource();
@@ -218,6 +219,7 @@ public final class Table implements Relation {
         .putAllOptions(definition.getOptionsMap())
         .addAllColumns(TypeCodec.encodeFields(name.reportErrors(stored::getStoredColumns)))
         .addAllPartitionColumns(stored.getPartitionColumnNames())
+        .addAllPrimaryKey(stored.getKeyColumnNames())
         .build();
   }
 

@@ -21,14 +21,14 @@ record UpdateHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   @Override
   public void handleStatement(Correction.Update statement, WritePlanner writes) {
     CorrectedTable target = CorrectedTable.resolveTable(analysis, queries, statement.subject());
-    TableDefinition declared = target.getSinkDefinition();
+    TableDefinition definition = target.getSinkDefinition();
     List<String> columnNames = Lists.transform(target.table().getColumns(), Field::name);
     // Indexes into the old values of a row, followed by the assigned ones.
     List<Integer> valueIndexes = new ArrayList<>(Nodes.listRange(0, columnNames.size()));
     int nextValueIndex = columnNames.size();
     for (Correction.Assignment assignment : statement.assignments()) {
       Token column = assignment.column();
-      if (TableColumns.findName(declared.getPrimaryKeyList(), column.value()).isPresent()) {
+      if (TableColumns.findName(definition.getPrimaryKeyList(), column.value()).isPresent()) {
         throw column.createError(
             ErrorCode.UNSUPPORTED,
             "UPDATE cannot change column %s of the primary key; use INSERT INTO ... REPLACE WHERE"
@@ -47,9 +47,8 @@ record UpdateHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
         new View(
             Lists.transform(valueIndexes, values.columns()::get),
             values.node().selectColumns(valueIndexes));
-    // Each row keeps its key, so neither the planner nor the commit has to check it.
-    TableDefinition definition = declared.toBuilder().clearPrimaryKey().build();
     writes.addSink(statement.subject(), definition, Mode.ROW_CHANGES, List.of(), newRows);
+    writes.markKeysPreserved();
     target.recordWrite(writes);
   }
 }

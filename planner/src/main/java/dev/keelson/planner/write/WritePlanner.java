@@ -218,7 +218,11 @@ public final class WritePlanner {
    */
   public void addRemoval(Token name, TableDefinition storedTable, LogicalNode rowIds) {
     SinkDefinition definition =
-        SinkDefinition.newBuilder().setMode(Mode.ROW_CHANGES).setTable(storedTable).build();
+        SinkDefinition.newBuilder()
+            .setMode(Mode.ROW_CHANGES)
+            .setTable(storedTable)
+            .setPreservesKeys(true)
+            .build();
     String identity = name.reportErrors(() -> connectors.createSink(definition).getTableIdentity());
     if (sinks.get(identity) instanceof Sink earlier) {
       throw createSecondWriteError(name, earlier, identity);
@@ -240,6 +244,13 @@ public final class WritePlanner {
    */
   public void requireCondition(LogicalNode rows) {
     roots.getLast().setInput(0, rows);
+  }
+
+  /** Tells that each row of the sink that was added last has the primary key of a removed row. */
+  public void markKeysPreserved() {
+    PlanNode.Builder operator = roots.getLast().getOperator().toBuilder();
+    operator.getSinkBuilder().getSinkBuilder().setPreservesKeys(true);
+    roots.getLast().setOperator(operator);
   }
 
   /** Returns the position of a statement that corrects a table. */
@@ -320,7 +331,7 @@ public final class WritePlanner {
   public void applyPrimaryKeys() {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
-      if (table.getPrimaryKeyCount() == 0) {
+      if (table.getPrimaryKeyCount() == 0 || sink.getDefinition().getPreservesKeys()) {
         continue;
       }
       LogicalNode rows = sink.node().getInput(0);

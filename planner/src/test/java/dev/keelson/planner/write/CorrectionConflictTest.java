@@ -12,6 +12,8 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.storage.ObjectUris;
+import dev.keelson.testservices.DeltaRs;
+import dev.keelson.testservices.SparkSql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +61,12 @@ class CorrectionConflictTest {
     IntStream.range(0, compactionCount).forEach(_ -> appendUntilCompaction());
 
     tables.commitJob(deletion);
+    Path table = tables.directory().resolve("t");
+    List<List<String>> rows = readIds().stream().map(id -> List.of(id.toString())).toList();
+    assertThat(DeltaRs.runQuery(table, "SELECT id FROM target"))
+        .containsExactlyInAnyOrderElementsOf(rows);
+    assertThat(SparkSql.runStatement("SELECT id FROM " + SparkSql.formatDeltaTableName(table)))
+        .containsExactlyInAnyOrderElementsOf(rows);
     appendUntilCompaction();
 
     assertThat(readIds())

@@ -180,6 +180,31 @@ class CorrectionTest {
     assertThat(readTable()).isEqualTo(INITIAL_ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE u VALUES (1, 2)",
+        "INSERT INTO u REPLACE WHERE day = 2 VALUES (1, 2)",
+        "INSERT INTO u REPLACE WHERE day = 2 VALUES (7, 2), (7, 2)",
+        "DELETE FROM u WHERE day = 2; INSERT INTO u VALUES (1, 2)",
+        "UPDATE u SET id = 1"
+      })
+  void enforcesStoredKeyThatScriptDoesNotDeclare(String script) {
+    String table =
+        "CREATE TABLE u (id INT %s, day INT) PARTITIONED BY (day) WITH ('connector' = 'delta', 'path' = 'u');";
+    tables.runScript(
+        table.formatted("PRIMARY KEY NOT ENFORCED")
+            + "INSERT INTO u VALUES (1, 1), (2, 2), (3, 3)");
+    String keylessTable = table.formatted("");
+
+    assertThatThrownBy(() -> tables.runScript(keylessTable + script))
+        .hasMessageContaining("primary key");
+
+    tables.runScript(keylessTable + "UPDATE u SET day = day + 1");
+    tables.runScript(keylessTable + "DELETE FROM u WHERE id = 3");
+    assertThat(tables.readRows(keylessTable + "SELECT * FROM u")).containsExactly("1,2", "2,3");
+  }
+
   @Test
   void refusesKeyThatConcurrentOverwriteHasAdded() {
     LocalJobRunner.JobResult job =

@@ -174,7 +174,9 @@ final class CommitAttempt implements AutoCloseable {
   }
 
   private void checkDuplicateKeys() {
-    if (target.keyIndexes().isEmpty() || !replacedFiles.replacesPartOfTable()) {
+    if (target.keyIndexes().isEmpty()
+        || target.definition().getPreservesKeys()
+        || !replacedFiles.replacesPartOfTable()) {
       return;
     }
     DuplicateKeyCheck.checkKeys(

@@ -8,7 +8,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
-import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.SinkModes;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,11 +19,16 @@ public final class StoredPrimaryKey {
 
   private StoredPrimaryKey() {}
 
-  /** Refuses a write with another key than the table's, and an append, which would ignore it. */
+  /**
+   * Refuses a write with another key than the table's, and one without a key that keeps stored
+   * rows.
+   */
   public static void checkDeclaredKey(DeltaTarget target, DeltaSnapshot snapshot) {
     List<String> storedKey = getStoredKey(snapshot);
     List<String> declaredKey = getDeclaredKey(target);
-    if (storedKey.isEmpty() || (declaredKey.isEmpty() && target.mode() != Mode.APPEND)) {
+    boolean replacesAllRows =
+        SinkModes.replacesRows(target.mode()) && target.layout().partitionIndexes().isEmpty();
+    if (storedKey.isEmpty() || (declaredKey.isEmpty() && replacesAllRows)) {
       return;
     }
     if (!toNameSet(storedKey).equals(toNameSet(declaredKey))) {
@@ -54,7 +59,7 @@ public final class StoredPrimaryKey {
     }
   }
 
-  private static List<String> getStoredKey(DeltaSnapshot snapshot) {
+  public static List<String> getStoredKey(DeltaSnapshot snapshot) {
     return DeltaJson.getStrings(
         DeltaJson.parseJson(
             snapshot.getProperty(PROPERTY).orElse("[]"),
