@@ -160,10 +160,20 @@ public final class LocalStreamRunner implements AutoCloseable {
     plan = newPlan;
     int parallelism = 1 + random.nextInt(4);
     for (Stage stage : plan.getStream().getStagesList().reversed()) {
+      // The runner divides the events itself, so a source can have more tasks than its table
+      // allows.
+      boolean isDivisibleSource =
+          stage.getFragment().getNodesList().stream()
+              .anyMatch(
+                  node ->
+                      node.getStream().hasSource()
+                          && !node.getStream().getSource().hasTimeColumn());
       int taskCount =
-          Math.min(
-              parallelism,
-              plan.getStream().getSettings().getMaxStageParallelisms(stage.getStageId()));
+          isDivisibleSource
+              ? parallelism
+              : Math.min(
+                  parallelism,
+                  plan.getStream().getSettings().getMaxStageParallelisms(stage.getStageId()));
       tasks.addAll(
           0,
           IntStream.range(0, taskCount)

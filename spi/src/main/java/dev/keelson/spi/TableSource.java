@@ -134,11 +134,11 @@ public sealed interface TableSource {
     int getMaxParallelism();
 
     /**
-     * Returns the reader count for a job that depends on event time. A reader that reports no
-     * backlog must have every record that is older than one that another reader has.
+     * Returns whether the number of positions grows without a bound. Checkpoints then keep them in
+     * the storage. Only the first reader may have positions.
      */
-    default int getMaxEventTimeParallelism() {
-      return getMaxParallelism();
+    default boolean hasGrowingPositions() {
+      return false;
     }
 
     /** Returns the positions at which a new job starts. They are logged before any read. */

@@ -239,7 +239,8 @@ class PostgresReadTest extends ServiceClusterFixture {
   private String declareEvents(String directoryName) throws IOException {
     return """
         SET 'execution.checkpointing.interval' = '500 ms';
-        CREATE TABLE events (id INT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms');
+        CREATE TABLE events (id INT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '50 ms',
+          'source.on-repeated-text' = 'read');
         """
         .formatted(Files.createDirectories(directory.resolve(directoryName)));
   }

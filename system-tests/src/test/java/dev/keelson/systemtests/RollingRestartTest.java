@@ -46,7 +46,8 @@ class RollingRestartTest {
       """
       SET 'execution.checkpointing.interval' = '300 ms';
       CREATE TABLE events (id INT) WITH (
-        'connector' = 'filesystem', 'path' = '${directory}/events', 'format' = 'json', 'source.monitor-interval' = '50 ms');
+        'connector' = 'filesystem', 'path' = '${directory}/events', 'format' = 'json', 'source.monitor-interval' = '50 ms',
+          'source.on-repeated-text' = 'read');
       INSERT INTO totals SELECT id, COUNT(*) FROM events GROUP BY id;
       """;
 

@@ -4,8 +4,9 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
-import dev.keelson.connectors.file.metadata.RepeatedTextPolicy;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.monitor.MonitoredDirectory;
+import dev.keelson.connectors.file.monitor.MonitoredPath;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
@@ -15,7 +16,6 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
@@ -24,11 +24,9 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.storage.LinkTargets;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** Plain files: one file, or a directory tree with Hive-style partitions. */
@@ -59,6 +57,7 @@ public final class FileSystemConnector implements Connector {
     return List.of(
         "scan.on-data-loss",
         "source.on-repeated-text",
+        "source.deleted-file-retention",
         "csv.date-order",
         "csv.decimal-separator",
         "csv.skip-lines");
@@ -70,27 +69,15 @@ public final class FileSystemConnector implements Connector {
     ObjectStore store = context.objectStore();
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, store);
-    Optional<Duration> monitorInterval = options.findPositiveDuration("source.monitor-interval");
-    DataLossPolicy dataLossPolicy =
-        monitorInterval.isPresent() ? DataLossPolicy.parseOption(options) : DataLossPolicy.FAIL;
-    RepeatedTextPolicy repeatedTextPolicy =
-        monitorInterval.isPresent()
-            ? RepeatedTextPolicy.parseOption(options)
-            : RepeatedTextPolicy.FAIL;
-    options.rejectUnknownOptions();
-    if (monitorInterval.isPresent()) {
+    if (options.findPositiveDuration(MonitoredPath.INTERVAL_OPTION).isPresent()) {
       if (!(format instanceof JsonLinesFormat json)) {
         throw options.createValueError("format", "json, because 'source.monitor-interval' is set");
       }
-      return new MonitoredDirectory(
-          store,
-          uri,
-          json.getFiles(),
-          TableColumns.getDeclaredColumns(table),
-          monitorInterval.get(),
-          dataLossPolicy,
-          repeatedTextPolicy);
+      MonitoredPath path = MonitoredPath.parseOptions(options, store, json.getFiles());
+      options.rejectUnknownOptions();
+      return new MonitoredDirectory(path, TableColumns.getDeclaredColumns(table));
     }
+    options.rejectUnknownOptions();
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),
         format,

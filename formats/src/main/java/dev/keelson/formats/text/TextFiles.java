@@ -58,6 +58,13 @@ public final class TextFiles {
     return outputCompression.getSuffix();
   }
 
+  /** Returns {@code name} without the suffix that makes a reader decompress the file. */
+  public static String removeCompressionSuffix(String name) {
+    return TextCompression.ofFile(name) == TextCompression.NONE
+        ? name
+        : name.substring(0, name.lastIndexOf('.'));
+  }
+
   /** Returns byte ranges. A range has the records that start in it. */
   public List<FileRange> listRanges(ObjectMetadata file) {
     if (file.length() > 0 && !isSplittable(file)) {

@@ -7,6 +7,7 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.PositionFile;
 import dev.keelson.protocol.plan.SourcePositions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,9 +28,7 @@ public final class CheckpointAssembler {
     this.job = job;
   }
 
-  /**
-   * Returns the size of each state file and scan copy that {@code checkpoint} refers to, by URI.
-   */
+  /** Returns the size of each object that {@code checkpoint} refers to, by URI. */
   public static Map<String, Long> listStateFiles(StreamCheckpoint checkpoint) {
     Map<String, Long> byteCounts = new TreeMap<>();
     for (OperatorSnapshot operator : checkpoint.getOperatorsList()) {
@@ -40,7 +39,15 @@ public final class CheckpointAssembler {
     checkpoint
         .getScanCopiesList()
         .forEach(copy -> byteCounts.put(copy.getUri(), copy.getByteCount()));
+    listPositionFiles(checkpoint)
+        .forEach(file -> byteCounts.put(file.getUri(), file.getByteCount()));
     return byteCounts;
+  }
+
+  private static List<PositionFile> listPositionFiles(StreamCheckpoint checkpoint) {
+    return checkpoint.getSourcesList().stream()
+        .flatMap(source -> source.getStoredPositions().getFilesList().stream())
+        .toList();
   }
 
   String getStateDirectory(long epoch, long sequenceNumber) {
@@ -61,6 +68,7 @@ public final class CheckpointAssembler {
         .filter(file -> file.getContent().isEmpty())
         .forEach(file -> garbageFiles.add(file.getUri()));
     previous.getScanCopiesList().forEach(copy -> garbageFiles.add(copy.getUri()));
+    listPositionFiles(previous).forEach(file -> garbageFiles.add(file.getUri()));
     // The log may not yet record the latest publication, which a new leader would then repeat.
     previous
         .getTemporaryFilesMap()
@@ -126,6 +134,9 @@ public final class CheckpointAssembler {
     snapshots.forEach(snapshot -> parts.addAll(snapshot.getSourcesList()));
     Map<String, SourcePositions.Builder> sources = new LinkedHashMap<>();
     for (SourcePositions part : parts) {
+      if (part.hasStoredPositions()) {
+        sources.put(part.getSourceId(), SourcePositions.newBuilder());
+      }
       sources
           .computeIfAbsent(part.getSourceId(), _ -> SourcePositions.newBuilder())
           .mergeFrom(part);

@@ -4,6 +4,7 @@ import static dev.keelson.planner.migration.MeaningChange.declareForJobs;
 
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.spi.function.Release;
 import java.util.List;
 
@@ -35,9 +36,21 @@ final class ConnectorChanges {
               "joined-topic-tombstones",
               Release.FOURTH,
               "A bounded read of a topic no longer ignores tombstones. If a joined topic had any, the job holds the rows that they deleted",
-              job -> job.hasScan("kafka", _ -> true)));
+              job -> job.hasScan("kafka", _ -> true)),
+          declareForJobs(
+              "copied-monitored-files",
+              Release.FOURTH,
+              "With 'source.on-repeated-text' = 'read', a monitored file counts again if it is moved by a copy, as on S3, restored from a backup or replaced by a longer version",
+              job -> job.hasSource("filesystem", ConnectorChanges::readsRepeatedText)));
 
   private ConnectorChanges() {}
+
+  private static boolean readsRepeatedText(SourceNode source) {
+    return source
+        .getTable()
+        .getOptionsOrDefault("source.on-repeated-text", "")
+        .equalsIgnoreCase("read");
+  }
 
   private static boolean readsText(ScanNode scan) {
     return scan.getColumnsList().stream()

@@ -86,11 +86,7 @@ final class StageBuilder {
       PendingStage stage;
       if (operator.hasSource()) {
         TableSource.Unbounded table = sources.getUnboundedTable(operator.getSource().getSourceId());
-        stage =
-            addStage(
-                operator.getSource().hasTimeColumn()
-                    ? table.getMaxEventTimeParallelism()
-                    : table.getMaxParallelism());
+        stage = addStage(table.getMaxParallelism());
       } else if (streamInput.isEmpty()) {
         continue;
       } else if (streamInput.get().getOperator().hasExchangeWrite()) {

@@ -1,6 +1,5 @@
 package dev.keelson.worker.stream;
 
-import com.google.protobuf.ByteString;
 import dev.keelson.execution.stream.SourceFilter;
 import dev.keelson.execution.stream.StreamFragment;
 import dev.keelson.execution.stream.watermark.WatermarkTracker;
@@ -19,8 +18,8 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +42,7 @@ final class SourceInput implements TaskInput {
   private final SourceControl control;
   private final SourceFilter filter;
   private final StreamReader reader;
+  private final Optional<PositionLog> positionLog;
   private long checkpointId;
   private long recordCount;
   private long recordLimit;
@@ -62,7 +62,8 @@ final class SourceInput implements TaskInput {
       StreamTaskId task,
       SourceFilter filter,
       SourceControl control,
-      ConnectorRegistry connectors) {
+      ConnectorRegistry connectors,
+      ObjectStore stateStore) {
     this.control = control;
     this.filter = filter;
     this.checkpointId = deployment.getCheckpoint().getCheckpointId();
@@ -82,25 +83,29 @@ final class SourceInput implements TaskInput {
         .getWatermarkTracker()
         .setConfirmingEventCount(
             StreamOptions.CONFIRMING_EVENTS.getValue(deployment.getSettings()));
+    var table = (TableSource.Unbounded) connectors.createSource(source.getTable());
+    SourcePositions positions = findPositions(deployment, source.getSourceId());
+    this.positionLog =
+        table.hasGrowingPositions() && task.getTaskIndex() == 0
+            ? Optional.of(new PositionLog(stateStore, deployment.getStateDirectory(), positions))
+            : Optional.empty();
     this.reader =
-        ((TableSource.Unbounded) connectors.createSource(source.getTable()))
-            .openReader(
-                source.getColumnsList().stream().mapToInt(Integer::intValue).toArray(),
-                task.getTaskIndex(),
-                new StreamTopology(deployment.getPlan(), deployment.getPlacement())
-                    .getTaskCount(task.getStageId()),
-                findPositions(deployment, source.getSourceId()),
-                filter);
+        table.openReader(
+            source.getColumnsList().stream().mapToInt(Integer::intValue).toArray(),
+            task.getTaskIndex(),
+            new StreamTopology(deployment.getPlan(), deployment.getPlacement())
+                .getTaskCount(task.getStageId()),
+            positionLog.map(PositionLog::readPositions).orElseGet(positions::getPositionsMap),
+            filter);
   }
 
-  private static Map<String, ByteString> findPositions(StreamDeployment deployment, String id) {
+  private static SourcePositions findPositions(StreamDeployment deployment, String id) {
     return Stream.concat(
             deployment.getCheckpoint().getSourcesList().stream(),
             deployment.getPlan().getSettings().getStartPositionsList().stream())
         .filter(positions -> positions.getSourceId().equals(id))
         .findFirst()
-        .map(SourcePositions::getPositionsMap)
-        .orElse(Map.of());
+        .orElse(SourcePositions.getDefaultInstance());
   }
 
   @Override
@@ -169,11 +174,14 @@ final class SourceInput implements TaskInput {
   @Override
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
     maxUnreadAgeMillis.ifPresent(snapshot::setUnreadAgeMillis);
-    snapshot
-        .setRecordCount(recordCount)
-        .addSourcesBuilder()
-        .setSourceId(filter.getSource().getSourceId())
-        .putAllPositions(reader.getPositions());
+    SourcePositions.Builder positions =
+        snapshot
+            .setRecordCount(recordCount)
+            .addSourcesBuilder()
+            .setSourceId(filter.getSource().getSourceId());
+    positionLog.ifPresentOrElse(
+        log -> positions.setStoredPositions(log.appendChanges(reader.getPositions())),
+        () -> positions.putAllPositions(reader.getPositions()));
     recordCount = 0;
     filter.addToSnapshot(snapshot);
   }

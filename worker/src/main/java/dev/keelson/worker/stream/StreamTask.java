@@ -159,7 +159,8 @@ final class StreamTask {
                     id,
                     filter,
                     execution.sourceControl(),
-                    execution.services().connectors()))
+                    execution.services().connectors(),
+                    execution.stateFiles().objectStore()))
         .orElseGet(() -> new ExchangeInput(execution.network().getInputGate(id)));
   }
 

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.file.read;
+package dev.keelson.connectors.file.monitor;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;

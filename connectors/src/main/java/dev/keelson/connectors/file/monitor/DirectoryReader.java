@@ -1,4 +1,4 @@
-package dev.keelson.connectors.file.read;
+package dev.keelson.connectors.file.monitor;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
@@ -30,7 +30,7 @@ import java.util.OptionalLong;
  * Files are not read in the order of their events, so the directory is one partition in event time,
  * whose watermark advances only at the end of a scan.
  */
-public final class DirectoryReader implements StreamReader {
+final class DirectoryReader implements StreamReader {
   private static final String PARTITION_NAME = "directory";
 
   /** A scan that is this late makes the backlog unknown. */
@@ -39,7 +39,7 @@ public final class DirectoryReader implements StreamReader {
   private final String directoryUri;
   private final List<Field> columns;
   private final Map<String, ByteString> changedPositions = new HashMap<>();
-  private final DirectoryScanner scanner;
+  private final ScannerThread scanner;
   private final MalformedRecordHandler handler;
   private final JsonEventDecoder decoder;
 
@@ -47,14 +47,14 @@ public final class DirectoryReader implements StreamReader {
   private boolean hasFinishedScan;
 
   private long completeTimeMillis = ReaderStatus.UNKNOWN_TIME;
-  private Optional<String> deferralCause = Optional.empty();
+  private Optional<String> waitCause = Optional.empty();
   private long decodedByteCount;
   private long decodedRecordCount;
 
-  public DirectoryReader(
+  DirectoryReader(
       String directoryUri,
       List<Field> columns,
-      DirectoryScanner scanner,
+      ScannerThread scanner,
       MalformedRecordHandler handler) {
     this.directoryUri = directoryUri;
     this.columns = columns;
@@ -66,28 +66,34 @@ public final class DirectoryReader implements StreamReader {
 
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
-    switch (scanner.pollEvent(timeout).orElse(null)) {
+    ScanEvent event = scanner.pollEvent(timeout).orElse(null);
+    if (event == null) {
+      return 0;
+    }
+    changedPositions.putAll(event.positionChanges());
+    switch (event) {
       case ScanEvent.Lines lines -> {
         hasFinishedScan = false;
+        decoder.setArrivalTimeMillis(lines.modificationTimeMillis());
         return decodeChunk(lines, output);
       }
-      case ScanEvent.PositionChange(String key, ByteString position) ->
-          changedPositions.put(key, position);
-      case ScanEvent.LostInput(String key, FilePosition position, String reason) -> {
-        handler.handleLostInput(
-            directoryUri + "/" + position.getName(), position.getOffset(), reason);
-        changedPositions.put(key, ByteString.EMPTY);
-      }
+      case ScanEvent.LostInput(FilePosition position, String reason, _) ->
+          handler.handleLostInput(
+              directoryUri + "/" + position.getName(), position.getOffset(), reason);
       case ScanEvent.ScanEnd end -> {
-        deferralCause = end.deferralCause();
-        hasFinishedScan = deferralCause.isEmpty();
+        waitCause = end.waitCause();
+        hasFinishedScan = end.isComplete();
         if (hasFinishedScan) {
           completeTimeMillis = end.startTimeMillis();
         }
       }
-      case null -> {}
     }
     return 0;
+  }
+
+  @Override
+  public long getArrivalTimeMillis(int rowIndex) {
+    return decoder.getRowArrivalTimeMillis(rowIndex);
   }
 
   @Override
@@ -122,7 +128,7 @@ public final class DirectoryReader implements StreamReader {
         completeTimeMillis,
         backlog,
         outageCause.isEmpty(),
-        outageCause.or(() -> deferralCause));
+        outageCause.or(() -> waitCause));
   }
 
   private OptionalLong estimateBacklog() {
@@ -163,7 +169,6 @@ public final class DirectoryReader implements StreamReader {
     decoder.flushRows(rows);
     decodedByteCount += chunk.length();
     decodedRecordCount += recordCount;
-    changedPositions.put(chunk.key(), chunk.position().toByteString());
     BufferPool.releaseBuffer(chunk.bytes());
     return recordCount;
   }

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.file.metadata;
+package dev.keelson.connectors.file.monitor;
 
 import dev.keelson.spi.TableOptions;
 import java.util.Locale;

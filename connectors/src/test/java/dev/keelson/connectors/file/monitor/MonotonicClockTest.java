@@ -1,4 +1,4 @@
-package dev.keelson.connectors.file.read;
+package dev.keelson.connectors.file.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,135 @@
+package dev.keelson.connectors.file.fingerprint;
+
+import com.google.common.hash.Hashing;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.text.TextInput;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The hashes and offsets of consecutive records. A record is a line that is not blank, without the
+ * whitespace and the byte order mark around it. The hashes of a file's first {@link
+ * #HEAD_RECORD_COUNT} records are its <em>head</em>, which any copy of its text has too.
+ */
+public final class RecordHashes {
+  public static final int HEAD_RECORD_COUNT = 16;
+
+  private static final int EXPECTED_HEAD_BYTES = 64 << 10;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private long[] hashes = new long[HEAD_RECORD_COUNT];
+  private long[] endOffsets = new long[HEAD_RECORD_COUNT];
+  private int recordCount;
+
+  private RecordHashes() {}
+
+  /** Hashes up to {@link #HEAD_RECORD_COUNT} complete records of {@code file}. */
+  public static RecordHashes readHead(ListedFile file, long startOffset) {
+    RecordHashes head = new RecordHashes();
+    try (TextInput input = file.openText(startOffset, startOffset + EXPECTED_HEAD_BYTES)) {
+      while (head.recordCount < HEAD_RECORD_COUNT && input.hasBytes()) {
+        int end = input.findLineEnd();
+        if (end < input.getLimit() || isCompleteRecord(input.getBuffer(), input.getOffset(), end)) {
+          head.addLine(input, input.getOffset(), end);
+        }
+        input.skipLine();
+      }
+    }
+    return head;
+  }
+
+  /** Hashes the unconsumed lines before the index {@code end} of the buffer of {@code input}. */
+  public static RecordHashes hashBuffer(TextInput input, int end) {
+    RecordHashes records = new RecordHashes();
+    for (int start = input.getOffset(), lineEnd; start < end; start = lineEnd + 1) {
+      lineEnd = ByteSearch.findByte(input.getBuffer(), start, end, (byte) '\n');
+      records.addLine(input, start, lineEnd);
+    }
+    return records;
+  }
+
+  /** Returns whether a line without a line feed is blank or a JSON object. It needs padding. */
+  public static boolean isCompleteRecord(byte[] paddedBytes, int start, int end) {
+    try {
+      int recordStart = findRecordStart(paddedBytes, start, end);
+      if (recordStart < end) {
+        new JsonDecoder(List.of()).decodeRecord(paddedBytes, recordStart, end);
+      }
+      return true;
+    } catch (KeelsonException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether one of two heads starts with the other. */
+  public static boolean areCompatible(long[] head, long[] otherHead) {
+    int length = Math.min(head.length, otherHead.length);
+    return Arrays.equals(head, 0, length, otherHead, 0, length);
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  public long getHash(int recordIndex) {
+    return hashes[recordIndex];
+  }
+
+  /** Returns the offset in the file's text after the record's last byte. */
+  public long getEndOffset(int recordIndex) {
+    return endOffsets[recordIndex];
+  }
+
+  /** Returns the head of a file that would start at the record {@code startIndex}. */
+  public long[] getHead(int startIndex) {
+    return Arrays.copyOfRange(
+        hashes, startIndex, Math.min(recordCount, startIndex + HEAD_RECORD_COUNT));
+  }
+
+  /** Returns the hashes of the records that end at or before {@code endOffset}. */
+  public List<Long> listHashesBefore(long endOffset) {
+    int count = 0;
+    while (count < recordCount && endOffsets[count] <= endOffset) {
+      count++;
+    }
+    return Arrays.stream(hashes, 0, count).boxed().toList();
+  }
+
+  private void addLine(TextInput input, int lineStart, int lineEnd) {
+    byte[] bytes = input.getBuffer();
+    int start = findRecordStart(bytes, lineStart, lineEnd);
+    int end = lineEnd;
+    while (end > start && isWhitespace(bytes[end - 1])) {
+      end--;
+    }
+    if (start == end) {
+      return;
+    }
+    if (recordCount == hashes.length) {
+      hashes = Arrays.copyOf(hashes, 4 * recordCount);
+      endOffsets = Arrays.copyOf(endOffsets, hashes.length);
+    }
+    // Checkpoints store the hashes, so the function must never change.
+    hashes[recordCount] =
+        Hashing.farmHashFingerprint64().hashBytes(bytes, start, end - start).asLong();
+    endOffsets[recordCount++] = input.getPosition() + end - input.getOffset();
+  }
+
+  private static int findRecordStart(byte[] bytes, int lineStart, int end) {
+    int markEnd = Math.min(end, lineStart + BYTE_ORDER_MARK.length);
+    int start =
+        Arrays.equals(bytes, lineStart, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+            ? markEnd
+            : lineStart;
+    while (start < end && isWhitespace(bytes[start])) {
+      start++;
+    }
+    return start;
+  }
+
+  private static boolean isWhitespace(byte value) {
+    return value == ' ' || value == '\t' || value == '\r';
+  }
+}

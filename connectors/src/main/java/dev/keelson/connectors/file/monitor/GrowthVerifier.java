@@ -1,0 +1,142 @@
+package dev.keelson.connectors.file.monitor;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.fingerprint.FileIdentities;
+import dev.keelson.connectors.file.fingerprint.ListedFile;
+import dev.keelson.connectors.file.fingerprint.TextPrefix;
+import dev.keelson.protocol.connector.FilePosition;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a changed file still has all text before its position. Of a large local file that has
+ * only grown, it rereads at once just the end of that text, which any insertion or deletion before
+ * it would change, and the whole text at intervals. Only the scanner's thread calls it.
+ */
+final class GrowthVerifier {
+  private static final long WINDOW_BYTES = 1 << 20;
+  private static final long MIN_FULL_VERIFICATION_INTERVAL_MILLIS = 10_000;
+
+  /** Limits the average rate at which a file that keeps growing is read again. */
+  private static final long VERIFIED_BYTES_PER_MILLISECOND = 10_000;
+
+  private record VerifiedPrefix(
+      TextPrefix prefix, long fullVerificationTimeMillis, boolean isPartlyVerified) {}
+
+  private record ChunkStart(String key, ListedFile file, TextPrefix prefix) {}
+
+  private final MonitoredPath directory;
+  private final InstantSource clock;
+  private final Map<String, VerifiedPrefix> prefixesByKey = new HashMap<>();
+  private @Nullable ChunkStart lastChunkStart;
+
+  GrowthVerifier(MonitoredPath directory, InstantSource clock) {
+    this.directory = directory;
+    this.clock = clock;
+  }
+
+  /** Returns whether the latest {@link #hasReadText} has skipped a part of the text. */
+  boolean isPartlyVerified(String key) {
+    VerifiedPrefix verified = prefixesByKey.get(key);
+    return verified != null && verified.isPartlyVerified;
+  }
+
+  /** Returns whether the next {@link #hasReadText} has to read the whole text. */
+  boolean isFullVerificationDue(String key) {
+    VerifiedPrefix verified = prefixesByKey.get(key);
+    return verified == null
+        || clock.millis() - verified.fullVerificationTimeMillis
+            > Math.max(
+                MIN_FULL_VERIFICATION_INTERVAL_MILLIS,
+                verified.prefix.offset() / VERIFIED_BYTES_PER_MILLISECOND);
+  }
+
+  boolean hasReadText(String key, ListedFile file, FilePosition position) {
+    if (file.isPlainText() && file.metadata().length() < position.getOffset()) {
+      return false;
+    }
+    if (position.getOffset() == 0) {
+      return true;
+    }
+    if (!file.allowsAppends() || position.getOffset() < 2 * WINDOW_BYTES) {
+      return hasText(file, TextPrefix.EMPTY, position);
+    }
+    boolean isFull = isFullVerificationDue(key) || file.metadata().length() == position.getOffset();
+    Optional<VerifiedPrefix> verified =
+        Optional.ofNullable(prefixesByKey.remove(key)).filter(_ -> !isFull);
+    TextPrefix start = verified.map(VerifiedPrefix::prefix).orElse(TextPrefix.EMPTY);
+    TextPrefix windowStart = start.readUpTo(file, position.getOffset() - WINDOW_BYTES);
+    boolean hasText = hasText(file, windowStart, position);
+    if (hasText) {
+      prefixesByKey.put(
+          key,
+          new VerifiedPrefix(
+              windowStart,
+              verified.map(VerifiedPrefix::fullVerificationTimeMillis).orElseGet(clock::millis),
+              verified.isPresent()));
+    }
+    return hasText;
+  }
+
+  /**
+   * Throws if the chunk that has just been read from {@code position} may be of another file. A
+   * read that allows appends also succeeds on a file that has replaced the listed one.
+   */
+  void verifyChunk(String key, ListedFile file, FilePosition position) {
+    if (!file.allowsAppends()) {
+      return;
+    }
+    ChunkStart previous = lastChunkStart;
+    boolean hasText =
+        previous != null && previous.key.equals(key) && previous.file.equals(file)
+            ? hasText(file, previous.prefix, position)
+            : hasReadText(key, file, position);
+    if (!hasText) {
+      throw createChangeError(file);
+    }
+    verifyIdentity(file);
+    lastChunkStart =
+        new ChunkStart(
+            key, file, new TextPrefix(position.getOffset(), position.getContentChecksum(), true));
+  }
+
+  /** Throws if the earlier reads of {@code file} may have been of another file at its path. */
+  void verifyIdentity(ListedFile file) {
+    if (file.allowsAppends()
+        && !FileIdentities.readIdentity(file.metadata()).equals(file.identity())) {
+      throw createChangeError(file);
+    }
+  }
+
+  /** Returns whether the file has lost text before {@code position}. */
+  boolean isRewritten(String key, ListedFile file, FilePosition position) {
+    if (hasReadText(key, file, position)) {
+      return false;
+    }
+    // During a rotation, the listed length or the text may have been another file's.
+    ListedFile currentFile = directory.getCurrentFile(file.name(), file.identity());
+    if (hasReadText(key, currentFile, position)) {
+      throw createChangeError(file);
+    }
+    verifyIdentity(file);
+    return true;
+  }
+
+  private static KeelsonException createChangeError(ListedFile file) {
+    return new KeelsonException(
+        ErrorCode.INPUT_CHANGED, file.metadata().uri() + " was replaced during a read");
+  }
+
+  void removeKeys(Set<String> keys) {
+    prefixesByKey.keySet().removeAll(keys);
+  }
+
+  private boolean hasText(ListedFile file, TextPrefix start, FilePosition position) {
+    return start.readUpTo(file, position.getOffset()).matchesPosition(position);
+  }
+}
