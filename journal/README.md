@@ -12,6 +12,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Parquet: an own reader, writer and Snappy decoder](parquet.md)
 - [Filters inside the Parquet reader](scan-filters.md)
 - [Files and stores of other programs](foreign-files.md)
+- [Delta tables that other engines share](delta-interoperability.md)
+- [S3 throttling as backpressure](s3-backpressure.md)
 
 ## SQL and planning
 
