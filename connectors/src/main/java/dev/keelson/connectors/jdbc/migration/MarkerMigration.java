@@ -1,6 +1,7 @@
 package dev.keelson.connectors.jdbc.migration;
 
 import dev.keelson.connectors.jdbc.checksum.TableStorage;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -12,7 +13,40 @@ public final class MarkerMigration {
   /** The kinds of entries in which 6661d097 stored samples of the table's rows. */
   public static final List<String> SAMPLE_KINDS = List.of("sample", "append", "prefix", "baseline");
 
+  /** An entry of f316c2a or 272d3c3b, which identified its sink by OID instead of by name. */
+  public record OidEntry(String kind, String ownerId, long counter, long digest, boolean hadRows) {}
+
   private MarkerMigration() {}
+
+  /**
+   * Deletes and returns the entries of {@code sinkName}, which the caller stores under its name.
+   */
+  public static List<OidEntry> removeOidEntries(
+      SqlSession session, String markerTableName, String sinkName) throws SQLException {
+    return session
+        .execute(
+            "DELETE FROM %s WHERE table_id = to_regclass(?) RETURNING kind, owner_id, counter, digest, had_rows"
+                .formatted(markerTableName),
+            sinkName)
+        .stream()
+        .map(
+            row ->
+                new OidEntry(
+                    row.get(0),
+                    row.get(1),
+                    Long.parseLong(row.get(2)),
+                    Long.parseLong(row.get(3)),
+                    row.get(4).startsWith("t")))
+        .toList();
+  }
+
+  /** Deletes the entries whose OIDs belong to dropped tables. */
+  public static void deleteOrphanedOidEntries(SqlSession session, String markerTableName)
+      throws SQLException {
+    session.execute(
+        "DELETE FROM %s WHERE table_id > 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id)"
+            .formatted(markerTableName));
+  }
 
   /**
    * Returns whether a table that had rows at its marker has been emptied or rewritten since.

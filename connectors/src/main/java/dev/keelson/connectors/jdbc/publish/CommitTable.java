@@ -159,22 +159,15 @@ final class CommitTable {
   }
 
   void migrateEntriesFrom(CommitTable source) throws SQLException {
-    for (List<String> row :
-        session.execute(
-            "DELETE FROM %s WHERE table_id = to_regclass(?) RETURNING kind, owner_id, counter, digest, had_rows"
-                .formatted(source.qualifiedName),
-            target.getQualifiedName())) {
-      Kind kind = Kind.valueOf(row.get(0).toUpperCase(Locale.ROOT));
+    for (MarkerMigration.OidEntry entry :
+        MarkerMigration.removeOidEntries(
+            session, source.qualifiedName, target.getQualifiedName())) {
+      Kind kind = Kind.valueOf(entry.kind().toUpperCase(Locale.ROOT));
       if (kind == Kind.STREAM) {
         releaseStreamOwner();
         writeOrigin();
       }
-      writeEntry(
-          kind,
-          row.get(1),
-          Long.parseLong(row.get(2)),
-          Long.parseLong(row.get(3)),
-          row.get(4).startsWith("t"));
+      writeEntry(kind, entry.ownerId(), entry.counter(), entry.digest(), entry.hadRows());
     }
   }
 
@@ -213,9 +206,7 @@ final class CommitTable {
         """
             .formatted(qualifiedName),
         readServerSeconds() - BATCH_MARKER_RETENTION.toSeconds());
-    session.execute(
-        "DELETE FROM %s WHERE table_id > 0 AND NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id)"
-            .formatted(qualifiedName));
+    MarkerMigration.deleteOrphanedOidEntries(session, qualifiedName);
   }
 
   private long readServerSeconds() throws SQLException {
