@@ -33,12 +33,19 @@ final class OutcomeProber {
     final long startMillis;
     long dueMillis;
     Optional<PublisherAssignment> publisher = Optional.empty();
+    Optional<PublisherPool.WorkerProcess> process = Optional.empty();
+    OperationFailures failures = new OperationFailures();
     String loggedErrorCode = "";
 
     ProbeState(SinkOperation.OutcomeProbe operation, long startMillis) {
       this.operation = operation;
       this.startMillis = startMillis;
       this.dueMillis = startMillis;
+    }
+
+    /** A probe that ends its workers' processes is delayed like a publication that does. */
+    long getDueMillis() {
+      return failures.isCrashingWorkers() ? dueMillis + failures.getCrashDelayMillis() : dueMillis;
     }
   }
 
@@ -83,12 +90,17 @@ final class OutcomeProber {
   void advanceTime(long nowMillis) {
     for (ProbeState probe : probes.values()) {
       if (probe.publisher.isPresent() && pool.needsReplacement(probe.publisher.get())) {
+        if (pool.isLost(probe.publisher.get())) {
+          probe.process.ifPresent(probe.failures::recordDisconnection);
+        }
+        probe.dueMillis = nowMillis;
         // A paused probe may hold a lock, which only a higher token takes over.
         pool.abandonPublisher(probe.publisher.get());
         probe.publisher = Optional.empty();
       }
-      if (probe.publisher.isEmpty() && nowMillis >= probe.dueMillis) {
+      if (probe.publisher.isEmpty() && nowMillis >= probe.getDueMillis()) {
         probe.publisher = pool.startPublisher(false, nowMillis);
+        probe.process = probe.publisher.map(pool::getProcess);
         probe.publisher.ifPresent(
             publisher ->
                 commands.accept(new CommitCommand.StartOperation(publisher, probe.operation)));
@@ -100,7 +112,7 @@ final class OutcomeProber {
   long getNextDueMillis() {
     return probes.values().stream()
         .filter(probe -> probe.publisher.isEmpty())
-        .mapToLong(probe -> probe.dueMillis)
+        .mapToLong(ProbeState::getDueMillis)
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -128,6 +140,7 @@ final class OutcomeProber {
   private void handleResult(
       TableKey key, ProbeState probe, PublishResponse response, long nowMillis) {
     Failure failure = response.getFailure();
+    probe.failures = new OperationFailures();
     probe.dueMillis = Long.MAX_VALUE;
     switch (response.getOutcomesOrDefault(key.sinkIndex(), WriteOutcome.WRITE_UNKNOWN)) {
       case WRITE_PUBLISHED, WRITE_UNNECESSARY -> logOutcome(key, TableOutcome.State.PUBLISHED, "");

@@ -63,6 +63,24 @@ class OutcomeProberTest {
   }
 
   @Test
+  void probeThatCrashesWorkersIsDelayed() {
+    resolveBatchJobAfterLostResponse();
+    fixture.stepHook = _ -> {};
+    fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
+    fixture.advanceTime(1000);
+    for (int count = 1; count <= OperationFailures.MAX_CRASH_COUNT; count++) {
+      fixture.runCoordinator();
+      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId(), count);
+    }
+    fixture.pausedWorkerIds.clear();
+
+    fixture.advanceTime(OperationFailures.INITIAL_CRASH_DELAY_MILLIS - 1000);
+    assertThat(listTableStates()).containsExactly(PUBLISHED, UNKNOWN);
+    fixture.advanceTime(1000);
+    assertThat(listTableStates()).containsExactly(PUBLISHED, PUBLISHED);
+  }
+
+  @Test
   void jobKeepsItsEvidenceAndItsHistoryEntryUntilNoTableIsUnknown() {
     ObjectStore store = fixture.connectorContext.objectStore();
     String intentUri = fixture.connectorContext.getWriteIntentDirectory("job") + "/sink-1";
