@@ -54,6 +54,12 @@ public interface Connector {
   TableSink createSink(SinkDefinition sink, ConnectorContext context);
 
   /**
+   * Refuses an option that {@code sink} accepts but would not obey. Only a submission calls this,
+   * so a running job with such an option continues.
+   */
+  default void validateSubmittedSink(SinkDefinition sink) {}
+
+  /**
    * Returns {@link TableSink#resolveWrittenIdentities} for a table that is written. This may ask
    * the server. The default suits tables that have a path, or store nothing.
    */

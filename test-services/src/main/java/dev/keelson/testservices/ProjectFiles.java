@@ -19,6 +19,17 @@ public final class ProjectFiles {
     return String.join(" ", readFiles("docs", ".md").values()).replaceAll("\\R *", " ");
   }
 
+  /** Returns the source of the test class {@code name}, which has the form MODULE/CLASS. */
+  public static String readTestSource(String name) {
+    int separatorIndex = name.indexOf('/');
+    return String.join(
+        "",
+        readFiles(
+                name.substring(0, separatorIndex) + "/src/test",
+                name.substring(separatorIndex) + ".java")
+            .values());
+  }
+
   /** Returns the text of each file below {@code directory} whose name has {@code suffix}. */
   public static Map<Path, String> readFiles(String directory, String suffix) {
     try (Stream<Path> paths = Files.walk(ROOT.resolve(directory))) {

@@ -104,6 +104,11 @@ public final class FileSystemConnector implements Connector {
   }
 
   @Override
+  public void validateSubmittedSink(SinkDefinition sink) {
+    JsonLinesFormat.validateWrittenOptions(sink.getTable());
+  }
+
+  @Override
   public List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
     List<String> identities = new ArrayList<>(resolveWrittenIdentities(table, context));
     identities.addAll(LinkTargets.listTargetUris(new TableOptions(table, context).getPathUri()));

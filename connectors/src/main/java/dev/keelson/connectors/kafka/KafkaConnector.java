@@ -87,6 +87,21 @@ public final class KafkaConnector implements Connector {
         SinkOptions.parseOptions(options, keyIndexes.length > 0));
   }
 
+  @Override
+  public void validateSubmittedSink(SinkDefinition sink) {
+    TableDefinition table = sink.getTable();
+    JsonLinesFormat.validateWrittenOptions(table);
+    for (String key :
+        List.of("properties.partitioner.class", "properties.partitioner.ignore.keys")) {
+      if (!table.getOptionsOrDefault(key, "false").equals("false")) {
+        throw new KeelsonException(
+            ErrorCode.INVALID_OPTION,
+            "Option '%s' of table %s would have no effect, because Keelson chooses each record's partition; remove it"
+                .formatted(key, table.getName()));
+      }
+    }
+  }
+
   private static TableSource parseSource(
       KafkaTable table,
       TableDefinition definition,

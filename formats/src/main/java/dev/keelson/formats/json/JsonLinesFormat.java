@@ -15,6 +15,7 @@ import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
@@ -29,6 +30,8 @@ import java.util.regex.Pattern;
  * or has indented objects, is read whole by its first range.
  */
 public final class JsonLinesFormat implements FileFormat {
+  private static final String TIMESTAMP_FORMAT = "json.timestamp-format.standard";
+
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
   private static final int HEAD_BYTES = 1024;
@@ -51,7 +54,18 @@ public final class JsonLinesFormat implements FileFormat {
 
   /** Accepts Flink's timestamp option. The decoder reads both of its formats. */
   public static void acceptOptions(TableOptions options) {
-    options.getChoice("json.timestamp-format.standard", "SQL", "ISO-8601");
+    options.getChoice(TIMESTAMP_FORMAT, "SQL", "ISO-8601");
+  }
+
+  /** Refuses a timestamp format that the encoder does not write. */
+  public static void validateWrittenOptions(TableDefinition table) {
+    String format = table.getOptionsOrDefault(TIMESTAMP_FORMAT, "SQL");
+    if (!format.equals("SQL")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' of the written table %s is '%s'; expected SQL. For another format, write a VARCHAR from DATE_FORMAT"
+              .formatted(TIMESTAMP_FORMAT, table.getName(), format));
+    }
   }
 
   public TextFiles getFiles() {

@@ -6,6 +6,8 @@ import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.Table;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Token;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
@@ -41,6 +43,9 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
     if (!analysis.hasExplain()) {
       checks.add(() -> analysis.getOptions().validateJobKind(isStream));
       analysis.getTables().forEach(table -> checks.add(table::validateUse));
+    }
+    for (SinkDefinition sink : analysis.getWrites().getSinks()) {
+      checks.add(() -> Connectors.getConnector(sink.getTable()).validateSubmittedSink(sink));
     }
     if (isStream) {
       for (KeelsonException error : analysis.getStreamFindings().getErrors()) {

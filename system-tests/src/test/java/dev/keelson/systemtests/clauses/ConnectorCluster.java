@@ -1,5 +1,7 @@
 package dev.keelson.systemtests.clauses;
 
+import com.google.common.base.Strings;
+import com.google.common.util.concurrent.Futures;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
@@ -13,7 +15,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A small cluster beside a Kafka broker and a PostgreSQL server. */
 final class ConnectorCluster implements AutoCloseable {
@@ -42,9 +49,25 @@ final class ConnectorCluster implements AutoCloseable {
 
   /** Creates a topic of one partition, and returns the options of its table. */
   String createTopic(String name) {
-    kafka.createTopic(name, 1);
+    kafka.createTopic(new NewTopic(name, 1, (short) 1).configs(Map.of("retention.ms", "-1")));
     return "'connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s'"
         .formatted(name, kafka.getBootstrapServers());
+  }
+
+  /** Sends record n with a timestamp of n + 1 ms. An empty value is a tombstone. */
+  void sendRecords(String topic, List<String> values) {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka.getBootstrapServers()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (int index = 0; index < values.size(); index++) {
+        Futures.getUnchecked(
+            producer.send(
+                new ProducerRecord<>(
+                    topic, 0, index + 1L, "key", Strings.emptyToNull(values.get(index)))));
+      }
+    }
   }
 
   String formatPostgresOptions(String tableName) {

@@ -42,6 +42,8 @@ final class ReferenceEngines implements AutoCloseable {
   private static final Pattern REFUSAL =
       Pattern.compile(
           "SQLSTATE: (42|0A)|(Binder|Catalog|Parser) Error|Unimplemented type for cast");
+  private static final Pattern STRING_OR_NON_FINITE_NUMBER =
+      Pattern.compile("\"(?:\\\\.|[^\"\\\\]++)*+\"|(NaN|-?Infinity)");
   private static final String SPARK_TIME_FORMAT = "yyyy-MM-dd HH:mm:ss.SSSSSS";
 
   private static final Map<String, Boolean> SPARK_SETTINGS =
@@ -79,8 +81,9 @@ final class ReferenceEngines implements AutoCloseable {
             case POSTGRES ->
                 queryText(postgres, "SELECT JSON_BUILD_ARRAY(r) FROM (%s) q".formatted(query));
             case DUCKDB ->
-                queryText(duckDb, "SELECT JSON_ARRAY(r) FROM (%s) q".formatted(query))
-                    .replaceAll("(?<=[\\[,:])(NaN|-?Infinity)(?=[],}])", "\"$1\"");
+                STRING_OR_NON_FINITE_NUMBER
+                    .matcher(queryText(duckDb, "SELECT JSON_ARRAY(r) FROM (%s) q".formatted(query)))
+                    .replaceAll(token -> token.group(1) == null ? "$0" : "\"$1\"");
             case SPARK ->
                 SparkSql.runStatement(
                         "SELECT TO_JSON(ARRAY(r), MAP('timestampFormat', '%1$s', 'timestampNTZFormat', '%1$s')) FROM (%2$s) q"
