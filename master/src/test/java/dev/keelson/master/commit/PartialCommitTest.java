@@ -125,8 +125,9 @@ class PartialCommitTest {
     assertThat(fixture.getTable("b").writes).isEmpty();
   }
 
-  @Test
-  void replacedFirstTableDoesNotProveThatNoOtherTableHasChanged() {
+  @ParameterizedTest
+  @ValueSource(strings = {"before publish a", "before publish a|before fence b"})
+  void replacedFirstTableDoesNotProveThatNoOtherTableHasChanged(String failingSteps) {
     fixture.submitJob("job", false, "a", "b");
     fixture.stepHook =
         step -> {
@@ -138,7 +139,7 @@ class PartialCommitTest {
         .isInstanceOf(LeadershipLostException.class);
     fixture.replaceTable("a");
     fixture.failOver();
-    fixture.failSteps("before publish a", ErrorCode.SCHEMA_MISMATCH);
+    fixture.failSteps(failingSteps, ErrorCode.SCHEMA_MISMATCH);
 
     fixture.advanceTime(1000);
 
