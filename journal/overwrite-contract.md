@@ -24,7 +24,7 @@ The commit also searches the files that stay for the written primary keys (N4). 
 
 ## Cost
 
-Of the 67 queries that the earlier tests expected to pass, 57 now need `keep`. Of those that they expected to fail, one now passes: it writes only a `COUNT(*)` of the table, with a literal partition.
+Of the 66 queries that the earlier tests expected to pass, 56 now need `keep`. Of those that they expected to fail, one now passes: it writes only a `COUNT(*)` of the table, with a literal partition.
 
 ## Replaced tests
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,6 +227,30 @@ class CorrectionTest {
                 tables.runScript(
                     KEYED_TABLE + "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (2, 'y', 1)"))
         .hasMessageContaining("cannot upsert");
+  }
+
+  /**
+   * Spark reads a time without a zone in its session's zone, so adding one could change the value.
+   */
+  @Test
+  void keepsPartitionTextOfRemainingRows() throws IOException {
+    String table =
+        "CREATE TABLE u (id INT, day TIMESTAMP_LTZ) PARTITIONED BY (day) WITH ('connector' = 'delta', 'path' = 'u');";
+    tables.runScript(
+        table
+            + "INSERT INTO u SELECT id, TIMESTAMP '2027-01-01 10:00:00' FROM (VALUES 1, 2) v (id)");
+    Path log = tables.directory().resolve("u/_delta_log");
+    Path creation = log.resolve("%020d.json".formatted(0));
+    Files.writeString(
+        creation, Files.readString(creation).replace("T10:00:00.000000Z", " 10:00:00"));
+
+    tables.runScript(table + "DELETE FROM u WHERE id = 1");
+
+    assertThat(Files.readAllLines(log.resolve("%020d.json".formatted(1))))
+        .filteredOn(line -> line.startsWith("{\"add\""))
+        .singleElement()
+        .asString()
+        .contains("\"2027-01-01 10:00:00\"");
   }
 
   @Test

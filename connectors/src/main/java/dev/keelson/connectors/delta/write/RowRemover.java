@@ -15,6 +15,7 @@ import dev.keelson.connectors.delta.read.RowIdSource;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.Split;
@@ -25,7 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -93,13 +96,14 @@ public final class RowRemover implements SinkWriter {
 
   @Override
   public void finishInput() {
-    positionsByFile.forEach(
-        (file, positions) -> rewriteFile(RowIdSource.decodeFile(file), positions));
+    Map<List<PartitionValue>, List<ByteString>> filesByPartition =
+        positionsByFile.keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    file -> RowIdSource.decodeFile(file).getPartitionValuesList()));
+    filesByPartition.forEach(this::rewritePartition);
     positionsByFile.clear();
     memory.resize(0);
-    remainingRows
-        .completeFiles()
-        .forEach(file -> changes.add(file.toBuilder().setHasRemainingRows(true).build()));
   }
 
   @Override
@@ -112,6 +116,25 @@ public final class RowRemover implements SinkWriter {
   public void close() {
     remainingRows.close();
     memory.close();
+  }
+
+  /**
+   * The new files keep the text of {@code partitionValues}, which another engine may read
+   * differently.
+   */
+  private void rewritePartition(List<PartitionValue> partitionValues, List<ByteString> files) {
+    files.forEach(
+        file ->
+            rewriteFile(
+                RowIdSource.decodeFile(file), Objects.requireNonNull(positionsByFile.get(file))));
+    for (StagedFile file : remainingRows.completeFiles()) {
+      changes.add(
+          file.toBuilder()
+              .setHasRemainingRows(true)
+              .clearPartitionValues()
+              .addAllPartitionValues(partitionValues)
+              .build());
+    }
   }
 
   private void rewriteFile(FileSplit file, RoaringBitmap removed) {
