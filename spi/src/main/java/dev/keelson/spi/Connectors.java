@@ -97,7 +97,8 @@ public final class Connectors {
     return Optional.ofNullable(CONNECTORS_BY_NAME.get(getConnectorName(table)));
   }
 
-  private static String getConnectorName(TableDefinition table) {
+  /** Returns the declared name for messages. Decide by {@link #hasCapability} instead. */
+  public static String getConnectorName(TableDefinition table) {
     return table.getOptionsOrDefault(TableOptions.CONNECTOR, "");
   }
 }

@@ -18,7 +18,6 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
-import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Set;
@@ -190,7 +189,7 @@ public final class Table implements Relation {
       throw statement.createError(
           ErrorCode.UNSUPPORTED,
           "Table %s has the connector '%s', which does not support DELETE, UPDATE, TRUNCATE, REPLACE WHERE or a PARTITION clause"
-              .formatted(name.value(), definition.getOptionsMap().get(TableOptions.CONNECTOR)));
+              .formatted(name.value(), Connectors.getConnectorName(definition)));
     }
     if (isReplaced) {
       throw statement.createError(
