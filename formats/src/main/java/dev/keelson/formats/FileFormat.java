@@ -6,6 +6,7 @@ import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUpload;
 import java.util.List;
+import java.util.Map;
 
 /** Reads and writes the files of a table. Implementations are thread-safe. */
 public interface FileFormat {
@@ -23,6 +24,14 @@ public interface FileFormat {
   /** Returns whether the metadata of {@code file} shows that it has no value of {@code column}. */
   default boolean lacksColumn(ObjectMetadata file, Field column) {
     return false;
+  }
+
+  /**
+   * Returns the unit of each duration in {@code columns} that {@code file} stores as a plain
+   * integer, by the path of its column.
+   */
+  default Map<String, String> readDurationUnits(ObjectMetadata file, List<Field> columns) {
+    return Map.of();
   }
 
   /** Returns the independently readable parts of {@code file} that may match {@code filter}. */

@@ -142,6 +142,27 @@ class CommandLineTest {
   }
 
   @Test
+  void sqlPrintsEachWarningOfPlanningAndReadersOnce() throws IOException {
+    Result result =
+        executeOnCluster(
+            "sql",
+            "-c",
+            """
+            CREATE TABLE fees (fee DECIMAL(10, 2)) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv');
+            CREATE TABLE names WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv', 'csv.header' = 'true');
+            SELECT * FROM fees, names;
+            """
+                .formatted(
+                    Files.writeString(directory.resolve("fees.csv"), "0.005\n0.015\n"),
+                    Files.writeString(directory.resolve("names.csv"), "name,city\nAnn,Rome\n")));
+
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    assertThat(result.errorOutput())
+        .containsOnlyOnce("warning: Column fee has values with more fractional digits")
+        .containsOnlyOnce("warning: The CSV record [name, city] is read as the header");
+  }
+
+  @Test
   void sqlPrintsRows() {
     assertThat(
             executeOnCluster(

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param endTimeMillis null until {@code state} is terminal
  * @param error the cause when {@code state} is {@code FAILED} or {@code ABANDONED}
  * @param waitCauses one sentence for each condition that currently delays the job
- * @param warnings the current problems that do not delay the job, such as another client's change
- *     of a sink
+ * @param warnings the problems that do not delay the job, such as values that a reader has rounded,
+ *     or another client's current change of a sink
  * @param hasResult whether the script ends in a query, whose rows are available once it succeeds
  * @param stages empty in a job list
  * @param stream null for a batch job

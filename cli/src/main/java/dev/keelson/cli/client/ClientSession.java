@@ -17,6 +17,7 @@ import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
 import dev.keelson.cli.output.ProgressLine;
 import dev.keelson.cli.output.ResultPrinter;
+import dev.keelson.cli.output.TextTable;
 import dev.keelson.spi.option.CommonOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,8 +28,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -43,6 +47,9 @@ public final class ClientSession implements AutoCloseable {
   private final List<String> temporaryVariableNames;
   private final PrintWriter output;
   private final PrintWriter errorOutput;
+
+  /** The warnings of the latest job that have been printed. */
+  private final Set<String> printedWarnings = new HashSet<>();
 
   /**
    * A temporary cluster may read the variables that {@code script} names: its user is its operator.
@@ -96,10 +103,11 @@ public final class ClientSession implements AutoCloseable {
   /** Submits a job, and prints the warnings of its planning. */
   public SubmittedJob submitJob(SubmitJobRequest request) {
     String jobId = client.submitJob(addLocationVariables(request));
+    printedWarnings.clear();
     try {
       client.getJobLog(jobId).stream()
           .filter(entry -> entry.level().equals("WARN"))
-          .forEach(entry -> errorOutput.println("warning: " + entry.message()));
+          .forEach(entry -> printWarning(entry.message(), printedWarnings, errorOutput));
     } catch (RuntimeException e) {
       // The job exists, so this must not look like a failed submission.
       errorOutput.printf("warning: cannot read the log of job %s: %s%n", jobId, e.getMessage());
@@ -131,7 +139,7 @@ public final class ClientSession implements AutoCloseable {
   /** The job exists, so no failure here has an exit status that means "no effect". */
   JobStatus waitForOutcome(SubmittedJob job) {
     try {
-      return waitForJob(client, job.jobId(), errorOutput);
+      return waitForJob(client, job.jobId(), printedWarnings, errorOutput);
     } catch (ClientException e) {
       throw createRetryableFailure(
           job,
@@ -170,8 +178,32 @@ public final class ClientSession implements AutoCloseable {
   }
 
   static JobStatus waitForJob(KeelsonClient client, String jobId, PrintWriter errorOutput) {
+    return waitForJob(client, jobId, new HashSet<>(), errorOutput);
+  }
+
+  private static JobStatus waitForJob(
+      KeelsonClient client, String jobId, Set<String> printedWarnings, PrintWriter errorOutput) {
     try (ProgressLine progressLine = new ProgressLine(errorOutput)) {
-      return client.waitForJob(jobId, progressLine);
+      Consumer<JobStatus> warningPrinter =
+          status -> {
+            if (!printedWarnings.containsAll(status.warnings())) {
+              progressLine.eraseLine();
+              status
+                  .warnings()
+                  .forEach(warning -> printWarning(warning, printedWarnings, errorOutput));
+            }
+          };
+      JobStatus finalStatus = client.waitForJob(jobId, warningPrinter.andThen(progressLine));
+      warningPrinter.accept(finalStatus);
+      return finalStatus;
+    }
+  }
+
+  /** A warning can quote a file's text, which must not control the terminal. */
+  private static void printWarning(
+      String warning, Set<String> printedWarnings, PrintWriter errorOutput) {
+    if (printedWarnings.add(warning)) {
+      errorOutput.println("warning: " + TextTable.escapeControlCharacters(warning));
     }
   }
 

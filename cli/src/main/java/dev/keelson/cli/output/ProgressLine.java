@@ -26,6 +26,10 @@ public final class ProgressLine implements Consumer<JobStatus>, AutoCloseable {
 
   @Override
   public void close() {
+    eraseLine();
+  }
+
+  public void eraseLine() {
     replaceLine("");
   }
 

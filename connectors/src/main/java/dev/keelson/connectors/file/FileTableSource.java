@@ -18,6 +18,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.connectors.file.metadata.DataFile;
+import dev.keelson.connectors.file.metadata.DurationUnits;
 import dev.keelson.connectors.file.metadata.FileListing;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.SplitPlanner;
@@ -34,6 +35,7 @@ import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
@@ -57,6 +59,7 @@ public final class FileTableSource implements TableSource.Bounded {
   private final Supplier<FileListing> listing;
   private final Supplier<List<Field>> inferredColumns;
   private final Supplier<List<DataFile>> sampledFiles;
+  private final ReaderWarnings inferenceWarnings = new ReaderWarnings();
   private boolean requiresCompleteSchema;
   private boolean isSelectedByStar;
 
@@ -67,7 +70,20 @@ public final class FileTableSource implements TableSource.Bounded {
     this.format = format;
     this.listing = Suppliers.memoize(listing::get);
     this.sampledFiles = Suppliers.memoize(() -> this.listing.get().sampleFiles(3));
-    this.inferredColumns = Suppliers.memoize(() -> this.listing.get().inferColumns());
+    this.inferredColumns = Suppliers.memoize(this::inferColumns);
+  }
+
+  private List<Field> inferColumns() {
+    List<Field> columns = new ArrayList<>();
+    inferenceWarnings.runTask(() -> columns.addAll(listing.get().inferColumns()));
+    return columns;
+  }
+
+  @Override
+  public List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>(listing.get().listWarnings());
+    warnings.addAll(inferenceWarnings.listMessages());
+    return warnings;
   }
 
   @Override
@@ -88,11 +104,11 @@ public final class FileTableSource implements TableSource.Bounded {
   @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     if (!declaredColumns.isEmpty()) {
-      listing.get().validateColumns(Arrays.stream(columns).mapToObj(declaredColumns::get).toList());
+      listing.get().validateColumns(selectColumns(columns));
     }
     boolean isSampled = declaredColumns.isEmpty() && listing.get().isSchemaSampled();
     boolean readsAllColumns = columns.length == getColumns().size();
-    FileSplit template =
+    FileSplit.Builder templateBuilder =
         FileSplit.newBuilder()
             .setIsSchemaInferred(declaredColumns.isEmpty())
             .setIsSchemaUnverified(isSampled && (requiresCompleteSchema || readsAllColumns))
@@ -102,12 +118,16 @@ public final class FileTableSource implements TableSource.Bounded {
             .setHasUnverifiedFields(
                 isSampled
                     && Arrays.stream(columns)
-                        .anyMatch(index -> !getColumns().get(index).type().fields().isEmpty()))
-            .build();
+                        .anyMatch(index -> !getColumns().get(index).type().fields().isEmpty()));
     RangeFilter filter = new ConditionFilter(getColumns(), conditions);
     List<DataFile> files =
         listing.get().listFiles(values -> PartitionPaths.canMatch(values, filter));
     verifyLetterCase(files, columns);
+    if (listing.get().mayMixUnits()) {
+      templateBuilder.setExpectedUnits(
+          DurationUnits.sampleUnits(format, files, selectColumns(columns)));
+    }
+    FileSplit template = templateBuilder.build();
     List<List<FileRange>> ranges =
         SplitPlanner.listRanges(
             format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
@@ -151,6 +171,14 @@ public final class FileTableSource implements TableSource.Bounded {
             partitionValues.isEmpty()
                 ? output
                 : createStoredRowConsumer(ScanConsumer.fromConsumer(output), constants));
+        if (split.hasExpectedUnits()) {
+          // The read has cached the file's metadata.
+          DurationUnits.verifyUnits(
+              format,
+              DataFile.ofSplit(split).object(),
+              selectColumns(columns),
+              split.getExpectedUnits());
+        }
       }
 
       @Override
@@ -313,6 +341,10 @@ public final class FileTableSource implements TableSource.Bounded {
                 PartitionPaths.findConstant(file.partitionValues(), column)
                     .map(ValueRange::ofConstant)
                     .orElseGet(() -> ranges.apply(file.columnMapping().renameColumn(column))));
+  }
+
+  private List<Field> selectColumns(int[] columns) {
+    return Arrays.stream(columns).mapToObj(getColumns()::get).toList();
   }
 
   private List<Field> selectStoredColumns(int[] columns, DataFile file) {

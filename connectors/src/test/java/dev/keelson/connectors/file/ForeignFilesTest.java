@@ -4,7 +4,9 @@ import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static dev.keelson.connectors.TestTables.defineFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -17,6 +19,7 @@ import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUpload;
 import dev.keelson.storage.ObjectUris;
@@ -42,8 +45,11 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NanoSeconds;
 import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -260,6 +266,49 @@ class ForeignFilesTest {
 
     Files.writeString(directory.resolve("2.zip"), "PK");
     assertFailure(ErrorCode.MALFORMED_INPUT, () -> readText("csv", ID), ".zip is not supported");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesArrowDurationsWithDifferentUnits(int secondsFileIndex) throws IOException {
+    // pyarrow.schema([("id", pyarrow.duration(unit))]).serialize(), in Base64.
+    String secondsSchema =
+        "/////3gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABwAAAAEAAAAAAAAAAIAAABpZAAAAAAGAAgABgAGAAAAAAAAAAAAAAA=";
+    String millisecondsSchema =
+        "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAIAAABpZAAABAAEAAQAAAAAAAAA";
+    for (int index = 0; index < 9; index++) {
+      String schema = index == secondsFileIndex ? secondsSchema : millisecondsSchema;
+      editFooter(
+          writeParquet(index + ".parquet", List.of(ID), 60L),
+          metadata ->
+              metadata.addToKey_value_metadata(new KeyValue("ARROW:schema").setValue(schema)));
+    }
+
+    assertThatThrownBy(() -> readText("parquet"))
+        .hasMessageContainingAll("Column id", "in seconds", "in milliseconds");
+    assertThatThrownBy(() -> readText("parquet", ID)).hasMessageContaining("in seconds");
+    Files.delete(directory.resolve(secondsFileIndex + ".parquet"));
+    assertThat(readText("parquet")).startsWith("[[60], [60]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-800, 800, 800_000})
+  void warnsOfDroppedNanoseconds(long nanos) throws IOException {
+    editFooter(
+        writeParquet("1.parquet", List.of(ID), nanos),
+        metadata ->
+            requireNonNull(metadata.getSchema())
+                .getLast()
+                .setLogicalType(
+                    LogicalType.TIMESTAMP(
+                        new TimestampType(false, TimeUnit.NANOS(new NanoSeconds())))));
+    ReaderWarnings warnings = new ReaderWarnings();
+
+    warnings.runTask(() -> readText("parquet"));
+
+    assertThat(warnings.listMessages())
+        .hasSize(nanos == 800_000 ? 0 : 1)
+        .allMatch(warning -> warning.startsWith("Column id has times with nanoseconds"));
   }
 
   private String readText(String format, Field... columns) {

@@ -22,6 +22,7 @@ import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
@@ -39,11 +40,15 @@ public final class CsvFormat implements FileFormat {
   private static final int MISSING_FIELD = -1;
 
   private record SampledHeader(
-      ObjectMetadata file, List<Field> columns, Optional<HeaderEvidence> evidence) {}
+      ObjectMetadata file,
+      List<Field> columns,
+      Optional<HeaderEvidence> evidence,
+      boolean isConfirmed) {}
 
   private final TextFiles files;
   private final CsvDialect dialect;
   private final PreambleReader preambles;
+  private final HeaderChecks headerChecks;
 
   /** Creates the format of files that store {@code storedColumns}, which is empty if undeclared. */
   public CsvFormat(ObjectStore store, TableOptions options, List<Field> storedColumns) {
@@ -52,6 +57,7 @@ public final class CsvFormat implements FileFormat {
     this.preambles =
         new PreambleReader(
             files, dialect, storedColumns, options.findLong("csv.skip-lines").isPresent());
+    this.headerChecks = new HeaderChecks(preambles);
     for (Field column : storedColumns) {
       if (!column.type().fields().isEmpty()) {
         throw new KeelsonException(
@@ -83,6 +89,7 @@ public final class CsvFormat implements FileFormat {
           List.copyOf(filesByHeader.values()),
           file -> preambles.verifyInferredHeader(file, filesByHeader));
     }
+    warnOfUnconfirmedHeaders(samples);
     return headers.stream().reduce(SchemaUnion::mergeColumns).orElseThrow();
   }
 
@@ -112,6 +119,23 @@ public final class CsvFormat implements FileFormat {
     }
   }
 
+  /** A file without evidence has no row, or a header whose line is certain. */
+  private static void warnOfUnconfirmedHeaders(List<SampledHeader> samples) {
+    Map<List<Field>, Boolean> isConfirmedByHeader = new LinkedHashMap<>();
+    samples.stream()
+        .filter(sample -> sample.evidence.isPresent())
+        .forEach(
+            sample ->
+                isConfirmedByHeader.merge(sample.columns, sample.isConfirmed, Boolean::logicalOr));
+    isConfirmedByHeader.forEach(
+        (columns, isConfirmed) -> {
+          if (!isConfirmed) {
+            ReaderWarnings.reportWarning(
+                HeaderChecks.describeUnconfirmedHeader(Lists.transform(columns, Field::name)));
+          }
+        });
+  }
+
   private SampledHeader readHeader(ObjectMetadata file) {
     if (!dialect.hasHeader()) {
       throw new KeelsonException(
@@ -133,7 +157,11 @@ public final class CsvFormat implements FileFormat {
             .filter(index -> !paddingIndexes.contains(index))
             .mapToObj(index -> new Field(preamble.columnNames().get(index), DataType.VARCHAR))
             .toList();
-    return new SampledHeader(file, columns, preambles.examineInferredHeader(file, preamble));
+    return new SampledHeader(
+        file,
+        columns,
+        preambles.examineInferredHeader(file, preamble),
+        headerChecks.isConfirmedByRows(file, preamble));
   }
 
   @Override
@@ -154,6 +182,12 @@ public final class CsvFormat implements FileFormat {
         preambles.readPreamble(file, read.isSchemaInferred() ? List.of() : columns);
     if (preamble.fieldNames().isEmpty()) {
       return;
+    }
+    if (read.start() == 0 && preamble.hasSkippedRecords()) {
+      headerChecks.rejectRowsBeforeHeader(file, preamble);
+    }
+    if (read.start() == 0 && dialect.hasHeader()) {
+      headerChecks.warnOfAlternativeHeader(file, preamble);
     }
     int[] fieldIndexes =
         columns.stream()
@@ -260,9 +294,14 @@ public final class CsvFormat implements FileFormat {
       batch.finishRow(tokenizer.getRecordLength());
     } else if (!tokenizer.isBlankRecord()) {
       throw TextValues.createRecordError(
-          "the record has %d fields; expected %d, separated by the 'csv.field-delimiter' '%c'"
+          "the record has %d fields; expected %d, separated by the 'csv.field-delimiter' '%c'%s"
               .formatted(
-                  tokenizer.getFieldCount(), fieldCount, (char) preamble.dialect().delimiter()));
+                  tokenizer.getFieldCount(),
+                  fieldCount,
+                  (char) preamble.dialect().delimiter(),
+                  dialect.hasHeader()
+                      ? ". If a title precedes the header, set 'csv.skip-lines'"
+                      : ""));
     }
     tokenizer.consumeRecord();
     return true;

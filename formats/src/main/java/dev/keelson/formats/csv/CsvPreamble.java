@@ -15,16 +15,28 @@ import java.util.OptionalInt;
  * @param dialect the table's dialect, with what the header shows about the options that are unset
  * @param fieldNames empty for a file without records
  * @param columnNames {@code fieldNames} with a name such as {@code _c0} for each empty one
+ * @param hasSkippedRecords whether more than the lines of {@code csv.skip-lines} precede the header
  */
 record CsvPreamble(
     CsvDialect dialect,
     List<String> fieldNames,
     List<String> columnNames,
     boolean mayQuoteNulls,
+    boolean hasSkippedRecords,
     long endPosition) {
   CsvPreamble(
-      CsvDialect dialect, List<String> fieldNames, boolean mayQuoteNulls, long endPosition) {
-    this(dialect, fieldNames, nameColumns(fieldNames), mayQuoteNulls, endPosition);
+      CsvDialect dialect,
+      List<String> fieldNames,
+      boolean mayQuoteNulls,
+      boolean hasSkippedRecords,
+      long endPosition) {
+    this(
+        dialect,
+        fieldNames,
+        nameColumns(fieldNames),
+        mayQuoteNulls,
+        hasSkippedRecords,
+        endPosition);
   }
 
   private static List<String> nameColumns(List<String> fieldNames) {

@@ -18,33 +18,6 @@ import java.util.stream.Stream;
  * @param rows the first records after {@code texts}
  */
 record HeaderEvidence(List<String> names, List<String> texts, List<List<String>> rows) {
-  private enum TextKind {
-    MISSING("(?i)#?n/?a|nan|nat|null|none|\\\\N|-?inf(inity)?|[-.?]*"),
-    DATE("(\\d{4}[-/]\\d\\d?([-/]\\d\\d?)?|\\d\\d?[-./]\\d\\d?[-./]\\d{2,4})([T ]\\d\\d?:\\d.*)?"),
-    NUMBER("[-+]?\\p{Sc}?[.,]?\\d[-\\d.,:/ ]*+([eE][-+]?\\d+)?[%\\p{Sc}]?"),
-    ADDRESS("[^@\\s]++@[^.\\s]++\\.\\S+|\\w++://\\S+"),
-    WORD("(?s).*");
-
-    private final Pattern pattern;
-
-    TextKind(String regex) {
-      pattern = Pattern.compile(regex);
-    }
-
-    static TextKind classifyText(String text) {
-      for (TextKind kind : values()) {
-        if (kind.pattern.matcher(text).matches()) {
-          return kind;
-        }
-      }
-      return WORD;
-    }
-
-    boolean isValue() {
-      return this != MISSING && this != WORD;
-    }
-  }
-
   /** The only number that is common as a name. */
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
@@ -167,7 +140,7 @@ record HeaderEvidence(List<String> names, List<String> texts, List<List<String>>
     String text = getText(texts, index);
     TextKind kind = TextKind.classifyText(text);
     List<String> column = listColumn(index);
-    Pattern pattern = YEAR.matcher(text).matches() ? YEAR : kind.pattern;
+    Pattern pattern = YEAR.matcher(text).matches() ? YEAR : kind.getPattern();
     long similarCount =
         column.stream()
             .filter(other -> TextKind.classifyText(other) == kind)

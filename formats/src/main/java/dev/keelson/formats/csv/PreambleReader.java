@@ -115,7 +115,7 @@ record PreambleReader(
    * Returns the first records after a header, with empty texts for NULLs. An empty list stands for
    * a malformed one.
    */
-  private List<List<String>> readNextRecords(ObjectMetadata file, CsvPreamble preamble) {
+  List<List<String>> readNextRecords(ObjectMetadata file, CsvPreamble preamble) {
     List<List<String>> records = new ArrayList<>();
     String nullLiteral = dialect.nullLiteral().toStringUtf8();
     try (TextInput input = files.openFile(file, preamble.endPosition(), 0)) {
@@ -214,7 +214,8 @@ record PreambleReader(
     }
     for (CsvDialect candidate : dialect.listCandidates()) {
       List<List<String>> records =
-          readNextRecords(file, new CsvPreamble(candidate, names, false, preamble.endPosition()));
+          readNextRecords(
+              file, new CsvPreamble(candidate, names, false, false, preamble.endPosition()));
       for (int index = 0; index < records.size(); index++) {
         HeaderEvidence evidence = HeaderEvidence.examineRecord(names, records, index);
         int fieldCount = evidence.texts().size();
@@ -231,7 +232,7 @@ record PreambleReader(
     }
   }
 
-  private boolean mayHaveTitle(CsvPreamble preamble) {
+  boolean mayHaveTitle(CsvPreamble preamble) {
     return !isHeaderLineDeclared && !preamble.dialect().isKeelsonOutput();
   }
 
@@ -269,16 +270,19 @@ record PreambleReader(
         input.skipByteOrderMark();
         rejectGzipData(input);
         CsvTokenizer tokenizer = new CsvTokenizer(candidate, input);
-        for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
-          tokenizer.skipLine();
-        }
+        skipDeclaredLines(tokenizer, input);
+        long startPosition = input.getPosition();
         List<String> names =
             dialect.hasHeader()
                 ? peekHeader(tokenizer, candidate, isTitle)
                 : getDeclaredNames(tokenizer);
         if (!dialect.hasHeader() || names.isEmpty()) {
           return new CsvPreamble(
-              candidate, names, dialect.allowsQuotedNulls().orElse(false), input.getPosition());
+              candidate,
+              names,
+              dialect.allowsQuotedNulls().orElse(false),
+              false,
+              input.getPosition());
         }
         boolean mayQuoteNulls =
             dialect.allowsQuotedNulls().orElse(tokenizer.allFieldsStartWith(0, dialect.quote()));
@@ -290,6 +294,7 @@ record PreambleReader(
                     candidate.delimiter(), candidate.quote(), Optional.of(skipsInitialSpace)),
                 names,
                 mayQuoteNulls,
+                input.getPosition() > startPosition,
                 input.getPosition() + tokenizer.getRecordLength());
         // A query that reads no column, such as COUNT(*), must not take a title for the header.
         (countMatches(preamble) == 0 ? storedColumns : columns).forEach(preamble::findField);
@@ -298,6 +303,12 @@ record PreambleReader(
       } catch (KeelsonException e) {
         throw files.addLocation(file, input.getPosition(), e);
       }
+    }
+  }
+
+  void skipDeclaredLines(CsvTokenizer tokenizer, TextInput input) {
+    for (long count = 0; count < dialect.skippedLineCount() && input.hasBytes(); count++) {
+      tokenizer.skipLine();
     }
   }
 
@@ -353,7 +364,7 @@ record PreambleReader(
     return countMatches(preamble.fieldNames());
   }
 
-  private long countMatches(List<String> names) {
+  long countMatches(List<String> names) {
     return storedColumns.isEmpty() ? names.size() : countMatches(storedColumns, names);
   }
 

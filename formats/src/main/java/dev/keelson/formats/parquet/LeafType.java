@@ -15,6 +15,7 @@ import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.RoundingWarnings;
 import dev.keelson.formats.parquet.encoding.PageInput;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -87,6 +88,34 @@ record LeafType(DataType type, UnaryOperator<Column> converter) {
             return ColumnBuilder.create(leaf.type().getLayout(), 0).build();
           });
     }
+  }
+
+  /** Returns a mapping that warns if it drops nanoseconds of a value of {@code leaf}. */
+  LeafType addRoundingWarning(SchemaNode leaf) {
+    LogicalType logical = LogicalTypes.resolveLogicalType(leaf.element());
+    boolean hasNanos =
+        (logical.isSetTIME() && requireNonNull(logical.getTIME().getUnit()).isSetNANOS())
+            || (logical.isSetTIMESTAMP()
+                && requireNonNull(logical.getTIMESTAMP().getUnit()).isSetNANOS());
+    if (leaf.getPhysicalType() != Type.INT96
+        && !(hasNanos && leaf.getPhysicalType() == Type.INT64)) {
+      return this;
+    }
+    String column = leaf.path().getFirst();
+    return new LeafType(
+        type,
+        values -> {
+          for (int index = 0; index < values.getRowCount(); index++) {
+            long nanos =
+                values instanceof BytesColumn int96
+                    ? LittleEndian.getLong(int96.getData(), int96.getStart(index))
+                    : ((LongColumn) values).getLong(index);
+            if (RoundingWarnings.reportIfSubMicrosecond(column, nanos)) {
+              break;
+            }
+          }
+          return converter.apply(values);
+        });
   }
 
   private LeafType rebaseCalendar(SchemaElement element, WriterTraits writer) {

@@ -34,6 +34,7 @@ record ParquetFooter(
     List<Long> midpoints,
     SchemaNode root,
     WriterTraits writer,
+    Map<List<String>, String> durationUnits,
     int byteCount) {
   static final int MAGIC = 0x31524150; // "PAR1"
   private static final int TRAILER_BYTES = 8;
@@ -185,7 +186,13 @@ record ParquetFooter(
         throw PageInput.createFormatError("the row groups are larger than the file");
       }
       return new ParquetFooter(
-          file, rowGroups, midpoints, root, WriterTraits.parseTraits(metadata), bytes.length);
+          file,
+          rowGroups,
+          midpoints,
+          root,
+          WriterTraits.parseTraits(metadata),
+          ArrowDurations.parseUnits(metadata),
+          bytes.length);
     } catch (IOException | RuntimeException e) {
       throw createFooterError(file, String.valueOf(e.getMessage()));
     }

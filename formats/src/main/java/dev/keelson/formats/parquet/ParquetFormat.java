@@ -22,8 +22,10 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -187,6 +189,21 @@ public final class ParquetFormat implements FileFormat {
   public boolean hasMostlyDistinctValues(ObjectMetadata file, Field column) {
     return RowGroupStatistics.hasMostlyDistinctValues(
         ParquetFooter.readFooter(store, file), column);
+  }
+
+  @Override
+  public Map<String, String> readDurationUnits(ObjectMetadata file, List<Field> columns) {
+    Map<String, String> units = new HashMap<>();
+    ParquetFooter.readFooter(store, file)
+        .durationUnits()
+        .forEach(
+            (path, unit) -> {
+              if (columns.stream()
+                  .anyMatch(column -> column.name().equalsIgnoreCase(path.getFirst()))) {
+                units.put(String.join(".", path), unit);
+              }
+            });
+    return units;
   }
 
   public void readFile(ObjectMetadata file, List<Field> columns, BatchConsumer output) {

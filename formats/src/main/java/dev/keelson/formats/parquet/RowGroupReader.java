@@ -177,7 +177,7 @@ final class RowGroupReader implements BatchFilter.ColumnSource, AutoCloseable {
             input,
             metadata,
             leaf.node(),
-            LeafType.resolveLeaf(footer, leaf),
+            LeafType.resolveLeaf(footer, leaf).addRoundingWarning(leaf.node()),
             newPageBytes -> pageMemory.reservePages(getRetainedBytes(), newPageBytes));
     chunks.add(chunk);
     return chunk;

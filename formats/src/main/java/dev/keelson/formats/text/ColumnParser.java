@@ -20,6 +20,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.Utf8Validator;
 import dev.keelson.formats.IntegerTypes;
+import dev.keelson.formats.RoundingWarnings;
 import dev.keelson.formats.io.BufferPool;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ public final class ColumnParser {
   private final int[] offsets;
   private final ByteWriter data = new ByteWriter(0);
   private boolean mayHaveNulls;
+  private boolean hasReportedRounding;
 
   ColumnParser(Field column) {
     this.column = column;
@@ -132,7 +134,8 @@ public final class ColumnParser {
    */
   public void setObject(int rowIndex, Supplier<Object> value) {
     try {
-      switch (ColumnValues.createConstant(type, value.get(), 1)) {
+      Object object = value.get();
+      switch (ColumnValues.createConstant(type, object, 1)) {
         case LongColumn longs -> setLong(rowIndex, longs.getLong(0));
         case Int128Column decimals -> {
           setLong(rowIndex, decimals.getLowWords()[0]);
@@ -140,6 +143,9 @@ public final class ColumnParser {
         }
         case BytesColumn strings ->
             setBytes(rowIndex, strings.getData(), strings.getStart(0), strings.getEnd(0));
+      }
+      if (!hasReportedRounding) {
+        hasReportedRounding = RoundingWarnings.reportIfRounded(column.name(), type, object);
       }
     } catch (KeelsonException e) {
       throw addColumnName(e);

@@ -8,6 +8,7 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.state.DecisionLog;
 import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.protocol.log.JobEvent;
@@ -142,7 +143,10 @@ public final class JobSubmitter {
           "Job %s has left the history".formatted(planned.submission().getResumedJobId()));
     }
     try {
-      plan.getWarningsList().forEach(warning -> appendEvent(jobId, "WARN", warning));
+      plan.getWarningsList()
+          .forEach(
+              warning ->
+                  context.log().appendRecord(DecisionLog.createStatusWarning(jobId, warning)));
       CreatedColumns.formatMessages(plan).forEach(message -> appendEvent(jobId, "INFO", message));
     } finally {
       loop.execute(() -> jobs.startJob(jobId, plan, planned.steps(), planned.resumedCheckpoint()));

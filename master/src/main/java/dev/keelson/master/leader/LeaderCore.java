@@ -44,6 +44,7 @@ public final class LeaderCore {
             machines,
             context.state(),
             new WorkerLog(context, settings.membership().lostTimeoutMillis()),
+            new ReaderWarningLog(context.state(), context.log()),
             timeline,
             jobs::logTaskFailure,
             endedJobListener,

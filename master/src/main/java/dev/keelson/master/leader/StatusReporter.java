@@ -113,7 +113,9 @@ public final class StatusReporter {
   private JobStatus createStatus(
       JobRecord job, JobState state, JobSummary summary, boolean includesStages) {
     List<String> waitCauses = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(job.getWarningsList());
     if (!state.isTerminal()) {
+      warnings.addAll(context.waitCauses().listSinkWarnings(job.getJobId()));
       waitCauses.addAll(context.waitCauses().listCauses(job.getJobId()));
       waitCauses.addAll(summary.waitCauses());
     }
@@ -133,7 +135,7 @@ public final class StatusReporter {
             ? new ApiError(job.getFailure().getCode(), job.getFailure().getMessage())
             : null,
         waitCauses,
-        state.isTerminal() ? List.of() : context.waitCauses().listSinkWarnings(job.getJobId()),
+        warnings,
         job.getSubmission().getResultsCount() > 0,
         summary.tasks(),
         includesStages ? summary.stages() : List.of(),

@@ -44,6 +44,7 @@ public final class WorkerManager {
   private final CommitCoordinator commits;
   private final ClusterTimeline timeline;
   private final WorkerLog workerLog;
+  private final ReaderWarningLog readerWarnings;
   private final BiConsumer<String, AttemptFailure> failureListener;
   private final Consumer<List<String>> endedJobListener;
   private final BiConsumer<WorkerDescriptor, Runnable> exitProbe;
@@ -58,6 +59,7 @@ public final class WorkerManager {
       StateMachines machines,
       ReplicatedState state,
       WorkerLog workerLog,
+      ReaderWarningLog readerWarnings,
       ClusterTimeline timeline,
       BiConsumer<String, AttemptFailure> failureListener,
       Consumer<List<String>> endedJobListener,
@@ -74,6 +76,7 @@ public final class WorkerManager {
     this.state = state;
     this.timeline = timeline;
     this.workerLog = workerLog;
+    this.readerWarnings = readerWarnings;
     this.exitProbe = exitProbe;
     tableCopies =
         new TableCopyTracker(this::listAvailableWorkerIds, sessions::sendWithoutDirectory);
@@ -113,6 +116,7 @@ public final class WorkerManager {
           .getBatchReport()
           .getFailuresList()
           .forEach(failure -> failureListener.accept(connection.getPeerId(), failure));
+      readerWarnings.logBatchReport(message.getBatchReport());
       scheduler.applyReport(session.workerIndex, message.getBatchReport());
     } else if (message.hasStreamReport()) {
       handleStreamReport(connection, message.getStreamReport());
@@ -129,6 +133,7 @@ public final class WorkerManager {
   /** Thread-safe. Ignores a connection that a later registration has replaced. */
   void handleStreamReport(WorkerChannel connection, StreamReport report) {
     if (sessions.findSession(connection) != null) {
+      readerWarnings.logStreamReport(report);
       coordinator.handleReport(connection.getPeerId(), report, loop.getNowMillis());
     }
   }
@@ -165,6 +170,8 @@ public final class WorkerManager {
       sessions.sendEndedJobs(member.index(), endedJobIds);
       endedJobListener.accept(endedJobIds);
     }
+    readerWarnings.logBatchReport(registration.getBatchState());
+    registration.getStreamStateList().forEach(readerWarnings::logStreamReport);
     scheduler.registerWorker(member, registration);
     coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
     streamLoop.execute(

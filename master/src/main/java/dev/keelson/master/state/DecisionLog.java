@@ -52,6 +52,13 @@ public final class DecisionLog {
         .setJobEvent(JobEvent.newBuilder().setLevel("WARN").setMessage(message));
   }
 
+  /** Like {@link #createWarning}, for a warning that also stays in the job's status. */
+  public static LogRecord.Builder createStatusWarning(String jobId, String message) {
+    LogRecord.Builder record = createWarning(jobId, message);
+    record.getJobEventBuilder().setIsStatusWarning(true);
+    return record;
+  }
+
   /** Blocks until a quorum has confirmed that the state was up to date at the time of the call. */
   public void confirmLeadership() {
     awaitAppend(appender.apply(ByteString.EMPTY));

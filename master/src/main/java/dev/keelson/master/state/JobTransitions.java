@@ -118,9 +118,16 @@ final class JobTransitions {
               "WARN",
               "The leader changed to %s in epoch %d"
                   .formatted(record.getLeader().getNodeId(), record.getLeader().getEpoch()));
-      case JOB_EVENT ->
-          addEvent(
-              next, record, record.getJobEvent().getLevel(), record.getJobEvent().getMessage());
+      case JOB_EVENT -> {
+        JobEvent event = record.getJobEvent();
+        // After a failover, the tasks report their warnings again.
+        if (!job.getWarningsList().contains(event.getMessage())) {
+          addEvent(next, record, event.getLevel(), event.getMessage());
+          if (event.getIsStatusWarning()) {
+            next.addWarnings(event.getMessage());
+          }
+        }
+      }
       default ->
           throw new IllegalArgumentException(
               "record kind " + record.getKindCase() + " does not change a job");

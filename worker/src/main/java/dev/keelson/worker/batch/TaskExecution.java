@@ -24,6 +24,7 @@ import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.WriterNames;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.write.SinkWriter;
@@ -154,7 +155,11 @@ final class TaskExecution implements AttemptBody {
               taskContext,
               specification -> createOutputOperator(specification, file),
               sharedBuilds)) {
-        runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output));
+        ReaderWarnings warnings = new ReaderWarnings();
+        warnings.runTask(
+            () ->
+                runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output)));
+        result.addAllWarnings(warnings.listMessages());
         completeSinks(taskContext);
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());

@@ -14,6 +14,7 @@ import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.worker.runtime.TaskThread;
 import dev.keelson.worker.runtime.WorkerServices;
 import java.lang.management.ManagementFactory;
@@ -38,6 +39,7 @@ final class StreamTask {
   private final Stage stage;
   private final Listener listener;
   private final TaskThread thread;
+  private final ReaderWarnings readerWarnings = new ReaderWarnings();
 
   private volatile boolean isCancelled;
   private volatile @Nullable TaskContext runningContext;
@@ -58,7 +60,7 @@ final class StreamTask {
     this.listener = listener;
     this.thread =
         new TaskThread(
-            this::runTask,
+            () -> readerWarnings.runTask(this::runTask),
             "stream-%s-%d-%d"
                 .formatted(execution.id().getJobId(), id.getStageId(), id.getTaskIndex()));
   }
@@ -182,6 +184,7 @@ final class StreamTask {
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
     snapshot
         .addAllTableChecksums(fragment.getTableChecksums())
+        .addAllWarnings(readerWarnings.listMessages())
         .addAllScanCopies(scans.listCopies());
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);

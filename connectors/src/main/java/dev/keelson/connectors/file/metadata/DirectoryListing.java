@@ -26,9 +26,15 @@ public final class DirectoryListing implements FileListing {
   private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
+  /** Dask names its finished files {@code 0.part} and so on, so that suffix is not among these. */
+  private static final List<String> UNFINISHED_COPY_SUFFIXES =
+      List.of(
+          "._COPYING_", ".tmp", ".inprogress", ".partial", ".filepart", ".crdownload", ".gstmp");
+
   private final String uri;
   private final FileFormat format;
   private final List<DataFile> files;
+  private final List<String> warnings;
 
   private record ListedObjects(String directoryUri, List<ObjectMetadata> objects) {
     /** Returns the objects under {@code uri}, which is any path of the same directory. */
@@ -57,11 +63,20 @@ public final class DirectoryListing implements FileListing {
                 ObjectUris.resolveCanonicalUri(uri),
                 () -> new ListedObjects(uri, store.listObjects(uri)))
             .resolveObjects(uri);
-    if (objects.stream().anyMatch(object -> object.uri().startsWith(uri + "/_delta_log/"))) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_OPTION,
-          "%s is a Delta table; read it with 'connector' = 'delta'".formatted(uri));
+    if (!objects.isEmpty()) {
+      TableFormats.rejectContainedTables(uri, objects);
+      TableFormats.rejectEnclosingTable(store, uri);
     }
+    warnings =
+        objects.stream()
+            .filter(
+                object -> isUnfinishedCopy(object) && !isHiddenPath(getRelativePath(uri, object)))
+            .limit(1)
+            .map(
+                object ->
+                    "Files whose names mark an unfinished copy are skipped, such as "
+                        + object.uri())
+            .toList();
     files =
         objects.isEmpty()
             ? listSingleFile(store, uri)
@@ -79,11 +94,29 @@ public final class DirectoryListing implements FileListing {
                     .toList();
   }
 
-  /** Returns false for names that start with a dot or an underscore, such as {@code _SUCCESS}. */
   public static boolean isDataFile(String directoryUri, ObjectMetadata object) {
+    return !isUnfinishedCopy(object) && !isHiddenPath(getRelativePath(directoryUri, object));
+  }
+
+  /** Returns whether a name starts with a dot or an underscore, as {@code _SUCCESS} does. */
+  static boolean isHiddenPath(String relativePath) {
     return Splitter.on('/')
-        .splitToStream(getRelativePath(directoryUri, object))
-        .noneMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+        .splitToStream(relativePath)
+        .anyMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+  }
+
+  private static boolean isUnfinishedCopy(ObjectMetadata object) {
+    return UNFINISHED_COPY_SUFFIXES.stream().anyMatch(object.uri()::endsWith);
+  }
+
+  @Override
+  public boolean mayMixUnits() {
+    return true;
+  }
+
+  @Override
+  public List<String> listWarnings() {
+    return warnings;
   }
 
   /** Returns {@code file}, unless its name has bytes that the listing could not decode. */

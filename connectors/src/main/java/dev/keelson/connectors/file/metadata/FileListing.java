@@ -15,6 +15,16 @@ public interface FileListing {
     return false;
   }
 
+  /** Returns whether each file defines the units of its durations itself. */
+  default boolean mayMixUnits() {
+    return false;
+  }
+
+  /** Returns what the user must know about the files that were skipped. */
+  default List<String> listWarnings() {
+    return List.of();
+  }
+
   /** Throws if the table has no values for one of the declared {@code columns}. */
   default void validateColumns(List<Field> columns) {}
 

@@ -8,6 +8,7 @@ import dev.keelson.connectors.file.fingerprint.RecordHashes;
 import dev.keelson.connectors.file.fingerprint.TextPrefix;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.SparkCommitLog;
+import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.LegacyPositions;
 import dev.keelson.formats.FileRange;
 import dev.keelson.formats.io.BufferPool;
@@ -117,9 +118,10 @@ final class DirectoryScanner {
   private List<ListedFile> listFiles() {
     String uri = directory.uri();
     List<ListedFile> files = new ArrayList<>();
-    for (ObjectMetadata object :
-        sparkLog.selectCommittedFiles(directory.store().listObjects(uri))) {
-      if (DirectoryListing.isDataFile(uri, object) && !object.uri().endsWith(".tmp")) {
+    List<ObjectMetadata> objects = directory.store().listObjects(uri);
+    TableFormats.rejectContainedTables(uri, objects);
+    for (ObjectMetadata object : sparkLog.selectCommittedFiles(objects)) {
+      if (DirectoryListing.isDataFile(uri, object)) {
         ListedFile file =
             directory.identifyFile(DirectoryListing.checkFileName(directory.store(), object));
         if (file.identity().isEmpty()) {

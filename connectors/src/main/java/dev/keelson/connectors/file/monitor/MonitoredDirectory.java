@@ -4,10 +4,12 @@ import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
+import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.IdleReader;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUris;
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -36,8 +38,11 @@ public record MonitoredDirectory(MonitoredPath path, List<Field> columns)
   @Override
   public Map<String, ByteString> resolveStartPositions() {
     String uri = path.uri();
+    List<ObjectMetadata> objects = path.store().listObjects(uri);
+    TableFormats.rejectContainedTables(uri, objects);
+    TableFormats.rejectEnclosingTable(path.store(), uri);
     // An S3 prefix does not exist before its first object, so only listing it can fail.
-    if (path.store().listObjects(uri).isEmpty() && ObjectUris.isFileUri(uri)) {
+    if (objects.isEmpty() && ObjectUris.isFileUri(uri)) {
       DirectoryListing.checkEmptyDirectory(uri);
     }
     return Map.of();
