@@ -29,9 +29,9 @@ public final class UniqueKeys {
       Set.of(
           TypeKind.TINYINT, TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.DECIMAL);
 
-  private record Question(LogicalNode node, Set<Integer> columns) {}
+  private record CacheKey(LogicalNode node, Set<Integer> columns) {}
 
-  private final Map<Question, Boolean> answers = new HashMap<>();
+  private final Map<CacheKey, Boolean> uniquenessCache = new HashMap<>();
 
   private UniqueKeys() {}
 
@@ -40,13 +40,13 @@ public final class UniqueKeys {
   }
 
   private boolean checkUnique(LogicalNode node, Set<Integer> columns) {
-    Question question = new Question(node, columns);
-    Boolean answer = answers.get(question);
-    if (answer == null) {
-      answer = proveUnique(node, columns);
-      answers.put(question, answer);
+    CacheKey key = new CacheKey(node, columns);
+    Boolean isUnique = uniquenessCache.get(key);
+    if (isUnique == null) {
+      isUnique = proveUnique(node, columns);
+      uniquenessCache.put(key, isUnique);
     }
-    return answer;
+    return isUnique;
   }
 
   private boolean proveUnique(LogicalNode node, Set<Integer> columns) {
