@@ -5,7 +5,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.expression.function.ExpressionMemory;
+import dev.keelson.execution.expression.function.kernel.ExpressionMemory;
 import dev.keelson.execution.memory.PieceSizer;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.spi.read.RowFilter;

@@ -2,7 +2,7 @@ package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.expression.function.ExpressionMemory;
+import dev.keelson.execution.expression.function.kernel.ExpressionMemory;
 import java.util.List;
 
 /** A compiled list of expressions. Not thread-safe. */

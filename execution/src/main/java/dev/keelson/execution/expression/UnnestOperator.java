@@ -10,7 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
-import dev.keelson.execution.expression.function.NestedColumn;
+import dev.keelson.execution.expression.function.kernel.NestedColumn;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.protocol.plan.UnnestNode;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.keelson.execution.migration;
 
-import dev.keelson.execution.expression.function.CallSignature;
 import dev.keelson.execution.expression.function.FunctionLibrary;
-import dev.keelson.execution.expression.function.Kernel;
+import dev.keelson.execution.expression.function.kernel.CallSignature;
+import dev.keelson.execution.expression.function.kernel.Kernel;
 
 /**
  * Selects the kernel of an earlier release for a call whose results stored stream state contains.

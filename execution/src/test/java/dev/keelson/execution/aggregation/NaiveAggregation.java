@@ -81,7 +81,9 @@ final class NaiveAggregation {
   private static Object divideSum(BigDecimal sum, int divisor, DataType type) {
     return switch (type.kind()) {
       // The extra digits keep a tie exact, and any other quotient on its side of a tie.
-case DOUBLE -> sum.divide(BigDecimal.valueOf(divisor), new MathContext(sum.precision() + 100)).doubleValue();
+      case DOUBLE ->
+          sum.divide(BigDecimal.valueOf(divisor), new MathContext(sum.precision() + 100))
+              .doubleValue();
       case BIGINT -> sum.longValueExact();
       default -> sum.divide(BigDecimal.valueOf(divisor), type.scale(), RoundingMode.HALF_UP);
     };

@@ -1,6 +1,6 @@
 package dev.keelson.planner.binder;
 
-import dev.keelson.execution.expression.function.DateTimeFormats;
+import dev.keelson.execution.expression.function.datetime.DateTimeFormats;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.SqlVersions;

@@ -91,8 +91,8 @@ final class CallTranslator {
 
   private static Expression translateRegexOperator(RexCall call, List<Expression> operands) {
     List<Expression> arguments = new ArrayList<>(operands);
-arguments.replaceAll(Signatures::decodeBytes);
-if (call.getKind() == SqlKind.POSIX_REGEX_CASE_INSENSITIVE) {
+    arguments.replaceAll(Signatures::decodeBytes);
+    if (call.getKind() == SqlKind.POSIX_REGEX_CASE_INSENSITIVE) {
       arguments.add(Expressions.createString("i"));
     }
     Expression match = createCall(BuiltInScalar.REGEXP_LIKE, BOOLEAN, arguments);

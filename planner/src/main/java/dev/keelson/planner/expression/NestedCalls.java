@@ -38,7 +38,10 @@ final class NestedCalls {
                   .toList());
       case ARRAY_CONCAT, ARRAY_INTERSECT, ARRAY_EXCEPT ->
           Expressions.createCall(function, type, Coercions.castAll(arguments, type));
-      case ARRAYS_OVERLAP -> arguments.stream().allMatch(Expressions::isNull) ? Expressions.createNull(type) : translateOverlap(Coercions.castToCommonType(arguments));
+      case ARRAYS_OVERLAP ->
+          arguments.stream().allMatch(Expressions::isNull)
+              ? Expressions.createNull(type)
+              : translateOverlap(Coercions.castToCommonType(arguments));
       case ARRAY_REMOVE ->
           Expressions.createCall(
               function,

@@ -12,8 +12,8 @@ import static dev.keelson.planner.migration.MeaningChange.declareForCalls;
 
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.aggregation.AggregateFunctions;
-import dev.keelson.execution.expression.function.DateTimeFormats;
-import dev.keelson.execution.expression.function.ForeignPatterns;
+import dev.keelson.execution.expression.function.datetime.DateTimeFormats;
+import dev.keelson.execution.expression.function.datetime.ForeignPatterns;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FrameBound;

@@ -7,7 +7,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
-import dev.keelson.execution.expression.function.TaskRandom;
+import dev.keelson.execution.expression.function.text.TaskRandom;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.join.SharedJoinBuilds;

@@ -1,5 +1,22 @@
 package dev.keelson.execution.expression.function;
 
+import dev.keelson.execution.expression.function.arithmetic.ArithmeticFunctions;
+import dev.keelson.execution.expression.function.cast.CastFunctions;
+import dev.keelson.execution.expression.function.comparison.ComparisonFunctions;
+import dev.keelson.execution.expression.function.datetime.DateTimeConversions;
+import dev.keelson.execution.expression.function.datetime.DateTimeFunctions;
+import dev.keelson.execution.expression.function.json.JsonFunctions;
+import dev.keelson.execution.expression.function.kernel.CallSignature;
+import dev.keelson.execution.expression.function.kernel.Kernel;
+import dev.keelson.execution.expression.function.math.MathFunctions;
+import dev.keelson.execution.expression.function.nested.ArrayFunctions;
+import dev.keelson.execution.expression.function.nested.ArraySetFunctions;
+import dev.keelson.execution.expression.function.nested.NestedFunctions;
+import dev.keelson.execution.expression.function.text.EncodingFunctions;
+import dev.keelson.execution.expression.function.text.PatternFunctions;
+import dev.keelson.execution.expression.function.text.StringFunctions;
+import dev.keelson.execution.expression.function.text.SubstringFunctions;
+import dev.keelson.execution.expression.function.text.TextFunctions;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;

@@ -1,0 +1,107 @@
+package dev.keelson.execution.expression.function.kernel;
+
+/**
+ * Element-wise 64-bit arithmetic. Each operation fills {@code result} and returns false if any
+ * element overflows or has a zero divisor; the other elements are still correct.
+ */
+public final class LongArrays {
+  private LongArrays() {}
+
+  public static boolean addArrays(long[] left, long[] right, long[] result) {
+    long overflow = 0;
+    for (int index = 0; index < result.length; index++) {
+      long first = left[index];
+      long second = right[index];
+      long sum = first + second;
+      overflow |= (first ^ sum) & (second ^ sum);
+      result[index] = sum;
+    }
+    return overflow >= 0;
+  }
+
+  public static boolean subtractArrays(long[] left, long[] right, long[] result) {
+    long overflow = 0;
+    for (int index = 0; index < result.length; index++) {
+      long first = left[index];
+      long second = right[index];
+      long difference = first - second;
+      overflow |= (first ^ second) & (first ^ difference);
+      result[index] = difference;
+    }
+    return overflow >= 0;
+  }
+
+  public static boolean multiplyArrays(long[] left, long[] right, long[] result) {
+    long leftMagnitudes = 0;
+    long rightMagnitudes = 0;
+    for (int index = 0; index < result.length; index++) {
+      long first = left[index];
+      long second = right[index];
+      leftMagnitudes |= first ^ (first >> 63);
+      rightMagnitudes |= second ^ (second >> 63);
+      result[index] = first * second;
+    }
+    if (Long.numberOfLeadingZeros(leftMagnitudes) + Long.numberOfLeadingZeros(rightMagnitudes)
+        > 65) {
+      return true;
+    }
+    long overflow = 0;
+    for (int index = 0; index < result.length; index++) {
+      overflow |= Math.multiplyHigh(left[index], right[index]) ^ (result[index] >> 63);
+    }
+    return overflow == 0;
+  }
+
+  static boolean multiplyByConstant(long[] values, long positiveFactor, long[] result) {
+    for (int index = 0; index < result.length; index++) {
+      result[index] = values[index] * positiveFactor;
+    }
+    return isInRange(
+        values, result.length, Long.MIN_VALUE / positiveFactor, Long.MAX_VALUE / positiveFactor);
+  }
+
+  /** Divides, rounding toward zero. */
+  public static void divideByConstant(long[] values, long positiveDivisor, long[] result) {
+    for (int index = 0; index < result.length; index++) {
+      result[index] = values[index] / positiveDivisor;
+    }
+  }
+
+  public static boolean divideArrays(long[] left, long[] right, long[] result) {
+    boolean isExact = true;
+    for (int index = 0; index < result.length; index++) {
+      long divisor = right[index];
+      isExact &= divisor != 0 && left[index] != Long.MIN_VALUE;
+      result[index] = divisor == 0 ? 0 : left[index] / divisor;
+    }
+    return isExact;
+  }
+
+  public static boolean computeRemainders(long[] left, long[] right, long[] result) {
+    boolean isExact = true;
+    for (int index = 0; index < result.length; index++) {
+      long divisor = right[index];
+      isExact &= divisor != 0;
+      result[index] = divisor == 0 ? 0 : left[index] % divisor;
+    }
+    return isExact;
+  }
+
+  /** Returns whether {@code values[0..count)} are all within the inclusive bounds. */
+  public static boolean isInRange(long[] values, int count, long minValue, long maxValue) {
+    if (minValue == Long.MIN_VALUE && maxValue == Long.MAX_VALUE) {
+      return true;
+    }
+    long isOutside = 0;
+    for (int index = 0; index < count; index++) {
+      isOutside |= testLess(values[index], minValue) | testLess(maxValue, values[index]);
+    }
+    return isOutside == 0;
+  }
+
+  /** Returns {@code left < right ? 1 : 0} in a form that the JIT compiler vectorizes. */
+  public static long testLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+}

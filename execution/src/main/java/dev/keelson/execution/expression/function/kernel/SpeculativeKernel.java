@@ -1,0 +1,10 @@
+package dev.keelson.execution.expression.function.kernel;
+
+/** A kernel that never fails and costs about a nanosecond per row. */
+@FunctionalInterface
+public interface SpeculativeKernel extends Kernel {
+  @Override
+  default boolean isSpeculative() {
+    return true;
+  }
+}
