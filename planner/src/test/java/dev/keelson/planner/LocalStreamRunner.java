@@ -238,6 +238,7 @@ public final class LocalStreamRunner implements AutoCloseable {
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());
+      task.fragment.verifyUnmatchedRows(new ConnectorContext(objectStore, "", Map.of()));
       next.addAllOperators(task.fragment.takeSnapshot().join())
           .addAllTableChecksums(task.fragment.getTableChecksums())
           .addAllScanCopies(task.scans.listCopies());

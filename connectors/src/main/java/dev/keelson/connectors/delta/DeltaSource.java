@@ -36,6 +36,7 @@ import dev.keelson.spi.RowIds;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.spi.read.VersionedSource;
 import dev.keelson.storage.ObjectUris;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -49,7 +50,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Reads the version of a Delta table that is the latest when the job first reads its log. */
-final class DeltaSource implements TableSource.Correctable {
+final class DeltaSource implements TableSource.Correctable, VersionedSource {
   private final ConnectorContext context;
   private final String tableUri;
   private final ParquetFormat format;
@@ -101,6 +102,12 @@ final class DeltaSource implements TableSource.Correctable {
 
   DeltaSnapshot getSnapshot() {
     return listing.get().snapshot();
+  }
+
+  @Override
+  public String readVersion() {
+    // A table that is created again repeats its version numbers, but has another id.
+    return getSnapshot().getVersion() + " " + getSnapshot().getMetadata().path("id");
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.keelson.connectors.jdbc.metadata.TableName;
 import dev.keelson.connectors.jdbc.read.CopyDirectory;
 import dev.keelson.connectors.jdbc.read.MeasuredScales;
 import dev.keelson.connectors.jdbc.read.PostgresCopier;
+import dev.keelson.connectors.jdbc.read.TableFingerprint;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.protocol.connector.FileSplit;
@@ -28,6 +29,7 @@ import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.spi.read.TableCopier;
+import dev.keelson.spi.read.VersionedSource;
 import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * A PostgreSQL table or view. The planner reads only its catalog entry and estimates. Tasks read a
  * copy, because the table may change at any time and a repeated task must read the same rows.
  */
-final class PostgresSource implements TableSource.Copied {
+final class PostgresSource implements TableSource.Copied, VersionedSource {
   /** How COPY writes CSV. */
   private static final TableDefinition COPY_FORMAT =
       TableDefinition.newBuilder()
@@ -151,6 +153,18 @@ final class PostgresSource implements TableSource.Copied {
                     .locateFingerprint(table.getQualifiedName())
                     .uri())
             .build());
+  }
+
+  @Override
+  public String readVersion() {
+    return runQuery(
+        session ->
+            TableFingerprint.computeFingerprint(
+                session,
+                "(%s)"
+                    .formatted(
+                        SourceTable.readCatalog(session, database, tableName)
+                            .createTextQuery(getColumns()))));
   }
 
   @Override

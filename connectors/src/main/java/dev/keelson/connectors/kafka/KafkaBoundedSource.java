@@ -28,11 +28,13 @@ import dev.keelson.spi.Split;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.TableCopier;
+import dev.keelson.spi.read.VersionedSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -41,7 +43,7 @@ import org.apache.kafka.common.Uuid;
  * A fixed range of offsets in each partition of a topic. Tasks read a copy if compaction can change
  * those records or a primary key selects among them, and otherwise the topic itself.
  */
-final class KafkaBoundedSource implements TableSource.Copied {
+final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
   private static final long SPLIT_OFFSET_COUNT = 1 << 20;
   private static final long COPY_SPLIT_OFFSET_COUNT = 1 << 17;
   private static final int MAX_COPY_SPLIT_COUNT = 1000;
@@ -161,6 +163,15 @@ final class KafkaBoundedSource implements TableSource.Copied {
   @Override
   public List<Field> getColumns() {
     return columns;
+  }
+
+  @Override
+  public String readVersion() {
+    return "%s %s %s"
+        .formatted(
+            topic.get().id(),
+            new TreeMap<>(view.get().getStartOffsetsMap()),
+            new TreeMap<>(view.get().getEndOffsetsMap()));
   }
 
   @Override

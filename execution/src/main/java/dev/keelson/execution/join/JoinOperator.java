@@ -54,10 +54,22 @@ public final class JoinOperator implements Operator {
    */
   public JoinOperator(
       OperatorSpecification specification, @Nullable SharedJoinBuilds sharedBuilds) {
+    this(specification, sharedBuilds, null);
+  }
+
+  /** If a probe row has no match, {@code unmatchedRowListener} runs before the next flush ends. */
+  public JoinOperator(
+      OperatorSpecification specification,
+      @Nullable SharedJoinBuilds sharedBuilds,
+      @Nullable Runnable unmatchedRowListener) {
     JoinNode node = specification.node().getJoin();
     nodeIndex = specification.nodeIndex();
     schema =
-        new JoinSchema(node, specification.inputTypes().get(0), specification.inputTypes().get(1));
+        new JoinSchema(
+            node,
+            specification.inputTypes().get(0),
+            specification.inputTypes().get(1),
+            unmatchedRowListener);
     context = specification.context();
     output = specification.output();
     residualFilter =

@@ -69,6 +69,7 @@ final class JoinProber {
   /** Emits every output row of {@code probe}, when the table has all its potential matches. */
   void probeBatch(RowBatch probe) {
     RowBatch candidates = selectCandidates(probe);
+    reportUnmatchedRows(probe.getRowCount() - candidates.getRowCount());
     if (candidates.getRowCount() > 0) {
       probeCandidates(candidates);
     }
@@ -133,6 +134,7 @@ final class JoinProber {
     findGroups(probe);
     int rowCount = probe.getRowCount();
     int matchCount = countMatches(groupIndexes, rowCount);
+    reportUnmatchedRows(rowCount - matchCount);
     markBuildRows(groupIndexes, rowCount);
     boolean isAnti = schema.type == JoinNode.Type.ANTI;
     if (matchCount == (isAnti ? 0 : rowCount)) {
@@ -241,7 +243,7 @@ final class JoinProber {
     }
     int pairCount = applyResidualFilter(probe, candidateCount);
     markBuildRows(buildRows, pairCount);
-    if (schema.type != JoinNode.Type.INNER) {
+    if (schema.type != JoinNode.Type.INNER || schema.unmatchedRowListener != null) {
       pairCount = markProbeRows(pairCount, isMatched);
     }
     if (schema.type != JoinNode.Type.ANTI) {
@@ -285,10 +287,19 @@ final class JoinProber {
 
   /** Emits the rows of {@code probe} without a match, if the join keeps them. */
   void emitUnmatchedProbeRows(RowBatch probe, boolean[] isMatched) {
+    if (schema.unmatchedRowListener != null) {
+      reportUnmatchedRows(selectUnmatchedRows(isMatched, 0, probe.getRowCount()));
+    }
     if (schema.keepsUnmatchedProbeRows()) {
       int count = selectUnmatchedRows(isMatched, 0, probe.getRowCount());
       Arrays.fill(buildRows, 0, count, table.getRowCount());
       emitPairs(probe, probeRows, buildRows, count, true);
+    }
+  }
+
+  private void reportUnmatchedRows(int rowCount) {
+    if (rowCount > 0 && schema.unmatchedRowListener != null) {
+      schema.unmatchedRowListener.run();
     }
   }
 

@@ -67,12 +67,24 @@ final class JoinSchema {
   /** The reduced probe columns in which a NULL matches no row. */
   final int[] nullRejectingColumns;
 
+  /** Runs at least once if a probe row has no match. */
+  final @Nullable Runnable unmatchedRowListener;
+
   private final List<Boolean> nullsMatch;
   private final int probeInputColumnCount;
   private final List<Integer> probePayload = new ArrayList<>();
   private final List<Integer> buildPayload = new ArrayList<>();
 
   JoinSchema(JoinNode node, List<DataType> probeTypes, List<DataType> buildTypes) {
+    this(node, probeTypes, buildTypes, null);
+  }
+
+  JoinSchema(
+      JoinNode node,
+      List<DataType> probeTypes,
+      List<DataType> buildTypes,
+      @Nullable Runnable unmatchedRowListener) {
+    this.unmatchedRowListener = unmatchedRowListener;
     type = node.getType();
     nullsMatch = node.getNullsMatchList();
     probeInputColumnCount = probeTypes.size();

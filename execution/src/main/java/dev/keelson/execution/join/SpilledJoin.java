@@ -62,7 +62,9 @@ final class SpilledJoin implements AutoCloseable {
     for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
       SpillFile buildFile = buildRows.getFile(partition);
       try (SpillFile probeFile = probeRows.getFile(partition)) {
-        if ((buildFile.getRowCount() > 0 || schema.keepsUnmatchedProbeRows())
+        if ((buildFile.getRowCount() > 0
+                || schema.keepsUnmatchedProbeRows()
+                || schema.unmatchedRowListener != null)
             && (probeFile.getRowCount() > 0 || schema.keepsUnmatchedBuildRows())) {
           boolean canPartition =
               level + 1 < PartitionedSpill.LEVEL_COUNT

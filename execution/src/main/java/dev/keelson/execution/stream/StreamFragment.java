@@ -9,6 +9,7 @@ import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
+import dev.keelson.execution.stream.bounded.BoundedJoinInput;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -18,8 +19,12 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
+import dev.keelson.spi.ConnectorContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The operators of one stream task with their state. One thread calls it. */
@@ -27,7 +32,9 @@ public final class StreamFragment implements AutoCloseable {
   private final Fragment fragment;
   private final StateEnvironment environment;
   private final List<OperatorState> states = new ArrayList<>();
-  private final List<TableChecksum> tableChecksums = new ArrayList<>();
+  private final List<BoundedJoinInput> boundedInputs = new ArrayList<>();
+  private final Map<Integer, BoundedJoinInput> boundedInputsByJoinIndex = new HashMap<>();
+  private final OperatorContext context;
   private final StreamSettings settings;
   private final RelationKinds kinds;
   private final int stageId;
@@ -50,6 +57,7 @@ public final class StreamFragment implements AutoCloseable {
     this.kinds = new RelationKinds(plan);
     this.stageId = stageId;
     this.environment = environment;
+    this.context = context;
     OperatorFactory operators =
         specification ->
             specification.node().hasStream()
@@ -66,19 +74,21 @@ public final class StreamFragment implements AutoCloseable {
 
   /**
    * Marks the batch operators that need a wrapper as stream nodes, so that the runner lets {@link
-   * #createOperator} create them, and appends a node for each {@link TableChecksum}.
+   * #createOperator} create them, and appends a node for each {@link BoundedJoinInput}.
    */
   private Fragment createRunnableFragment() {
     Fragment.Builder result = fragment.toBuilder();
     for (int nodeIndex = 0; nodeIndex < fragment.getNodesCount(); nodeIndex++) {
       PlanNode node = fragment.getNodes(nodeIndex);
-      if (kinds.getKind(stageId, nodeIndex) != Kind.CHANGING) {
-        continue;
-      }
-      if (ChangeProjection.isNeeded(node.getProject()) || NetChangeJoin.canFail(node)) {
+      Kind kind = kinds.getKind(stageId, nodeIndex);
+      boolean joinsBoundedInput = node.hasJoin() && kind != Kind.BOUNDED;
+      if (joinsBoundedInput
+          || (kind == Kind.CHANGING && ChangeProjection.isNeeded(node.getProject()))) {
         result.getNodesBuilder(nodeIndex).setStream(StreamNode.getDefaultInstance());
       }
-      if (node.hasJoin()) {
+      if (joinsBoundedInput) {
+        boundedInputs.add(new BoundedJoinInput(fragment, node, settings));
+        boundedInputsByJoinIndex.put(nodeIndex, boundedInputs.getLast());
         result
             .addNodesBuilder()
             .addInputNodes(node.getInputNodes(1))
@@ -90,8 +100,7 @@ public final class StreamFragment implements AutoCloseable {
 
   private Operator createOperator(OperatorSpecification marked) {
     if (marked.nodeIndex() >= fragment.getNodesCount()) {
-      tableChecksums.add(new TableChecksum(fragment, marked.node().getInputNodes(0)));
-      return tableChecksums.getLast();
+      return boundedInputs.get(marked.nodeIndex() - fragment.getNodesCount());
     }
     PlanNode node = fragment.getNodes(marked.nodeIndex());
     OperatorSpecification specification =
@@ -107,7 +116,12 @@ public final class StreamFragment implements AutoCloseable {
     }
     List<Kind> inputKinds = kinds.listInputKinds(stageId, node);
     if (node.hasJoin()) {
-      return new NetChangeJoin(specification, inputKinds, new JoinOperator(specification, null));
+      BoundedJoinInput input =
+          Objects.requireNonNull(boundedInputsByJoinIndex.get(marked.nodeIndex()));
+      Operator join = new JoinOperator(specification, null, input::recordUnmatchedRow);
+      return inputKinds.contains(Kind.CHANGING) && NetChangeJoin.canFail(node)
+          ? new NetChangeJoin(specification, inputKinds, join)
+          : join;
     }
     Operator operator = createStreamOperator(specification);
     return inputKinds.contains(Kind.CHANGING)
@@ -161,11 +175,11 @@ public final class StreamFragment implements AutoCloseable {
         runner.finishLeaf(leafIndex);
       }
     }
-    tableChecksums.forEach(table -> table.verifyChecksum(settings, environment.checkpoint()));
+    boundedInputs.forEach(input -> input.verifyChecksum(environment.checkpoint()));
   }
 
   public List<Long> getTableChecksums() {
-    return tableChecksums.stream().map(TableChecksum::getChecksum).toList();
+    return boundedInputs.stream().map(BoundedJoinInput::getChecksum).toList();
   }
 
   /**
@@ -193,6 +207,14 @@ public final class StreamFragment implements AutoCloseable {
       effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
     }
     runner.flushOutput();
+  }
+
+  /**
+   * Throws if a row had no match in a bounded table that has changed. It follows {@link
+   * #flushOutput}, and must succeed before the snapshot is reported.
+   */
+  public void verifyUnmatchedRows(ConnectorContext connectors) {
+    boundedInputs.forEach(input -> input.verifyUnmatchedRows(connectors, context));
   }
 
   /** Captures the state after {@link #flushOutput}. The result completes once it is durable. */

@@ -52,7 +52,7 @@ public final class StateDescriber {
   private final Map<String, String> tableNamesByDigest = new HashMap<>();
   private final Set<String> retractionTableNames = new TreeSet<>();
 
-  /** The tables that decide which rows reach a keyed sink. */
+  /** The tables that decide which updated rows reach a keyed sink, or supply their columns. */
   private final Set<String> filteringTableNames = new TreeSet<>();
 
   private final StateDescription.Builder description = StateDescription.newBuilder();
@@ -393,6 +393,7 @@ public final class StateDescriber {
         StateDescription.Conditions.newBuilder().addAllConditions(input.conditions()).build());
     retractionTableNames.addAll(key.tableNames());
     filteringTableNames.addAll(input.rows().tableNames());
+    filteringTableNames.addAll(input.joinedTableNames());
   }
 
   private void addScan(Stage stage, int nodeIndex) {

@@ -92,6 +92,10 @@ public final class StreamPlanner {
                 .setParallelism(StreamOptions.PARALLELISM.getValue(options).orElse(0))
                 .setMayHaveMergedCounts(
                     plan.listNodes().stream().anyMatch(MergedCounts::mayAffectNode))
+                .setIgnoresTableChanges(
+                    StreamOptions.ON_TABLE_CHANGE.getValue(options)
+                        == StreamOptions.TableChangePolicy.IGNORE)
+                .setHasAllTableChecksums(true)
                 .addAllRetainedTableNames(sinks.getRetainedTableNames())
                 .addAllStartPositions(sources.resolveStartPositions(resumedSourceIds)));
     Sources.checkTimeColumns(result, !resumedOperatorIds.isEmpty());

@@ -57,6 +57,20 @@ public final class StreamOptions {
               "stream.snapshot-tables", STREAM, createListParser("names of tables"), List.of())
           .markTuning();
 
+  /** What a job does where a change of a bounded table can affect its result. */
+  public enum TableChangePolicy {
+    FAIL,
+    IGNORE
+  }
+
+  public static final JobOption<TableChangePolicy> ON_TABLE_CHANGE =
+      declareOption(
+              "stream.snapshot-tables.on-change",
+              STREAM,
+              createEnumParser(TableChangePolicy.class),
+              TableChangePolicy.FAIL)
+          .markTuning();
+
   public static final JobOption<Optional<String>> DEAD_LETTER_TABLE =
       declareOption("stream.dead-letter-table", STREAM, createTextParser("the name of a table"));
 

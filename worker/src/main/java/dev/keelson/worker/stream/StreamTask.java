@@ -186,6 +186,8 @@ final class StreamTask {
         .addAllTableChecksums(fragment.getTableChecksums())
         .addAllWarnings(readerWarnings.listMessages())
         .addAllScanCopies(scans.listCopies());
+    fragment.verifyUnmatchedRows(
+        execution.services().connectorContext().withPlannedJob(execution.id().getJobId()));
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
     snapshot

@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public record TableFingerprint(ObjectStore store, String uri) {
   void recordRows(SqlSession session, String qualifiedName) throws SQLException {
-    store.writeObject(uri, computeFingerprint(session, qualifiedName));
+    store.writeObject(uri, computeFingerprint(session, qualifiedName).getBytes(UTF_8));
   }
 
   /** Locks other writers out until the transaction ends, and throws if the rows have changed. */
@@ -25,7 +25,8 @@ public record TableFingerprint(ObjectStore store, String uri) {
     Optional<byte[]> expected = store.readObject(uri);
     session.execute("LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE".formatted(qualifiedName));
     if (expected.isEmpty()
-        || !Arrays.equals(expected.get(), computeFingerprint(session, qualifiedName))) {
+        || !Arrays.equals(
+            expected.get(), computeFingerprint(session, qualifiedName).getBytes(UTF_8))) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
           tableIdentity
@@ -33,14 +34,13 @@ public record TableFingerprint(ObjectStore store, String uri) {
     }
   }
 
-  private static byte[] computeFingerprint(SqlSession session, String qualifiedName)
-      throws SQLException {
+  /** {@code relation} is a qualified name, or a query in parentheses. */
+  public static String computeFingerprint(SqlSession session, String relation) throws SQLException {
     return session
         .executeUnbounded(
             "SELECT concat(count(*), ' ', sum(hashtextextended(CAST(ROW(t.*) AS text) COLLATE \"C\", 0))) FROM %s t"
-                .formatted(qualifiedName))
+                .formatted(relation))
         .getFirst()
-        .getFirst()
-        .getBytes(UTF_8);
+        .getFirst();
   }
 }

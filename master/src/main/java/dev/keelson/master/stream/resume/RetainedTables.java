@@ -100,6 +100,9 @@ final class RetainedTables {
             "the script reads table %s with other columns or filters, which needs its current rows, and a sink row that no longer matches them would keep its last value. To accept that, set '%s' to 'true'"
                 .formatted(name, ResumeOptions.RELOAD_TABLES));
       } else if (!mustKeepRows) {
+        if (reloadMode != ReloadMode.TRUE && canVerifyRows(plan, scan, predecessor, previous)) {
+          verifiedNames.add(name);
+        }
         reloadedDigests.add(
             BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
       } else if (reloadMode == ReloadMode.UNCHANGED) {
@@ -124,6 +127,26 @@ final class RetainedTables {
         .forEach(ScanCopy.Builder::clearScanDigest);
     result.getSettingsBuilder().addAllVerifiedTableNames(verifiedNames);
     return result.build();
+  }
+
+  /**
+   * Returns whether the checkpoint has a checksum with which to compare the rows of {@code scan}.
+   */
+  private static boolean canVerifyRows(
+      StreamPlan plan, Scan scan, Predecessor predecessor, StateDescription previous) {
+    String name = scan.getTableName();
+    if (plan.getSettings().getIgnoresTableChanges()
+        || Connectors.hasCapability(getTable(plan, scan), TableCapability.IS_IMMUTABLE)) {
+      return false;
+    }
+    if (!predecessor.hasOwnCheckpoint()) {
+      return previous.getVerifiedTableNamesList().contains(name);
+    }
+    return predecessor
+            .plan()
+            .filter(stored -> stored.getStream().getSettings().getHasAllTableChecksums())
+            .isPresent()
+        && previous.getScansList().stream().anyMatch(other -> other.getTableName().equals(name));
   }
 
   private static TableDefinition getTable(StreamPlan plan, Scan scan) {

@@ -1,0 +1,98 @@
+package dev.keelson.execution.stream.bounded;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.execution.OperatorContext;
+import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.ScanNode;
+import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.spi.ConnectorContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The nodes of a stream fragment that compute one relation from bounded tables. */
+final class BoundedRelation {
+  private final List<PlanNode> nodes = new ArrayList<>();
+  private final List<Integer> scanIndexes = new ArrayList<>();
+
+  /** Extracts the node {@code rootIndex} of {@code fragment}, with its inputs. */
+  BoundedRelation(Fragment fragment, int rootIndex) {
+    int inputIndex = addNode(fragment, rootIndex, new HashMap<>());
+    nodes.add(
+        PlanNode.newBuilder()
+            .addInputNodes(inputIndex)
+            .setStream(StreamNode.getDefaultInstance())
+            .build());
+  }
+
+  private int addNode(Fragment fragment, int nodeIndex, Map<Integer, Integer> newIndexes) {
+    Integer existingIndex = newIndexes.get(nodeIndex);
+    if (existingIndex != null) {
+      return existingIndex;
+    }
+    PlanNode node = fragment.getNodes(nodeIndex);
+    PlanNode.Builder copy = node.toBuilder().clearInputNodes();
+    node.getInputNodesList()
+        .forEach(input -> copy.addInputNodes(addNode(fragment, input, newIndexes)));
+    int newIndex = nodes.size();
+    nodes.add(copy.build());
+    newIndexes.put(nodeIndex, newIndex);
+    if (node.hasScan()) {
+      scanIndexes.add(newIndex);
+    }
+    return newIndex;
+  }
+
+  List<String> listTableNames() {
+    return scanIndexes.stream()
+        .map(index -> nodes.get(index).getScan().getTable().getName())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Opens the current version of each scanned table. */
+  List<CurrentScan> openScans(ConnectorContext connectors) {
+    return scanIndexes.stream()
+        .map(
+            index -> new CurrentScan(connectors, nodes.get(index).getScan(), listConditions(index)))
+        .toList();
+  }
+
+  /** Computes the relation from the result of {@link #openScans}. */
+  void emitRows(List<CurrentScan> scans, OperatorContext context, BatchConsumer output) {
+    Fragment fragment = Fragment.newBuilder().addAllNodes(nodes).build();
+    try (FragmentRunner runner =
+        new FragmentRunner(fragment, 0, context, _ -> (_, batch) -> output.addBatch(batch), null)) {
+      runner.runToCompletion(
+          (nodeIndex, leaf) -> scans.get(scanIndexes.indexOf(nodeIndex)).emitRows(leaf));
+    }
+  }
+
+  /** Returns the filter of the scan's only consumer, over the columns of the table. */
+  private List<Expression> listConditions(int scanIndex) {
+    List<PlanNode> consumers =
+        nodes.stream().filter(node -> node.getInputNodesList().contains(scanIndex)).toList();
+    if (consumers.size() != 1 || !consumers.getFirst().getProject().hasCondition()) {
+      return List.of();
+    }
+    Expression.Builder condition = consumers.getFirst().getProject().getCondition().toBuilder();
+    mapToTableColumns(condition, nodes.get(scanIndex).getScan());
+    return List.of(condition.build());
+  }
+
+  private static void mapToTableColumns(Expression.Builder expression, ScanNode scan) {
+    if (expression.hasColumnIndex()) {
+      expression.setColumnIndex(scan.getColumns(expression.getColumnIndex()));
+    } else if (expression.hasCall()) {
+      expression
+          .getCallBuilder()
+          .getArgumentsBuilderList()
+          .forEach(argument -> mapToTableColumns(argument, scan));
+    }
+  }
+}

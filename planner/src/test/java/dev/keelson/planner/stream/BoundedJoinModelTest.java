@@ -1,0 +1,143 @@
+package dev.keelson.planner.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.planner.LocalStreamRunner;
+import dev.keelson.protocol.plan.JobPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Changes a joined table at random. A checkpoint fails exactly if one of its events has no match
+ * and the table's keys have changed, and a reload then joins every event of that checkpoint.
+ */
+final class BoundedJoinModelTest {
+  private static final String INNER_JOIN = "JOIN rates r ON e.k = r.k AND r.rate > 0";
+
+  @TempDir Path directory;
+  private int fileIndex;
+
+  /** With {@code fillerCount} further rows, the table exceeds the task's memory. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1|true|false|0|" + INNER_JOIN,
+        "2|true|true|0|LEFT " + INNER_JOIN,
+        "3|true|false|0|WHERE k IN (SELECT k FROM rates WHERE rate > 0)",
+        "4|false|true|0|WHERE NOT EXISTS (SELECT 1 FROM rates r WHERE r.k = e.k AND rate > 0)",
+        "5|true|false|0|JOIN rates r ON e.k BETWEEN r.k AND r.k + 0.5 AND r.rate > 0",
+        "6|true|false|0|JOIN (SELECT k FROM rates GROUP BY k HAVING MAX(rate) > 0) USING (k)",
+        "7|true|false|200000|JOIN rates r ON CAST(e.k AS VARCHAR) = r.name AND r.rate > 0"
+      })
+  void noEventMissesAnAddedRow(
+      long seed, boolean keepsMatched, boolean keepsUnmatched, int fillerCount, String clauses)
+      throws IOException {
+    Random random = new Random(seed);
+    Set<Long> keys = new TreeSet<>();
+    writeRates(keys, fillerCount);
+    Set<Long> pinnedKeys = Set.of();
+    List<List<Object>> expectedRows = new ArrayList<>();
+    int failureCount = 0;
+    JobPlan plan = planJob(clauses, "fail");
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      for (long id = 0; id < (fillerCount > 0 ? 10 : 60); id++) {
+        long changedKey = random.nextLong(8);
+        if (changedKey < 4 && !keys.add(changedKey)) {
+          keys.remove(changedKey);
+        }
+        if (changedKey < 6) {
+          writeRates(keys, fillerCount);
+        } else if (changedKey == 6 && id > 0) {
+          runner.restart(plan);
+        }
+        long key = random.nextLong(4);
+        addEvent(runner, id, key);
+        if (!pinnedKeys.contains(key) && !pinnedKeys.equals(keys)) {
+          assertThatThrownBy(runner::takeCheckpoint)
+              .hasMessageContaining("no match in the tables [rates]");
+          failureCount++;
+          pinnedKeys = Set.copyOf(keys);
+          plan = planJob(clauses, "fail");
+          runner.restart(plan);
+          addEvent(runner, id, key);
+        }
+        runner.takeCheckpoint();
+        if (pinnedKeys.contains(key) ? keepsMatched : keepsUnmatched) {
+          expectedRows.add(List.of(id));
+        }
+        assertThat(runner.getCommittedRows(0)).isEqualTo(expectedRows);
+      }
+    }
+    assertThat(failureCount).isPositive();
+  }
+
+  @Test
+  void unmatchedEventIsDroppedIfTheJobIgnoresChanges() throws IOException {
+    writeRates(Set.of(1L), 0);
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(planJob(INNER_JOIN, "ignore"), directory, new Random(1))) {
+      writeRates(Set.of(2L), 0);
+      addEvent(runner, 10, 1);
+      addEvent(runner, 20, 2);
+
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0)).containsExactly(List.of(10L));
+    }
+  }
+
+  private static void addEvent(LocalStreamRunner runner, long id, long key) {
+    runner.addRows(
+        "events",
+        ColumnValues.createBatch(
+            List.of(DataType.BIGINT, DataType.BIGINT), List.of(List.of(id, key))));
+  }
+
+  /**
+   * Replaces the table's file. Each version has other rates, and another row that no query selects.
+   */
+  private void writeRates(Set<Long> keys, int fillerCount) throws IOException {
+    Path table = Files.createDirectories(directory.resolve("rates"));
+    Files.deleteIfExists(table.resolve(fileIndex++ + ".json"));
+    List<String> lines = new ArrayList<>(List.of(formatRate(fileIndex, 0)));
+    keys.forEach(key -> lines.add(formatRate(key, fileIndex)));
+    for (int index = 0; index < fillerCount; index++) {
+      lines.add(formatRate(Long.MIN_VALUE + index, 1));
+    }
+    Files.write(table.resolve(fileIndex + ".json"), lines);
+  }
+
+  private static String formatRate(long key, long rate) {
+    return "{\"k\":" + key + ",\"name\":\"" + key + "\",\"rate\":" + rate + "}";
+  }
+
+  private JobPlan planJob(String clauses, String changePolicy) throws IOException {
+    Files.createDirectories(directory.resolve("events"));
+    return LocalJobRunner.planScript(
+        """
+        CREATE TABLE events (id BIGINT, k BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
+        CREATE TABLE rates (k BIGINT, name VARCHAR, rate BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'rates');
+        CREATE TABLE sink (id BIGINT) WITH ('connector' = 'delta', 'path' = 'sink');
+        INSERT INTO sink SELECT id FROM events e
+        """
+            + clauses,
+        Map.of("stream.snapshot-tables", "rates", "stream.snapshot-tables.on-change", changePolicy),
+        directory);
+  }
+}
