@@ -6,6 +6,6 @@
 
 **Cause.** The fix of audit-2 begins a read of each table, and the submission's log record lists them all.
 
-**Fix.** Not attempted. The fix of audit-2 stays, because that bug was silent.
+**Fix.** These reads are isolated but not pinned, because the job reads a copy.
 
-**Test.** None.
+**Test.** `ReadIsolationTest.isolatesACopiedReadWithoutPinningIt`.

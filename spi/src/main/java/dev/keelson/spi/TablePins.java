@@ -32,6 +32,11 @@ public interface TablePins {
     pinTable(tableIdentity);
   }
 
+  /** As {@link #beginRead}, for a table that needs no pin because the job reads a copy of it. */
+  default void beginCopiedRead(String tableIdentity) {
+    beginRead(tableIdentity);
+  }
+
   /**
    * Returns whether some job commits to the table together with another one that this job reads.
    */

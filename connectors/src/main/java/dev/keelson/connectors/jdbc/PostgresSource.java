@@ -119,7 +119,8 @@ final class PostgresSource implements TableSource.Copied, VersionedSource {
               return table.estimateSize(session, selectedColumns);
             });
     identities.forEach(context.pins()::beginRead);
-    functionIdentities.forEach(context.pins()::beginRead);
+    // Pins of all tables of a large database would exceed the size of the submission's log record.
+    functionIdentities.forEach(context.pins()::beginCopiedRead);
     int splitCount = Math.clamp(Math.ceilDiv(size.byteCount(), SPLIT_BYTES), 1, MAX_SPLIT_COUNT);
     TableCopySplit.Builder split =
         TableCopySplit.newBuilder().setDirectoryUri(getCopyUri()).setSplitCount(splitCount);

@@ -134,9 +134,14 @@ public final class ReadIsolation {
 
         @Override
         public void beginRead(String tableIdentity) {
+          beginCopiedRead(tableIdentity);
+          pinTable(tableIdentity);
+        }
+
+        @Override
+        public void beginCopiedRead(String tableIdentity) {
           ReadSession.this.beginRead(tableIdentity);
           scannedIdentities.add(tableIdentity);
-          pinTable(tableIdentity);
         }
 
         @Override

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.master.commit.ReadIsolation.Priority;
 import dev.keelson.master.commit.ReadIsolation.ReadSession;
+import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.SinkProfile;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.TablePins;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -41,6 +43,21 @@ class ReadIsolationTest {
     assertThat(beginReads(Priority.NONE, "file:///ab").validateReads()).isEmpty();
     isolation.endPublication("job");
     assertThat(beginReads(Priority.NONE, "file:///a", "b").validateReads()).isEmpty();
+  }
+
+  @Test
+  void isolatesACopiedReadWithoutPinningIt() {
+    try (PinnedTables.Session jobPins =
+        new PinnedTables(new ReplicatedState(), InstantSource.system()).openSession()) {
+      TablePins pins = isolation.openSession(Priority.NONE).observePins(jobPins);
+
+      pins.beginCopiedRead("c");
+      assertThat(isolation.tryBeginPublication(JOB)).isTrue();
+
+      assertThat(jobPins.getPinMillisByTable()).isEmpty();
+      assertThatThrownBy(() -> pins.beginCopiedRead("b"))
+          .hasMessageContaining("has not finished publishing");
+    }
   }
 
   @Test
