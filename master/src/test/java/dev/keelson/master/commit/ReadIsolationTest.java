@@ -26,7 +26,6 @@ class ReadIsolationTest {
               Submission.newBuilder()
                   .addAllSinks(Collections.nCopies(2, SinkDefinition.getDefaultInstance()))
                   .addAllTableIdentities(List.of("file:///a", "b at host"))
-                  .addAllCanonicalTableIdentities(List.of("file:///a", "b at host"))
                   .addAllSinkProfiles(Collections.nCopies(2, SinkProfile.getDefaultInstance()))
                   .addAllCanonicalTableIdentities(List.of("file:///a", "b")))
           .build();
