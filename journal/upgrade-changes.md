@@ -38,7 +38,7 @@ except four that keep the earlier `TO_CHAR`, `DAYNAME` or `ROUND` for a key or a
 | Earlier check | Why it is wrong now | Replacement |
 |---|---|---|
 | `upgrade_changes_function_results.py` | It expects the job to continue unasked. With the acceptance it gives the right total of 100. | `PlannedResumeTest.retractingJobKeepsFormerResultsThroughLaterEdits`, `MeaningChangesTest` |
-| `tool_stream_upgrade.py` | It does not resume a job that has stopped for a change. | `UpgradeTest` |
+| `tool_stream_upgrade.py`, `second_resume_swaps_aggregate_state.py` | They do not resume a job that has stopped for a change. | `UpgradeTest` |
 | `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease` and its relative for failing arguments | They selected all earlier kernels at once. | `former_results.txt`, which also states the current results |
 | The tests of earlier releases in `ResumedStreamTest` | They resumed without an acceptance. | `PlannedResumeTest` |
 | Two tests that compared operator ids | New ids identify nothing. | The same comparisons of state digests |

@@ -3,6 +3,7 @@ package dev.keelson.master.migration.stream;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.migration.MeaningChange;
+import dev.keelson.spi.function.Release;
 import dev.keelson.spi.option.ResumeOptions;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +12,12 @@ import java.util.Map;
 /** The changes that the user must accept before a stream job continues after an upgrade. */
 final class ChangeReport {
   private final String jobId;
+  private final Release release;
   private final Map<String, String> descriptionsById = new LinkedHashMap<>();
 
-  ChangeReport(String jobId) {
+  /** {@code release} is the one whose meaning of SQL the job has. */
+  ChangeReport(String jobId, Release release) {
+    this.release = release;
     this.jobId = jobId;
   }
 
@@ -39,7 +43,7 @@ final class ChangeReport {
       throw new KeelsonException(
           ErrorCode.UNACCEPTED_CHANGE,
           """
-          The upgrade can change the results of job %1$s, so it continues only after you accept each change:
+          %5$s can change the results of job %1$s, so it continues only after you accept each change:
           - %2$s
           To continue, run its script with --resume %1$s -D %3$s=%4$s
           To rebuild its results, run the script without --resume, into new tables. See docs/upgrading.md"""
@@ -47,7 +51,10 @@ final class ChangeReport {
                   jobId,
                   String.join("\n- ", formatChanges()),
                   ResumeOptions.ACCEPT_CHANGES,
-                  String.join(",", descriptionsById.keySet())));
+                  String.join(",", descriptionsById.keySet()),
+                  release == Release.CURRENT
+                      ? "An earlier upgrade"
+                      : "The upgrade from " + release.getDisplayName()));
     }
   }
 
