@@ -104,7 +104,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     List<Integer> columns = Nodes.listRange(0, node.getColumnCount());
     Optional<TimeBound> bound = timeBounds.findKeyExpiry(node, columns);
     if (bound.isEmpty()) {
-      return Optional.empty();
+      return bufferWithInputColumns(node);
     }
     StreamNode.Builder operator =
         createOperator(layout.buffersProjectedRows() ? "finalize" : "buffer", node, bound)
@@ -116,6 +116,29 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
             false,
             columns,
             List.of(getResult(node).partitionBy(columns))));
+  }
+
+  /** A join's rows may become final by a time column that only its condition reads. */
+  private Optional<StreamRelation> bufferWithInputColumns(LogicalNode node) {
+    if (!node.getOperator().hasJoin()) {
+      return Optional.empty();
+    }
+    PlanNode.Builder operator = node.getOperator().toBuilder();
+    List<TypeDescriptor> inputTypes =
+        Joins.canSwapInputs(operator.getJoin().getType())
+            ? Nodes.concatenate(node.getInput(0).getTypes(), node.getInput(1).getTypes())
+            : node.getInput(0).getTypes();
+    for (int column = 0; column < inputTypes.size(); column++) {
+      if (!operator.getJoin().getOutputColumnsList().contains(column)) {
+        operator.addOutputTypes(inputTypes.get(column)).getJoinBuilder().addOutputColumns(column);
+      }
+    }
+    if (operator.getOutputTypesCount() == node.getColumnCount()) {
+      return Optional.empty();
+    }
+    LogicalNode join = node.copyNode();
+    join.setOperator(operator);
+    return bufferRows(join).map(rows -> rows.addProject(List.of(), node.getColumns()));
   }
 
   private Optional<StreamRelation> projectFinalRows(LogicalNode node) {
