@@ -11,6 +11,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Text formats: speed, and files as people save them](formats.md)
 - [Parquet: an own reader, writer and Snappy decoder](parquet.md)
 - [Filters inside the Parquet reader](scan-filters.md)
+- [Warnings from readers](reader-warnings.md)
 - [Files and stores of other programs](foreign-files.md)
 - [Delta tables that other engines share](delta-interoperability.md)
 - [S3 throttling as backpressure](s3-backpressure.md)
@@ -79,7 +80,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Delta: concurrent writers](delta-conflicts.md)
 - [Delta: deleting log files without losing the fence](delta-cleanup.md)
 - [Delta: a million files in bounded memory](delta-large-tables.md)
-- [Monitored directories: identifying files by their text](monitored-file-identity.md)
+- [Monitored directories: identifying files by text, and then by inode](monitored-file-identity.md)
 - [Kafka source: fetching without KafkaConsumer](kafka-source.md)
 - [One version of a bounded topic](bounded-topics.md)
 - [PostgreSQL reads on workers, and writes that change nothing else](postgresql-connector.md)

@@ -1,4 +1,4 @@
-# Monitored directories: identifying files by their text
+# Monitored directories: identifying files by text, and then by inode
 
 ## Problem
 
@@ -28,3 +28,31 @@ query would count both. The copy therefore waits, and is new input if the origin
 The first version made every equal file under 1 KiB wait for 10 s. That was wrong: a producer that wrote `{"id": 1}` to a new
 file twice a second saw its count stall for 11 s and then lag by 10 s, and deleting its old files would have made new ones look
 moved. A short file now needs more evidence: the same modification time, a related name, or a text that has never repeated.
+
+## The second design: identity, or ask
+
+The evidence rules grew to about 900 lines, and each had a counterexample. "Copy A to B, delete A" and "a producer repeats A as B, retention
+deletes A" leave equal listings and bytes, so no rule can be right for both. A file now continues only with its inode and creation time, or as its
+compressed successor. Everything else that repeats a known head stops the job until the user decides.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is a head? | 64-bit hashes of the first 16 records | The first KiB: it missed short files and a separator between two files. 32 bits: 200,000 files of one record would collide with one line in 21,000 |
+| Do files with one header record repeat each other? | No, if they differ within the head | Stopping at every equal first record. It would also catch a short copy that has diverged, but would stop every producer with a header |
+| How many readers? | One | Sixteen: a reader that never listed `b.json` cannot find it in a concatenation, so back pressure would decide a count |
+| Where are the positions? | Sorted files in the storage, merged by size, and 16 KiB of changes in the checkpoint | All in the checkpoint: an idle job with 200,000 files wrote 57 MB/s, and now writes 2.1 MB/s |
+| When is a file forgotten? | Never, up to a limit that follows the heap, or after a retention that the user sets | A default retention, which counts a returning file twice |
+| Is a file with another inode, but the same path, length, modification time and text, new? | No | Yes: under `read`, restoring a backup would bill the whole directory again. S3's entity tag cannot even show the difference |
+
+The model test found two faults in the first version. A successor was compared only with its predecessor, so lines that a mirror had already
+delivered counted twice. And a file that was compressed while only a part of its first line was known was reported as lost.
+
+### Checks that the contract makes wrong
+
+| Check | It expected | Replacement |
+|---|---|---|
+| K5, texts-1, texts-5, texts-7, retest-8 | One of two counts, or a running job, under the default | `CopyDetectorTest.stopsAtEqualFileUntilPolicyIsSet` and `stopsAtShorterOrLongerCopyUntilItIsRemoved` |
+| tables-8, tables-10 | A move by copy under the default | Both pass with `skip`; `CopyDetectorTest.skipsCopyWhileItIsWritten` |
+| `table_swap_during_commit_undetected.py` | Its second file repeats the first one's only event | It passes with `read` |
+| `RollingRestartTest`, `PostgresReadTest` | Equal files are input | They set `read`, and are otherwise unchanged |
+| The cases of `DirectoryReaderTest` about timers and names | The deleted rules | `DirectoryScannerModelTest`, `CopyDetectorTest`, `ConcatenationDetectorTest`, `FileMatcherTest`, `LegacyPositionsTest` |
