@@ -8,4 +8,4 @@
 
 **Fix.** `HttpServers.sendResponse` flushes explicitly, on masters and workers, so the error leaves the handler.
 
-**Test.** `HttpServersTest.reportsResetConnectionSoThatTheServerReleasesIt`.
+**Test.** `HttpServerTest.countsResetConnectionUntilItsHandlerEnds`.

@@ -8,4 +8,4 @@
 
 **Fix.** Responses are written in chunks of 8 KiB, and a client that reads nothing for 30 to 60 s is disconnected.
 
-**Test.** `HttpServersTest.writesInSmallChunksAndDisconnectsClientThatStopsReading`.
+**Test.** `HttpServerTest.disconnectsClientThatStopsReadingAndReleasesTheResponse`.

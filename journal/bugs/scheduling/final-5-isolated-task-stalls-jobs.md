@@ -9,6 +9,7 @@
 **Fix.** A task that waits for another worker reserves none, so the crashed worker runs other tasks and jobs. A straggler's backup reserves no worker (isolation-2).
 The cost: a worker that keeps crashing takes further tasks, which then run alone, one at a time per worker.
 
-**Failed attempt.** The affected job still waits if all other workers run long tasks. Returning to the crashed worker after a timeout failed healthy jobs (isolation-1).
+The affected job still waited if all other workers ran long tasks. Its task now returns to an idle crashed worker after 30 s. A first attempt at that failed healthy jobs (isolation-1), because
+the third crash counted against the task. Now a crash counts only on a new worker, or if no other exists. A poisoned row therefore still waits for another worker before it fails its job.
 
-**Test.** `RetrySimulationTest.runsOtherJobsBesideLongTasksAfterTwoCrashesOfOneWorker`, and the known issue `final/isolated_task_waits_for_long_task.py`.
+**Test.** `RetrySimulationTest.runsJobsBesideLongTasksAfterTwoCrashesOfOneWorker`.

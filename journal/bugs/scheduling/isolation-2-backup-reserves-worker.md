@@ -8,4 +8,4 @@
 
 **Fix.** Such a task gets no further backup.
 
-**Test.** `isolation/reservations_block_all_workers.py`. It has no Java test.
+**Test.** `RetrySimulationTest.reservesNoSecondWorkerForAnIsolatedStraggler`.

@@ -66,7 +66,7 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
     return switch (method) {
       case GET_POSITION ->
           member.createPositionReport().toBuilder()
-              .setHearsWorkers(reachability.hearsWorkers())
+              .setHearsWorkers(reachability.hasRecentWorkerHeartbeat())
               .build()
               .toByteArray();
       case REQUEST_VOTE -> {

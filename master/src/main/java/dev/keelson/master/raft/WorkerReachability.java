@@ -29,7 +29,7 @@ final class WorkerReachability {
     lastHeartbeatNanos = System.nanoTime();
   }
 
-  boolean hearsWorkers() {
+  boolean hasRecentWorkerHeartbeat() {
     return System.nanoTime() - lastHeartbeatNanos < CHECK_INTERVAL_NANOS;
   }
 

@@ -93,7 +93,7 @@ final class Dispatcher {
       fillIdleSlots(candidates, true);
       for (ScheduledJob job : List.copyOf(readyJobs)) {
         startRecoveries(job);
-        overtakeQueues(job, totalWeight);
+        assignPriorityTasks(job, totalWeight);
       }
       candidates.forEach(this::fillQueue);
     }
@@ -276,14 +276,14 @@ final class Dispatcher {
   }
 
   /** Puts tiny stages, and the tasks of a job below its fair share, ahead of the queued tasks. */
-  private void overtakeQueues(ScheduledJob job, int totalWeight) {
-    boolean hasCompetition = totalWeight > job.options.weight();
+  private void assignPriorityTasks(ScheduledJob job, int totalWeight) {
+    boolean hasOtherJobs = totalWeight > job.options.weight();
     double fairShare = (double) workers.getSlotCount() * job.options.weight() / totalWeight;
     for (TaskQueue queue : job.readyTasks.listQueues()) {
       boolean isTiny = isTiny(queue.stage);
       while (queue.reason != AttemptReason.BACKUP
           && queue.getSize() > 0
-          && (isTiny || (hasCompetition && job.slotAttemptCount < fairShare))) {
+          && (isTiny || (hasOtherJobs && job.slotAttemptCount < fairShare))) {
         ScheduledWorker worker = queue.findInputHolder();
         if (worker == null || !worker.acceptsTasksOf(queue.stage)) {
           worker = workers.findNextWorker(other -> other.acceptsTasksOf(queue.stage));

@@ -16,6 +16,8 @@ final class FailureHistory {
   int crashCount;
   // The ids of those workers, which a restart does not change.
   final Set<String> crashedWorkerIds = new LinkedHashSet<>();
+  // Further crashes of those workers that did not count, because another worker remained untried.
+  int inconclusiveCrashCount;
   // Whether an earlier leader ran the task alone on its worker.
   boolean requiresIsolation;
   // The disk failures since the last eviction of outputs, and the time of the first of them.

@@ -177,6 +177,13 @@ final class FailurePolicy {
       return;
     }
     ScheduledTask task = attempt.task;
+    if (attempt.isIsolated
+        && task.hasCrashedOn(attempt.worker)
+        && workers.hasUncrashedWorker(task)) {
+      // Only an attempt on another worker can show that the task, and not this worker, is faulty.
+      task.getOrCreateFailures().inconclusiveCrashCount++;
+      return;
+    }
     task.stage.job.failureLog.recordCrash(task);
     task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.member.getWorkerId());
     int crashCount = task.countCrashes();

@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.columnar.Backoff;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -16,8 +17,12 @@ final class TaskIsolator {
   // The timeout doubles with each move, so it eventually exceeds the run time of ordinary tasks.
   private static final long INITIAL_TIMEOUT_MILLIS = 10_000;
 
+  /** The wait for another worker, after which a task returns to an idle one that it has crashed. */
+  private static final Backoff RETURN_BACKOFF = new Backoff(30_000, 480_000);
+
   private static final class Reservation {
     final ScheduledTask task;
+    final long returnMillis;
     // Null while the workers that the task can use are reserved for other tasks.
     @Nullable ScheduledWorker worker;
     long startMillis;
@@ -27,6 +32,10 @@ final class TaskIsolator {
       this.task = task;
       this.worker = worker;
       this.startMillis = startMillis;
+      returnMillis =
+          startMillis
+              + RETURN_BACKOFF.getDelayMillis(
+                  task.failures == null ? 0 : task.failures.inconclusiveCrashCount);
     }
 
     void setWorker(@Nullable ScheduledWorker target) {
@@ -74,11 +83,21 @@ final class TaskIsolator {
     }
     // Another crash of the same worker would not show whether the task or the worker is faulty.
     // That worker runs other tasks while this one waits.
-    boolean avoidsCrashedWorkers = expectsOtherWorker(task);
+    boolean avoidsCrashedWorkers = workers.hasUncrashedWorker(task);
     if (worker == null || (avoidsCrashedWorkers && task.hasCrashedOn(worker))) {
       worker = findWorker(task, avoidsCrashedWorkers);
       reservation.startMillis = nowMillis;
       reservation.setWorker(worker);
+    }
+    if (nowMillis >= reservation.returnMillis
+        && (worker == null || !worker.slotAttempts.isEmpty())) {
+      ScheduledWorker idleWorker =
+          workers.findNextWorker(
+              other -> other.slotAttempts.isEmpty() && other.acceptsAttemptOf(task));
+      if (idleWorker != null) {
+        worker = idleWorker;
+        reservation.setWorker(worker);
+      }
     }
     if (worker == null) {
       if (workers.getUsableWorkers().stream().anyMatch(other -> other.isolatedTask != null)) {
@@ -105,15 +124,6 @@ final class TaskIsolator {
   private static void cancelReservation(Reservation reservation) {
     reservation.setWorker(null);
     reservation.task.stage.job.isLineageStale = true;
-  }
-
-  /** Returns whether a worker that has not crashed with {@code task} is available or reserved. */
-  private boolean expectsOtherWorker(ScheduledTask task) {
-    return workers.getUsableWorkers().stream()
-        .anyMatch(
-            other ->
-                !task.hasCrashedOn(other)
-                    && (other.isolatedTask != null || other.acceptsAttemptOf(task)));
   }
 
   private @Nullable ScheduledWorker findWorker(ScheduledTask task, boolean avoidsCrashedWorkers) {

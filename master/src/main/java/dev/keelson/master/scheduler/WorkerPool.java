@@ -110,6 +110,15 @@ final class WorkerPool {
         .orElse(null);
   }
 
+  /** Returns whether a worker that has not crashed with {@code task} is available or reserved. */
+  boolean hasUncrashedWorker(ScheduledTask task) {
+    return getUsableWorkers().stream()
+        .anyMatch(
+            other ->
+                !task.hasCrashedOn(other)
+                    && (other.isolatedTask != null || other.acceptsAttemptOf(task)));
+  }
+
   void setStreamWorkers(Set<String> workerIds) {
     streamWorkerIds = workerIds;
   }
@@ -120,9 +129,11 @@ final class WorkerPool {
    */
   void reserveWorkers() {
     long aliveCount = workers.values().stream().filter(ScheduledWorker::isAlive).count();
-    boolean isAffordable = 100L * streamWorkerIds.size() <= MAX_RESERVED_PERCENT * aliveCount;
+    boolean isWithinReservationLimit =
+        100L * streamWorkerIds.size() <= MAX_RESERVED_PERCENT * aliveCount;
     for (ScheduledWorker worker : workers.values()) {
-      boolean isReserved = isAffordable && streamWorkerIds.contains(worker.member.getWorkerId());
+      boolean isReserved =
+          isWithinReservationLimit && streamWorkerIds.contains(worker.member.getWorkerId());
       if (worker.isReserved != isReserved) {
         worker.isReserved = isReserved;
         recordChange();

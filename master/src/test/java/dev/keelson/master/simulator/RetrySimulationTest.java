@@ -252,7 +252,7 @@ class RetrySimulationTest {
 
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1", "3, 2", "4, 1", "4, 3"})
-  void runsOtherJobsBesideLongTasksAfterTwoCrashesOfOneWorker(int workerCount, int longTaskCount) {
+  void runsJobsBesideLongTasksAfterTwoCrashesOfOneWorker(int workerCount, int longTaskCount) {
     SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
     SimulatedHost host = startLongTasks(cluster, longTaskCount);
     SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 8 * workerCount, 3_000));
@@ -268,10 +268,31 @@ class RetrySimulationTest {
     cluster.advanceTime(120_000);
 
     assertThat(query.hasEnded()).isTrue();
-    // The job needs a worker that has neither crashed nor a long task.
-    assertThat(job.hasEnded()).isEqualTo(longTaskCount < workerCount - 1);
+    assertThat(job.hasEnded()).isTrue();
     assertThat(job.failure).isNull();
     assertThat(query.getDurationMillis()).isLessThan(10_000);
+  }
+
+  @Test
+  void reservesNoSecondWorkerForAnIsolatedStraggler() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 4);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 500));
+    cluster.hosts.forEach(host -> host.slowdownFactor = 10_000);
+    for (int crashCount = 0; crashCount < 2; crashCount++) {
+      SimulatedHost host = findBusyHost(cluster);
+      cluster.advanceTime(200);
+      cluster.crashWorker(host);
+      cluster.startWorker(host);
+    }
+    cluster.advanceTime(60_000);
+    cluster.hosts.forEach(host -> host.slowdownFactor = 1);
+
+    SimulatedJob query = cluster.submitJob(JobShape.createChain(1, 1, 10));
+    cluster.advanceTime(10_000);
+
+    assertThat(query.hasEnded()).isTrue();
+    assertThat(job.hasEnded()).isFalse();
+    assertThat(listBusyHosts(cluster)).hasSize(1);
   }
 
   @Test
