@@ -43,8 +43,8 @@ final class PartitionedAggregateOperator implements Operator {
   /**
    * When one table is faster than buffering.
    *
-   * @param cachedGroupCount a table of this size pays at two rows per group
-   * @param rowsPerGroup any table pays at this many
+   * @param cachedGroupCount the group count up to which one table is faster from two rows per group
+   * @param rowsPerGroup the rows per group from which one table of any size is faster
    */
   private record DirectLimits(int cachedGroupCount, int rowsPerGroup) {
     static final DirectLimits FIXED_WIDTH = new DirectLimits(1 << 16, 16);

@@ -58,13 +58,13 @@ public final class ShuffleServer implements ConnectionAcceptor {
     return new ClientSession(connection);
   }
 
-  /** A read, and how much of its answer has been sent. */
-  private static final class Answer {
+  /** A read, and how much of its response has been sent. */
+  private static final class PendingResponse {
     final SliceRead read;
     final @Nullable SliceData relayedData;
     @Nullable ChunkCursor cursor;
 
-    Answer(SliceRead read, @Nullable SliceData relayedData) {
+    PendingResponse(SliceRead read, @Nullable SliceData relayedData) {
       this.read = read;
       this.relayedData = relayedData;
     }
@@ -73,8 +73,8 @@ public final class ShuffleServer implements ConnectionAcceptor {
   /** One client's unanswered reads. Only the connection's I/O thread accesses it. */
   private final class ClientSession implements FrameHandler<FetchRequest> {
     private final Connection connection;
-    private final Deque<Answer> foregroundAnswers = new ArrayDeque<>();
-    private final Deque<Answer> backgroundAnswers = new ArrayDeque<>();
+    private final Deque<PendingResponse> foregroundResponses = new ArrayDeque<>();
+    private final Deque<PendingResponse> backgroundResponses = new ArrayDeque<>();
     private int maxPayloadBytes;
     private int frameBytes;
     private boolean isSending;
@@ -93,44 +93,44 @@ public final class ShuffleServer implements ConnectionAcceptor {
       maxPayloadBytes = Math.clamp(request.getMaxPayloadBytes(), 1, MAX_PAYLOAD_BYTES);
       for (SliceRead read : request.getReadsList()) {
         if (read.hasProxyRange()) {
-          addAnswerLater(read, proxy.answerRead(read));
+          addResponseLater(read, proxy.answerRead(read));
         } else if (read.getRelaySourceIdsCount() > 0) {
-          addAnswerLater(read, broadcasts.relayBroadcast(read));
+          addResponseLater(read, broadcasts.relayBroadcast(read));
         } else {
-          addAnswer(new Answer(read, null));
+          addResponse(new PendingResponse(read, null));
         }
       }
       if (request.getCancelledReadIdsCount() > 0) {
         Set<Long> cancelledIds = new HashSet<>(request.getCancelledReadIdsList());
-        foregroundAnswers.removeIf(answer -> cancelledIds.contains(answer.read.getReadId()));
-        backgroundAnswers.removeIf(answer -> cancelledIds.contains(answer.read.getReadId()));
+        foregroundResponses.removeIf(pending -> cancelledIds.contains(pending.read.getReadId()));
+        backgroundResponses.removeIf(pending -> cancelledIds.contains(pending.read.getReadId()));
       }
       sendFrame();
     }
 
-    private void addAnswerLater(SliceRead read, CompletableFuture<SliceData> futureData) {
+    private void addResponseLater(SliceRead read, CompletableFuture<SliceData> futureData) {
       var _ =
           futureData.thenAcceptAsync(
               data -> {
-                addAnswer(new Answer(read, data));
+                addResponse(new PendingResponse(read, data));
                 sendFrame();
               },
               connection.getExecutor());
     }
 
-    private void addAnswer(Answer answer) {
-      (answer.read.getIsBackground() ? backgroundAnswers : foregroundAnswers).add(answer);
+    private void addResponse(PendingResponse pending) {
+      (pending.read.getIsBackground() ? backgroundResponses : foregroundResponses).add(pending);
     }
 
     private void sendFrame() {
       if (isSending || !connection.isOpen()) {
         return;
       }
-      if (!foregroundAnswers.isEmpty()) {
-        sendAnswers(foregroundAnswers);
-      } else if (!backgroundAnswers.isEmpty()) {
+      if (!foregroundResponses.isEmpty()) {
+        sendResponses(foregroundResponses);
+      } else if (!backgroundResponses.isEmpty()) {
         if (backgroundBudget.tryAcquire(this, maxPayloadBytes, System.nanoTime())) {
-          sendAnswers(backgroundAnswers);
+          sendResponses(backgroundResponses);
         } else {
           isSending = true;
           var _ =
@@ -146,12 +146,12 @@ public final class ShuffleServer implements ConnectionAcceptor {
       sendFrame();
     }
 
-    private void sendAnswers(Deque<Answer> answers) {
+    private void sendResponses(Deque<PendingResponse> queue) {
       isSending = true;
       List<SliceRead> reads = new ArrayList<>();
       try {
         List<Chunk> chunks = new ArrayList<>();
-        FetchResponse response = takeParts(answers, reads, chunks);
+        FetchResponse response = takeParts(queue, reads, chunks);
         connection
             .sendTracked(response, ResponsePayload.createParts(chunks, connection.getAllocator()))
             .addListener(future -> finishFrame(reads, future.cause()));
@@ -163,35 +163,35 @@ public final class ShuffleServer implements ConnectionAcceptor {
       }
     }
 
-    /** Takes one frame's worth of {@code answers}, and adds their reads and bytes to the lists. */
+    /** Takes one frame's worth of {@code queue}, and adds their reads and bytes to the lists. */
     private FetchResponse takeParts(
-        Deque<Answer> answers, List<SliceRead> reads, List<Chunk> chunks) {
+        Deque<PendingResponse> queue, List<SliceRead> reads, List<Chunk> chunks) {
       FetchResponse.Builder response = FetchResponse.newBuilder();
       int payloadLimit = Math.min(maxPayloadBytes, unsentFrames.getNextPayloadLimit());
       int remainingBytes = payloadLimit;
       int listedMapCount = 0;
-      while (!answers.isEmpty() && remainingBytes > 0 && listedMapCount < MAX_LISTED_MAP_COUNT) {
-        Answer answer = answers.getFirst();
-        reads.add(answer.read);
+      while (!queue.isEmpty() && remainingBytes > 0 && listedMapCount < MAX_LISTED_MAP_COUNT) {
+        PendingResponse pending = queue.getFirst();
+        reads.add(pending.read);
         FetchResponse.Part.Builder part = FetchResponse.Part.newBuilder();
-        if (answer.cursor == null) {
+        if (pending.cursor == null) {
           SliceData data =
-              answer.relayedData != null ? answer.relayedData : outputs.selectData(answer.read);
+              pending.relayedData != null ? pending.relayedData : outputs.selectData(pending.read);
           data.writeGroups(part);
           listedMapCount += data.getMapCount();
           boolean sendsRanges =
-              answer.read.getAcceptsFileRanges()
+              pending.read.getAcceptsFileRanges()
                   && data.hasOnlyFileRanges(MIN_MEAN_FILE_RANGE_BYTES);
           if (sendsRanges) {
             data.writeFileRanges(part);
           }
-          answer.cursor = new ChunkCursor(sendsRanges ? List.of() : data.getChunks());
+          pending.cursor = new ChunkCursor(sendsRanges ? List.of() : data.getChunks());
         }
-        int partBytes = (int) answer.cursor.takeBytes(remainingBytes, chunks::add);
-        response.addParts(part.setReadId(answer.read.getReadId()).setPayloadBytes(partBytes));
+        int partBytes = (int) pending.cursor.takeBytes(remainingBytes, chunks::add);
+        response.addParts(part.setReadId(pending.read.getReadId()).setPayloadBytes(partBytes));
         remainingBytes -= partBytes;
-        if (!answer.cursor.hasRemaining()) {
-          answers.removeFirst();
+        if (!pending.cursor.hasRemaining()) {
+          queue.removeFirst();
         }
       }
       frameBytes = payloadLimit - remainingBytes;
@@ -208,7 +208,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
         connection.getExecutor().execute(this::resumeSending);
         return;
       }
-      // The client discards its partial answers and asks again. By then a truncated or deleted
+      // The client discards its partial responses and asks again. By then a truncated or deleted
       // file, which is one possible cause, is out of the store.
       logger.debug("Cannot answer {}: {}", connection, failure.toString());
       connection.close();
