@@ -16,7 +16,6 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.security.TlsCertificates;
-import dev.keelson.protocol.http.HttpServers;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
@@ -234,7 +233,7 @@ class ClientFailureTest {
    * Starts a master on which every job succeeds. A response for a longer prefix overrides these.
    */
   private HttpServer startMaster(String host, Optional<TlsFiles> tls) throws IOException {
-    HttpServer server = HttpServers.createServer(new NodeAddress(host, 0), tls);
+    HttpServer server = FakeMasters.createServer(new NodeAddress(host, 0), tls);
     servers.add(server);
     addResponse(server, "/", 200, new SubmitJobResponse("job-1"));
     addResponse(server, "/jobs/", 200, SUCCEEDED_JOB);

@@ -14,7 +14,6 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.cli.output.OutputFormat;
-import dev.keelson.protocol.http.HttpServers;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -51,7 +50,7 @@ class SqlShellTest {
 
   @BeforeEach
   void startShell(@TempDir Path directory) throws IOException {
-    master = HttpServers.createServer(NodeAddress.createLoopback(0), Optional.empty());
+    master = FakeMasters.createServer(NodeAddress.createLoopback(0), Optional.empty());
     master.createContext("/", this::handleRequest);
     master.start();
     ConnectionOptions options = new ConnectionOptions();

@@ -1,4 +1,4 @@
-package dev.keelson.protocol.http;
+package dev.keelson.cli.client;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -11,11 +11,11 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Creates HTTP servers whose responses a test defines. */
-public final class HttpServers {
-  private HttpServers() {}
+final class FakeMasters {
+  private FakeMasters() {}
 
   /** Returns a bound server that is not yet started. */
-  public static HttpServer createServer(NodeAddress address, Optional<TlsFiles> tlsFiles)
+  static HttpServer createServer(NodeAddress address, Optional<TlsFiles> tlsFiles)
       throws IOException {
     if (tlsFiles.isEmpty()) {
       return HttpServer.create(address.toSocketAddress(), 0);
