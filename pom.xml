@@ -441,7 +441,6 @@
                 <includes>
                   <include>src/main/java/**/*.java</include>
                   <include>src/test/java/**/*.java</include>
-                  <include>known-issues/**/*.java</include>
                 </includes>
                 <googleJavaFormat>
                   <version>1.36.1</version>

@@ -1,1 +1,0 @@
-../record/s3_proxy.py

@@ -1,1 +1,0 @@
-../history/cluster_support.py

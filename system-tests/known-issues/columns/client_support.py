@@ -1,1 +1,0 @@
-../cluster/client_support.py

@@ -1,1 +1,0 @@
-../brokers/append_stream.py

@@ -1,1 +1,0 @@
-../engine/batch_cluster.py

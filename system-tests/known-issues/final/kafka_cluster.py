@@ -1,1 +1,0 @@
-../brokers/kafka_cluster.py

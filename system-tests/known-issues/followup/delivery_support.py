@@ -1,1 +1,0 @@
-../delivery/delivery_support.py

@@ -1,1 +1,0 @@
-../procedures/node_support.py

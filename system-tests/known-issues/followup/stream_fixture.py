@@ -1,1 +1,0 @@
-../state/stream_fixture.py

@@ -1,1 +1,0 @@
-../engine/stream_jobs.py

@@ -1,1 +1,0 @@
-../admin/admin_support.py

@@ -1,1 +1,0 @@
-../recheck/upgrade_support.py

@@ -1,1 +1,0 @@
-../edits/edit_support.py

@@ -1,1 +1,0 @@
-../overwrites/overwrite_support.py

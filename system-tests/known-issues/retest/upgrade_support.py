@@ -1,1 +1,0 @@
-../admin/upgrade_support.py

@@ -1,1 +1,0 @@
-../followup/query_support.py

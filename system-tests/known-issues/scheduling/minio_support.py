@@ -1,1 +1,0 @@
-../history/minio_support.py

@@ -1,1 +1,0 @@
-../retest/cluster_support.py
