@@ -43,6 +43,10 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         .setLevel(Level.toLevel(System.getenv("KEELSON_LOG_LEVEL"), Level.INFO));
     // It warns twice a second while a follower is down; RatisRpc reports that once.
     loggerContext.getLogger("org.apache.ratis.server.leader.LogAppender").setLevel(Level.ERROR);
+    // It logs the value of an invalid store location, which may come from a secret variable.
+    loggerContext
+        .getLogger("org.apache.kafka.common.security.ssl.DefaultSslEngineFactory")
+        .setLevel(Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
