@@ -39,3 +39,4 @@ A wrong time that precedes its arrival time looks like a gap. These scripts have
 | The tests of the median in `WatermarkTrackerTest`, such as `neverPassesRightTimesOfSeededReplays` | The same | `WatermarkModelTest`, the two `ignoresFastClockInReplay` tests, `advancesDuringBacklogWithoutFollowingRareWrongTimes` |
 
 No default passes both the first script and its control: they differ only in the length of one jump, 30 minutes or 70 s, at equal arrival times.
+With `confirming-events` = 2, its triggers `replay` and `west` pass. `reset` then has no late event either, but its window closes only after a second later event.

@@ -12,7 +12,7 @@ A bounded read pinned only end offsets, which do not determine a topic's rows.
 
 ## Options
 
-They were compared by their failure cases. None was timed, and only the chosen ones were built.
+They were compared by their failure cases. Only the chosen ones were built.
 
 | Question | Option | Result |
 |---|---|---|
@@ -39,6 +39,9 @@ A record does not name its transaction's other partitions. Without a moment at w
 A first design warned on every busy topic; `DescribeProducers` now shows when no producer uses transactions.
 
 ## Costs
+
+A sum over 6 million records took 2.0 s without a primary key, and 18.4 s as upserts of 3 million keys. Each is one run on workers of 512m, on four cores of a
+host with a load average of 60. The sort uses one thread, so it is the first thing to distribute.
 
 A submission waits for open transactions, also for those of this cluster. A read to a fixed offset is refused in one case that `CompactionProbe` accepted:
 a compacted partition all of whose later keys still have an earlier record.

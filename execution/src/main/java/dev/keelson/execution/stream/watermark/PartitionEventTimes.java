@@ -53,19 +53,24 @@ final class PartitionEventTimes {
             ? Math.min(nowMillis, restored.getArrivalTimeMillis())
             : nowMillis;
     updateMillis = monotonicMillis;
-    // A resume can lower the clock skew.
-    if (restored.hasUnconfirmedMicros()
-        && restored.getUnconfirmedMicros() <= toReachedMicros(nowMillis)) {
-      maxMicros = restored.getUnconfirmedMicros();
-      long timeMicros = maxMicros;
-      countedTimes.addTime(timeMicros);
+    if (restored.hasUnconfirmedMicros()) {
+      long timeMicros = restored.getUnconfirmedMicros();
+      restoreTime(timeMicros, nowMillis);
       for (long deltaMicros : restored.getUnconfirmedDeltasMicrosList()) {
         timeMicros -= deltaMicros;
-        countedTimes.addTime(timeMicros);
+        restoreTime(timeMicros, nowMillis);
       }
     }
     if (restored.hasDeferredMicros()) {
       deferredTimes.addEvent(restored.getDeferredMicros(), 0, Optional.empty());
+    }
+  }
+
+  private void restoreTime(long timeMicros, long nowMillis) {
+    // A resume can lower the clock skew.
+    if (timeMicros <= toReachedMicros(nowMillis)) {
+      countedTimes.addTime(timeMicros);
+      maxMicros = Math.max(maxMicros, timeMicros);
     }
   }
 

@@ -121,6 +121,17 @@ final class WatermarkTrackerTest {
   }
 
   @Test
+  void restoresOnlyTheUnconfirmedTimesThatALoweredSkewAllows() {
+    confirmingEventCount = 3;
+    tracker = createTracker(7200);
+    addEvents(900, 4600);
+    restartTracker();
+    addLiveEvents(901, 902);
+
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+  }
+
+  @Test
   void advancesDuringBacklogWithoutFollowingRareWrongTimes() {
     nowSeconds = 10_000_000;
     for (long startSeconds = 0; startSeconds < 100_000; startSeconds += 10_000) {
