@@ -39,7 +39,7 @@ compressed successor. Everything else that repeats a known head stops the job un
 |---|---|---|
 | What is a head? | 64-bit hashes of the first 16 records | The first KiB: it missed short files and a separator between two files. 32 bits: 200,000 files of one record would collide with one line in 21,000 |
 | Do files with one header record repeat each other? | No, if they differ within the head | Stopping at every equal first record. It would also catch a short copy that has diverged, but would stop every producer with a header |
-| How many readers? | One | Sixteen: a reader that never listed `b.json` cannot find it in a concatenation, so back pressure would decide a count |
+| How many readers? | One | Sixteen: a reader that never listed `b.json` cannot find it in a concatenation, so back pressure would decide a count. The cost for a large backlog has not been measured |
 | Where are the positions? | Sorted files in the storage, merged by size, and 16 KiB of changes in the checkpoint | All in the checkpoint: an idle job with 200,000 files wrote 57 MB/s, and now writes 2.1 MB/s |
 | When is a file forgotten? | Never, up to a limit that follows the heap, or after a retention that the user sets | A default retention, which counts a returning file twice |
 | Is a file with another inode, but the same path, length, modification time and text, new? | No | Yes: under `read`, restoring a backup would bill the whole directory again. S3's entity tag cannot even show the difference |
@@ -54,5 +54,6 @@ delivered counted twice. And a file that was compressed while only a part of its
 | K5, texts-1, texts-5, texts-7, retest-8 | One of two counts, or a running job, under the default | `CopyDetectorTest.stopsAtEqualFileUntilPolicyIsSet` and `stopsAtShorterOrLongerCopyUntilItIsRemoved` |
 | tables-8, tables-10 | A move by copy under the default | Both pass with `skip`; `CopyDetectorTest.skipsCopyWhileItIsWritten` |
 | `table_swap_during_commit_undetected.py` | Its second file repeats the first one's only event | It passes with `read` |
+| restore-7 | Input that plain `tar` has restored, with new inodes and times, continues under the default | It passes with `skip` |
 | `RollingRestartTest`, `PostgresReadTest` | Equal files are input | They set `read`, and are otherwise unchanged |
 | The cases of `DirectoryReaderTest` about timers and names | The deleted rules | `DirectoryScannerModelTest`, `CopyDetectorTest`, `ConcatenationDetectorTest`, `FileMatcherTest`, `LegacyPositionsTest` |
