@@ -35,5 +35,5 @@ Each record that ends a decided batch commit was traced back to its evidence.
 
 `AbandonedJobTest` replaces the scripts `history/resolved_job_keeps_first_table.py` and `history/commit_appears_after_resolve.py`. They required "output only if `SUCCEEDED`", which an
 abandoned job cannot meet. The replacements use the same faults, and compare each table's reported state with its rows. `CommitFaultTest.operatorResolvesACommitThatASinkRefuses` now expects
-`ABANDONED` and the table states. In `PartialCommitTest`, one assertion on the text of the old error now checks the logged tables, and one that kept all staged files of a resolved job now
+`ABANDONED` and the table states, and the resolved job of `CommitProtocolTest` is `ABANDONED` too. In `PartialCommitTest`, one assertion on the text of the old error now checks the logged tables, and one that kept all staged files of a resolved job now
 requires those of an unpublished table to be deleted.

@@ -195,7 +195,7 @@ class CommitProtocolTest {
     fixture.stepHook = _ -> {};
     fixture.runCoordinator();
 
-    assertState("first", JobState.FAILED);
+    assertState("first", JobState.ABANDONED);
     assertThat(fixture.getTable("a").writes).containsExactly("first", "second");
     assertThat(fixture.coordinator.getWaitCauses(fixture.nowMillis)).isEmpty();
   }

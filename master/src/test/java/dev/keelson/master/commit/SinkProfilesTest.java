@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.master.migration.log.LogMigration;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -58,11 +60,16 @@ class SinkProfilesTest {
     assertThat(Stream.of(0, 1, 2).sorted(SinkProfiles.getPublicationOrder(submission)))
         .containsExactly(2, 1, 0);
     // An earlier release may have begun to publish in its own order.
+    LogRecord storedRecord =
+        LogRecord.newBuilder()
+            .setFormatVersion(3)
+            .setSubmission(submission.toBuilder().clearSinkProfiles())
+            .build();
     assertThat(
             Stream.of(0, 1, 2)
                 .sorted(
                     SinkProfiles.getPublicationOrder(
-                        submission.toBuilder().clearSinkProfiles().build())))
+                        LogMigration.convertRecord(storedRecord).getSubmission())))
         .containsExactly(2, 0, 1);
   }
 
