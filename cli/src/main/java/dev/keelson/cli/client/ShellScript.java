@@ -3,10 +3,10 @@ package dev.keelson.cli.client;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.analysis.StatementRegistry;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.Statement;
-import dev.keelson.planner.script.StatementParser;
 import dev.keelson.spi.option.JobOptions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -168,7 +168,7 @@ final class ShellScript {
   private Map<String, String> selectOptions(String script) {
     Set<String> variableNames = new HashSet<>();
     var _ =
-        StatementParser.parseScript(
+        StatementRegistry.parseScript(
             script,
             name -> {
               variableNames.add(name);
@@ -298,7 +298,7 @@ final class ShellScript {
   }
 
   private Statement parseStatement(String text) {
-    List<Statement> statements = StatementParser.parseScript(text, this::findVariable);
+    List<Statement> statements = StatementRegistry.parseScript(text, this::findVariable);
     if (statements.size() != 1 || StatementText.startsStatementSet(text)) {
       throw CommandException.createUsageError(
           "The shell runs each statement as its own job; run a statement set with 'keelson sql -f'");

@@ -7,10 +7,10 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.analysis.StatementRegistry;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.Statement;
-import dev.keelson.planner.script.StatementParser;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStores;
@@ -106,7 +106,7 @@ class ShellScriptTest {
   }
 
   private static List<String> parseQueries(String text) {
-    return StatementParser.parseScript(text, _ -> Optional.empty()).stream()
+    return StatementRegistry.parseScript(text, _ -> Optional.empty()).stream()
         .map(statement -> ((Statement.Select) statement).query().getSql())
         .toList();
   }
@@ -277,7 +277,8 @@ class ShellScriptTest {
 
     script.recordStatement(statement, CreatedColumns.formatMessages(plan));
 
-    assertThat(StatementParser.parseScript(buildScript(script, "SELECT 1;"), _ -> Optional.empty()))
+    assertThat(
+            StatementRegistry.parseScript(buildScript(script, "SELECT 1;"), _ -> Optional.empty()))
         .first()
         .isInstanceOfSatisfying(
             Statement.CreateTable.class,

@@ -2,9 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.Statement;
-import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
@@ -25,10 +23,8 @@ import java.util.function.BiConsumer;
 public final class ScriptAnalyzer implements AutoCloseable {
   private final ScriptRequest request;
   private final Map<String, String> environment;
-  private final BiConsumer<ScriptAnalysis, LogicalPlan> optimizer;
   private final ScriptAnalysis analysis;
-  private final QueryAnalyzer queries;
-  private final UserJars jars;
+  private final HandlerContext handlerContext;
 
   /** {@code optimizer} optimizes, in place, the plan that an EXPLAIN prints. */
   public ScriptAnalyzer(
@@ -37,17 +33,21 @@ public final class ScriptAnalyzer implements AutoCloseable {
       BiConsumer<ScriptAnalysis, LogicalPlan> optimizer) {
     this.request = request;
     this.environment = context.environment();
-    this.optimizer = optimizer;
     this.analysis =
         new ScriptAnalysis(request, new ConnectorRegistry(context.withPlannedJob(request.jobId())));
-    this.queries = new QueryAnalyzer(analysis);
-    this.jars = new UserJars(context.objectStore(), context.getJobDirectory(request.jobId()));
+    this.handlerContext =
+        new HandlerContext(
+            analysis,
+            new QueryAnalyzer(analysis),
+            new UserJars(context.objectStore(), context.getJobDirectory(request.jobId())),
+            optimizer,
+            this::dispatchStatement);
   }
 
   public ScriptAnalysis analyzeScript() {
     Set<String> variableKeys = new HashSet<>();
     List<Statement> statements =
-        StatementParser.parseScript(
+        StatementRegistry.parseScript(
             request.script(),
             key -> {
               variableKeys.add(key);
@@ -72,34 +72,11 @@ public final class ScriptAnalyzer implements AutoCloseable {
   }
 
   private void dispatchStatement(Statement statement, WritePlanner writes) {
-    switch (statement) {
-      case Statement.SetOption option -> analysis.getOptions().addStatement(option);
-      case Statement.AddJar jar -> new AddJarHandler(analysis, jars).handleStatement(jar, writes);
-      case Statement.CreateTable create ->
-          new CreateTableHandler(analysis).handleStatement(create, writes);
-      case Statement.CreateTableAs create ->
-          new CreateTableAsHandler(analysis, queries).handleStatement(create, writes);
-      case Statement.CreateView create ->
-          new CreateViewHandler(analysis, queries).handleStatement(create, writes);
-      case Statement.CreateFunction create ->
-          new CreateFunctionHandler(analysis.getScope()).handleStatement(create, writes);
-      case Statement.Insert insert ->
-          new InsertHandler(analysis, queries).handleStatement(insert, writes);
-      case Correction.Delete delete ->
-          new DeleteHandler(analysis, queries).handleStatement(delete, writes);
-      case Correction.Update update ->
-          new UpdateHandler(analysis, queries).handleStatement(update, writes);
-      case Correction.Replace replace ->
-          new ReplaceHandler(analysis, queries).handleStatement(replace, writes);
-      case Statement.Select select -> new SelectHandler(queries).handleStatement(select, writes);
-      case Statement.Explain explain ->
-          new ExplainHandler(analysis, this::dispatchStatement, optimizer)
-              .handleStatement(explain, writes);
-    }
+    StatementRegistry.handleStatement(statement, handlerContext, writes);
   }
 
   @Override
   public void close() {
-    jars.close();
+    handlerContext.jars().close();
   }
 }

@@ -1,6 +1,6 @@
 package dev.keelson.planner.job;
 
-import dev.keelson.planner.script.StatementParser;
+import dev.keelson.planner.analysis.StatementRegistry;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ public final class TablePaths {
 
   public static List<TableDefinition> resolveTables(
       String script, Map<String, String> variables, String baseDirectory) {
-    return StatementParser.parseScript(
+    return StatementRegistry.parseScript(
             script, name -> Optional.ofNullable(variables.get(name)), false)
         .stream()
         .flatMap(statement -> statement.findDeclaration().stream())

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Parses DELETE, UPDATE and TRUNCATE TABLE. */
-record CorrectionParser(TokenCursor cursor) implements FamilyParser {
+public record CorrectionParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public List<String> listKeywords() {
     return List.of("DELETE", "UPDATE", "TRUNCATE");

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Parses the CREATE statements. */
-record CreateParser(TokenCursor cursor) implements FamilyParser {
+public record CreateParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public List<String> listKeywords() {
     return List.of("CREATE");

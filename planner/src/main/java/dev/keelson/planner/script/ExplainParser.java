@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Parses EXPLAIN. {@code statementParser} parses the explained statement. */
-record ExplainParser(TokenCursor cursor, Supplier<Statement> statementParser)
+public record ExplainParser(TokenCursor cursor, Supplier<Statement> statementParser)
     implements FamilyParser {
   @Override
   public List<String> listKeywords() {

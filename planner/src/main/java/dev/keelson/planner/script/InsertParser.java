@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Parses the forms of INSERT. */
-record InsertParser(TokenCursor cursor) implements FamilyParser {
+public record InsertParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public List<String> listKeywords() {
     return List.of("INSERT");

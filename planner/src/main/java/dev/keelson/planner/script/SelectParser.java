@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Recognizes a query. Its text is parsed when it is compiled. */
-record SelectParser(TokenCursor cursor) implements FamilyParser {
+public record SelectParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public List<String> listKeywords() {
     return List.of("SELECT", "WITH", "VALUES");

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Parses the statements that configure the job. */
-record SettingParser(TokenCursor cursor) implements FamilyParser {
+public record SettingParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public List<String> listKeywords() {
     return List.of("SET", "ADD JAR");

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A statement of a script. Queries are not yet parsed. */
-public sealed interface Statement {
+public interface Statement {
   /** Returns the token at which errors about the statement as a whole are reported. */
   Token subject();
 
@@ -20,7 +20,7 @@ public sealed interface Statement {
   }
 
   /** A statement that returns rows or changes a table, and so needs a job. */
-  sealed interface Executable extends Statement permits Select, Insert, CreateTableAs, Correction {}
+  interface Executable extends Statement {}
 
   /** What a CREATE statement does if its name is already defined. */
   enum ConflictPolicy {

@@ -15,32 +15,25 @@ public final class StatementParser {
   private final TokenCursor cursor;
   private final List<FamilyParser> families;
 
-  private StatementParser(TokenCursor cursor) {
+  private StatementParser(TokenCursor cursor, List<FamilyParser.Factory> factories) {
     this.cursor = cursor;
     this.families =
-        List.of(
-            new SelectParser(cursor),
-            new InsertParser(cursor),
-            new CorrectionParser(cursor),
-            new CreateParser(cursor),
-            new SettingParser(cursor),
-            new ExplainParser(cursor, this::parseStatement));
-  }
-
-  /** Parses {@code script}, in which {@code variables} gives the value of each {@code ${key}}. */
-  public static List<Statement> parseScript(
-      String script, Function<String, Optional<String>> variables) {
-    return parseScript(script, variables, true);
+        factories.stream()
+            .map(factory -> factory.createParser(cursor, this::parseStatement))
+            .toList();
   }
 
   /**
-   * Parses {@code script}.
+   * Parses {@code script}, in which {@code variables} gives the value of each {@code ${key}}.
    *
    * @param validatesVariables false keeps the text of a malformed or misplaced variable, as the
    *     releases f316c2a and 272d3c3b did
    */
   public static List<Statement> parseScript(
-      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
+      String script,
+      Function<String, Optional<String>> variables,
+      boolean validatesVariables,
+      List<FamilyParser.Factory> families) {
     if (script.length() > MAX_SCRIPT_LENGTH) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -48,7 +41,8 @@ public final class StatementParser {
               .formatted(script.length(), MAX_SCRIPT_LENGTH));
     }
     List<Token> tokens = Lexer.readTokens(script, variables, validatesVariables);
-    return new StatementParser(new TokenCursor(tokens, validatesVariables)).parseStatements();
+    return new StatementParser(new TokenCursor(tokens, validatesVariables), families)
+        .parseStatements();
   }
 
   private List<Statement> parseStatements() {

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A position in a script's tokens, with the primitives of a recursive-descent parser. */
-final class TokenCursor {
+public final class TokenCursor {
   private static final List<String> QUERY_KEYWORDS = List.of("SELECT", "WITH", "VALUES", "TABLE");
 
   private final List<Token> tokens;
