@@ -130,7 +130,15 @@ public final class TestTables {
     int[] indexes = IntStream.range(0, columns.size()).toArray();
     List<List<Object>> rows = new ArrayList<>();
     planningSource.recordStar();
-    List<Split> splits = planningSource.listSplits(indexes, List.of(conditions));
+    List<Split> splits =
+        planningSource.listSplits(indexes, List.of(conditions)).stream()
+            .map(
+                split ->
+                    split.partCount() == 0
+                        ? List.of(split)
+                        : workerSource.listParts(split.descriptor(), 0, split.partCount(), indexes))
+            .flatMap(List::stream)
+            .toList();
     if (planningSource instanceof TableSource.Copied copied && copied.needsCopy()) {
       try (TableCopier copier =
           ((TableSource.Copied) workerSource)

@@ -39,6 +39,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.read.TableCopier;
+import dev.keelson.spi.read.TaskSplits;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
@@ -406,8 +407,8 @@ public final class LocalJobRunner {
               new ConnectorRegistry(context).createSource(node.getScan().getTable());
       Predicate<ByteString> canMatch =
           source.createSplitFilter(runner.listScanConditions(nodeIndex));
-      for (ScanSplit split : task.getSplitsList()) {
-        if (split.getNodeIndex() == nodeIndex && canMatch.test(split.getSplit())) {
+      for (ScanSplit split : TaskSplits.listSplits(task, nodeIndex, node.getScan(), source)) {
+        if (canMatch.test(split.getSplit())) {
           source.readSplit(split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output);
         }
       }

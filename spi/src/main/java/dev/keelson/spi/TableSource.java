@@ -48,6 +48,17 @@ public sealed interface TableSource {
      */
     List<Split> listSplits(int[] columns, List<Expression> conditions);
 
+    /** Tells, before the splits are listed, that the job can divide a split that has parts. */
+    default void allowParts() {}
+
+    /**
+     * On a worker, returns the splits that make up the parts {@code [start, end)} of {@code split}.
+     * They have no parts themselves.
+     */
+    default List<Split> listParts(ByteString split, int start, int end, int[] columns) {
+      throw new IllegalArgumentException("The split has no parts");
+    }
+
     /**
      * On a worker, returns a test that is false only for splits without a row that satisfies {@code
      * conditions}, which are as in {@link #listSplits}. One thread calls the test.

@@ -9,26 +9,22 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.delta.integrity.CommitDigests;
+import dev.keelson.connectors.delta.metadata.DeltaFileList;
 import dev.keelson.connectors.delta.metadata.DeltaListing;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.FileGroupWriter;
-import dev.keelson.connectors.delta.metadata.FileSample;
+import dev.keelson.connectors.delta.migration.FileGroupReader;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
-import dev.keelson.connectors.delta.read.FileGroupReader;
 import dev.keelson.connectors.delta.read.RowIdSource;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
 import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.FileTableSource;
-import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.connectors.file.manifest.ManifestStore;
 import dev.keelson.connectors.file.metadata.DataFile;
-import dev.keelson.connectors.file.metadata.PartitionPaths;
-import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.FileSplit;
-import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
@@ -41,10 +37,10 @@ import dev.keelson.storage.ObjectUris;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -74,7 +70,17 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
             () ->
                 DeltaListing.createListing(
                     context.objectStore(), resolveSnapshot(), declaredColumns));
-    dataFiles = new FileTableSource(declaredColumns, format, listing::get);
+    dataFiles =
+        new FileTableSource(
+            declaredColumns,
+            format,
+            listing::get,
+            Optional.of(
+                new ManifestStore(
+                    context,
+                    entries -> DeltaFileList.resolveFiles(context.objectStore(), entries))));
+    // A stream job reads all parts in readSplit.
+    dataFiles.allowParts();
     files = addRequestedRowIds(dataFiles);
   }
 
@@ -133,36 +139,29 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
   @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     context.pins().beginRead(ObjectUris.resolveCanonicalUri(tableUri));
-    RangeFilter filter = new ConditionFilter(getColumns(), conditions);
-    Predicate<List<PartitionValue>> partitionFilter =
-        values -> PartitionPaths.canMatch(values, filter);
-    FileSample sample = new FileSample();
     ZonelessPartitionTimes zonelessTimes =
         new ZonelessPartitionTimes(
-            getStoredColumns(), Arrays.stream(columns).mapToObj(getColumns()::get).toList());
-    // The values of pruned partitions count too, because another zone could select them.
-    listing
-        .get()
-        .forEachFile(
-            values -> {
-              zonelessTimes.addPartition(values);
-              return partitionFilter.test(values);
-            },
-            sample::addFile);
-    warnings.addAll(zonelessTimes.listWarnings(tableUri));
-    if (sample.getFileCount() <= FileGroupWriter.MAX_SPLIT_COUNT
-        || context.plannedJobId().isEmpty()) {
-      return files.listSplits(columns, conditions);
+            getStoredColumns().stream()
+                .filter(
+                    column ->
+                        getPartitionColumnNames().stream()
+                            .anyMatch(column.name()::equalsIgnoreCase))
+                .toList(),
+            Arrays.stream(columns).mapToObj(getColumns()::get).toList());
+    if (zonelessTimes.hasColumns()) {
+      // The values of pruned partitions count too, because another zone could select them.
+      listing
+          .get()
+          .forEachFile(
+              _ -> true, file -> zonelessTimes.addPartition(file.getPartitionValuesList()));
+      warnings.addAll(zonelessTimes.listWarnings(tableUri));
     }
-    List<Split> sampleSplits = openFiles(sample.listFiles()).listSplits(columns, List.of());
-    String manifestUri =
-        context.getJobDirectory(context.plannedJobId().get()) + "/file-groups/" + UUID.randomUUID();
-    try (FileGroupWriter groups =
-        new FileGroupWriter(
-            context.objectStore().createUpload(manifestUri), sample, sampleSplits, conditions)) {
-      listing.get().forEachFile(partitionFilter, groups::addFile);
-      return groups.completeSplits(tableUri);
-    }
+    return files.listSplits(columns, conditions);
+  }
+
+  @Override
+  public List<Split> listParts(ByteString split, int start, int end, int[] columns) {
+    return files.listParts(split, start, end, columns);
   }
 
   @Override
@@ -205,6 +204,14 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
 
   @Override
   public void readSplit(ByteString split, int[] columns, BatchConsumer output) {
+    if (parseSplit(split).hasManifest()) {
+      int partCount = parseSplit(split).getManifest().getPartCount();
+      for (int index = 0; index < partCount; index++) {
+        listParts(split, index, index + 1, columns)
+            .forEach(part -> readSplit(part.descriptor(), columns, output));
+      }
+      return;
+    }
     try (MemoryReservation memory = context.createMemoryReservation();
         SplitReader reader = openSplits(List.of(split), columns, memory)) {
       reader.readNextSplit(output);

@@ -1,7 +1,10 @@
 package dev.keelson.connectors.file;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.file.manifest.ManifestStore;
+import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
 import dev.keelson.connectors.file.metadata.TableLayout;
@@ -27,6 +30,7 @@ import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Plain files: one file, or a directory tree with Hive-style partitions. */
@@ -81,7 +85,9 @@ public final class FileSystemConnector implements Connector {
     return new FileTableSource(
         TypeCodec.decodeFields(table.getColumnsList()),
         format,
-        () -> new DirectoryListing(store, context.inputVersions(), uri, format));
+        () -> new DirectoryListing(store, context.inputVersions(), uri, format),
+        Optional.of(
+            new ManifestStore(context, files -> Lists.transform(files, DataFile::ofSplit))));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.connectors.file;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -16,10 +17,12 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.file.manifest.ManifestStore;
 import dev.keelson.connectors.file.metadata.ConditionFilter;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.DurationUnits;
 import dev.keelson.connectors.file.metadata.FileListing;
+import dev.keelson.connectors.file.metadata.FileSample;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.SplitPlanner;
 import dev.keelson.formats.FileFormat;
@@ -41,9 +44,11 @@ import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -60,12 +65,27 @@ public final class FileTableSource implements TableSource.Bounded {
   private final Supplier<List<Field>> inferredColumns;
   private final Supplier<List<DataFile>> sampledFiles;
   private final ReaderWarnings inferenceWarnings = new ReaderWarnings();
+  private final Optional<ManifestStore> manifests;
+
+  /** Equal scans get equal splits, so that the optimizer can share them. */
+  private final Map<List<Object>, Split> manifestSplitsByScan = new HashMap<>();
+
   private boolean requiresCompleteSchema;
   private boolean isSelectedByStar;
+  private boolean allowsParts;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
   public FileTableSource(
       List<Field> declaredColumns, FileFormat format, Supplier<FileListing> listing) {
+    this(declaredColumns, format, listing, Optional.empty());
+  }
+
+  public FileTableSource(
+      List<Field> declaredColumns,
+      FileFormat format,
+      Supplier<FileListing> listing,
+      Optional<ManifestStore> manifests) {
+    this.manifests = manifests;
     this.declaredColumns = declaredColumns;
     this.format = format;
     this.listing = Suppliers.memoize(listing::get);
@@ -102,10 +122,90 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
+  public void allowParts() {
+    allowsParts = manifests.filter(ManifestStore::canWrite).isPresent();
+  }
+
+  @Override
   public List<Split> listSplits(int[] columns, List<Expression> conditions) {
     if (!declaredColumns.isEmpty()) {
       listing.get().validateColumns(selectColumns(columns));
     }
+    SplitPlanner planner = createPlanner(columns, conditions);
+    FileSample sample = new FileSample();
+    List<FileSplit> plannedFiles = new ArrayList<>();
+    listing
+        .get()
+        .forEachFile(
+            planner.filter(),
+            file -> {
+              sample.addFile(file);
+              if (!needsManifest(sample)) {
+                plannedFiles.add(file);
+              }
+            });
+    if (needsManifest(sample)) {
+      return List.of(
+          manifestSplitsByScan.computeIfAbsent(
+              List.of(ImmutableIntArray.copyOf(columns), conditions),
+              _ ->
+                  manifests
+                      .orElseThrow()
+                      .writeManifest(
+                          output -> listing.get().forEachFile(planner.filter(), output),
+                          sample,
+                          planner,
+                          createTemplate(columns, listing.get().resolveFiles(sample.listFiles())),
+                          conditions)));
+    }
+    List<DataFile> files = listing.get().resolveFiles(plannedFiles);
+    if (declaredColumns.isEmpty()) {
+      verifyLetterCase(files, columns);
+    }
+    FileSplit template = createTemplate(columns, files);
+    List<List<FileRange>> ranges = planner.listRanges(files);
+    List<Split> splits = new ArrayList<>();
+    for (int index = 0; index < files.size(); index++) {
+      DataFile file = files.get(index);
+      ranges.get(index).forEach(range -> splits.add(file.createSplit(range, template)));
+    }
+    return splits;
+  }
+
+  private boolean needsManifest(FileSample sample) {
+    return allowsParts
+        && (sample.getFileCount() > ManifestStore.MAX_PLANNED_FILE_COUNT
+            || sample.getByteCount() > ManifestStore.MAX_PLANNED_BYTES);
+  }
+
+  @Override
+  public List<Split> listParts(ByteString descriptor, int start, int end, int[] columns) {
+    FileSplit manifest = Messages.parseMessage(FileSplit.parser(), descriptor);
+    List<Expression> conditions =
+        Messages.parseMessages(Expression.parser(), manifest.getManifest().getConditionsList());
+    return manifests
+        .orElseThrow()
+        .listParts(
+            manifest,
+            start,
+            end,
+            createPlanner(columns, conditions),
+            files -> {
+              if (manifest.getIsSchemaInferred()) {
+                verifyLetterCase(files, columns);
+              }
+            });
+  }
+
+  private SplitPlanner createPlanner(int[] columns, List<Expression> conditions) {
+    return new SplitPlanner(
+        format,
+        new ConditionFilter(getColumns(), conditions),
+        (file, filter) -> listRanges(file, columns, filter));
+  }
+
+  /** Returns the fields that all splits of a scan share. {@code files} are all or a sample. */
+  private FileSplit createTemplate(int[] columns, List<DataFile> files) {
     boolean isSampled = declaredColumns.isEmpty() && listing.get().isSchemaSampled();
     boolean readsAllColumns = columns.length == getColumns().size();
     FileSplit.Builder templateBuilder =
@@ -119,24 +219,12 @@ public final class FileTableSource implements TableSource.Bounded {
                 isSampled
                     && Arrays.stream(columns)
                         .anyMatch(index -> !getColumns().get(index).type().fields().isEmpty()));
-    RangeFilter filter = new ConditionFilter(getColumns(), conditions);
-    List<DataFile> files =
-        listing.get().listFiles(values -> PartitionPaths.canMatch(values, filter));
-    verifyLetterCase(files, columns);
+
     if (listing.get().mayMixUnits()) {
       templateBuilder.setExpectedUnits(
           DurationUnits.sampleUnits(format, files, selectColumns(columns)));
     }
-    FileSplit template = templateBuilder.build();
-    List<List<FileRange>> ranges =
-        SplitPlanner.listRanges(
-            format, files, filter, (file, fileFilter) -> listRanges(file, columns, fileFilter));
-    List<Split> splits = new ArrayList<>();
-    for (int index = 0; index < files.size(); index++) {
-      DataFile file = files.get(index);
-      ranges.get(index).forEach(range -> splits.add(file.createSplit(range, template)));
-    }
-    return splits;
+    return templateBuilder.build();
   }
 
   @Override

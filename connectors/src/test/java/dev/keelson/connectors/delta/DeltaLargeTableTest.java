@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.connector.FileGroup;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -63,5 +67,32 @@ class DeltaLargeTableTest extends DeltaTableFixture {
 
     writeIds(Mode.OVERWRITE, 101);
     assertIds(101, 200);
+  }
+
+  @Test
+  void readsTheFileGroupsOfEarlierPlans() {
+    writeIds(Mode.OVERWRITE, 7);
+    TableSource.Bounded source = (TableSource.Bounded) tables.createSource(table);
+    FileGroup.Builder group = FileGroup.newBuilder();
+    readSnapshot()
+        .getFiles()
+        .forEachFile(file -> group.addFilesBuilder().setUri(file.uri()).setLength(file.getSize()));
+    byte[] content = group.build().toByteArray();
+    store.writeObject(tableUri + "/_groups", content);
+    FileSplit split =
+        FileSplit.newBuilder()
+            .setIsFileGroup(true)
+            .setUri(tableUri + "/_groups")
+            .setLength(content.length)
+            .setEnd(content.length)
+            .build();
+    List<List<Object>> rows = new ArrayList<>();
+
+    source.readSplit(
+        split.toByteString(),
+        new int[] {0},
+        batch -> rows.addAll(ColumnValues.getRows(List.of(DataType.BIGINT), batch)));
+
+    assertThat(rows).containsExactly(List.of(7L));
   }
 }

@@ -51,6 +51,9 @@ public final class SplitListing {
                               .getOrDefault(scan.getTable().getName(), Set.of())
                               .contains(StateDescriber.nameColumns(conjunct, scan.getTable())))
               .toList();
+      if (!scans.readsUnboundedTable()) {
+        source.allowParts();
+      }
       splits.put(
           node,
           source.listSplits(Ints.toArray(scan.getColumnsList()), conditions).stream()
@@ -123,6 +126,8 @@ public final class SplitListing {
             ScanSplit.newBuilder().setDescription(split.description()).setSplit(split.descriptor()))
         .setRowCount(split.rowCount())
         .setByteCount(split.byteCount())
+        .setPartCount(split.partCount())
+        .setPartRowCount(split.partRowCount())
         .build();
   }
 }

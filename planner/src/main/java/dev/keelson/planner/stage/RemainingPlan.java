@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,11 @@ public final class RemainingPlan {
 
   int allocateStageId() {
     return nextStageId++;
+  }
+
+  /** Returns the only split of {@code node} if it has parts. */
+  Optional<PinnedSplit> findDividedSplit(LogicalNode node) {
+    return getSplits(node).stream().findFirst().filter(split -> split.getPartCount() > 0);
   }
 
   List<PinnedSplit> getSplits(LogicalNode scan) {

@@ -89,6 +89,7 @@ final class ReplicatedBuilds {
         && switch (node.getKind()) {
           case SCAN ->
               plan.getSplits(node).size() <= MAX_SPLIT_COUNT
+                  && plan.findDividedSplit(node).isEmpty()
                   && plan.getSplits(node).stream()
                       .noneMatch(split -> split.getSplit().getIsNondeterministic())
                   && plan.getLeafByteCount(node) <= MAX_SCAN_BYTES

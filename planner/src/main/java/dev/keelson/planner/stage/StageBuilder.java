@@ -170,6 +170,13 @@ final class StageBuilder {
     TaskLayout tasks = new TaskLayout(plan, sizing, group, nodeIndexes);
     ReplicatedBuilds.listReplicatedNodes(nodes).forEach(tasks::addSplitsToEachTask);
     Fragment.Builder fragment = fragmentPlan.encodeFragment().toBuilder();
+    nodeIndexes.forEach(
+        (node, index) ->
+            plan.findDividedSplit(node)
+                .map(split -> split.getSplit().getSplit())
+                .ifPresent(
+                    split ->
+                        fragment.getNodesBuilder(index).getScanBuilder().setDividedSplit(split)));
     Stage.Builder stage =
         Stage.newBuilder()
             .setStageId(plan.allocateStageId())

@@ -41,7 +41,13 @@ final class TaskGroup {
     leaves.add(leaf);
     splitLeaf = leaf;
     hasPartialRead = plan.isPartialRead(leaf);
-    rowCount = plan.getLeafRowCount(leaf) + plan.getSplits(leaf).size() * Sizing.SPLIT_OPEN_ROWS;
+    rowCount =
+        plan.findDividedSplit(leaf)
+            .map(split -> (double) split.getPartCount() * split.getPartRowCount())
+            .orElseGet(
+                () ->
+                    plan.getLeafRowCount(leaf)
+                        + plan.getSplits(leaf).size() * Sizing.SPLIT_OPEN_ROWS);
     byteCount = plan.getLeafByteCount(leaf);
     if (leaf.getOperator().hasExchangeRead()) {
       ExchangeLayout layout = plan.getLayout(leaf);

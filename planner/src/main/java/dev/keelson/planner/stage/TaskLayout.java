@@ -19,8 +19,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Divides the leaves of a stage among its tasks. A <em>unit</em> is a split of a scan, or one map's
- * output of an exchange.
+ * Divides the leaves of a stage among its tasks. A <em>unit</em> is a split of a scan, a part of
+ * one, or one map's output of an exchange.
  */
 final class TaskLayout {
   /** The fractional parts of its multiples are a low-discrepancy sequence. */
@@ -129,6 +129,11 @@ final class TaskLayout {
   }
 
   private double[] getUnitRows(LogicalNode leaf) {
+    if (plan.findDividedSplit(leaf).orElse(null) instanceof PinnedSplit divided) {
+      double[] partRows = new double[divided.getPartCount()];
+      Arrays.fill(partRows, (double) divided.getPartRowCount());
+      return partRows;
+    }
     return leaf.getOperator().hasExchangeRead()
         ? plan.getMapRows(leaf)
         : plan.getSplits(leaf).stream()
@@ -140,6 +145,10 @@ final class TaskLayout {
     if (leaf.getOperator().hasExchangeRead()) {
       int partitionCount = isShuffle(leaf) ? plan.getLayout(leaf).getPartitionCount() : 1;
       task.addSlices(createSlice(leaf, 0, partitionCount).setMapStart(start).setMapEnd(end));
+      return;
+    }
+    if (plan.findDividedSplit(leaf).isPresent()) {
+      task.addSplitsBuilder().setNodeIndex(getNodeIndex(leaf)).setPartStart(start).setPartEnd(end);
       return;
     }
     for (PinnedSplit split : plan.getSplits(leaf).subList(start, end)) {

@@ -27,6 +27,7 @@ import dev.keelson.spi.WriterNames;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.spi.read.TaskSplits;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.spi.write.TaskServices;
 import dev.keelson.worker.runtime.WorkerServices;
@@ -272,8 +273,7 @@ final class TaskExecution implements AttemptBody {
         (TableSource.Bounded) services.connectors().createSource(scan.getTable());
     Predicate<ByteString> canMatch = source.createSplitFilter(conditions);
     List<ScanSplit> splits =
-        assignment.getTask().getSplitsList().stream()
-            .filter(split -> split.getNodeIndex() == nodeIndex)
+        TaskSplits.listSplits(assignment.getTask(), nodeIndex, scan, source).stream()
             .filter(split -> conditions.isEmpty() || canMatch.test(split.getSplit()))
             .toList();
     try (SplitReader reader =

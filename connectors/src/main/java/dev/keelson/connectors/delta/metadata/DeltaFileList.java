@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.io.ObjectLookup;
 import dev.keelson.protocol.connector.FileSplit;
-import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Some files of a Delta table. The log has no object versions, so listing them asks the store. */
@@ -29,19 +30,23 @@ public record DeltaFileList(ObjectStore store, List<Field> columns, List<FileSpl
   }
 
   @Override
-  public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
-    return resolveFiles(
-        store,
-        files.stream()
-            .filter(file -> partitionFilter.test(file.getPartitionValuesList()))
-            .toList());
+  public void forEachFile(RangeFilter filter, Consumer<FileSplit> output) {
+    files.stream()
+        .filter(file -> PartitionPaths.canMatch(file.getPartitionValuesList(), filter))
+        .forEach(output);
   }
 
-  static List<DataFile> resolveFiles(ObjectStore store, List<FileSplit> files) {
+  @Override
+  public List<DataFile> resolveFiles(List<FileSplit> selectedFiles) {
+    return resolveFiles(store, selectedFiles);
+  }
+
+  public static List<DataFile> resolveFiles(ObjectStore store, List<FileSplit> files) {
     Map<String, ObjectMetadata> objects =
         ObjectLookup.getObjects(
             store,
-            files.stream().collect(Collectors.toMap(FileSplit::getUri, FileSplit::getLength)),
+            files.stream()
+                .collect(Collectors.toMap(FileSplit::getUri, FileSplit::getLength, Math::max)),
             "Delta data file");
     return files.stream()
         .map(

@@ -8,13 +8,14 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
+import dev.keelson.connectors.file.metadata.FileSample;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.storage.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The files of one version of a Delta table.
@@ -68,9 +69,7 @@ public record DeltaListing(
   }
 
   @Override
-  public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
-    List<FileSplit> files = new ArrayList<>();
-    forEachFile(partitionFilter, files::add);
+  public List<DataFile> resolveFiles(List<FileSplit> files) {
     return DeltaFileList.resolveFiles(store, files);
   }
 
@@ -81,12 +80,8 @@ public record DeltaListing(
     return new DeltaFileList(store, columns, sample.listFiles()).sampleFiles(count);
   }
 
-  /**
-   * Emits the files whose partition values satisfy {@code partitionFilter}, without object
-   * versions.
-   */
-  public void forEachFile(
-      Predicate<List<PartitionValue>> partitionFilter, Consumer<FileSplit> output) {
+  @Override
+  public void forEachFile(RangeFilter filter, Consumer<FileSplit> output) {
     ColumnMapping mapping =
         storedColumns.equals(columns)
             ? ColumnMapping.NONE
@@ -96,7 +91,7 @@ public record DeltaListing(
         .forEachFile(
             file -> {
               List<PartitionValue> partitionValues = getPartitionValues(file);
-              if (partitionFilter.test(partitionValues)) {
+              if (PartitionPaths.canMatch(partitionValues, filter)) {
                 FileSplit.Builder split =
                     FileSplit.newBuilder()
                         .setUri(file.uri())

@@ -75,6 +75,11 @@ public record RowIdSource(ObjectStore store, TableSource.Bounded files)
   }
 
   @Override
+  public List<Split> listParts(ByteString split, int start, int end, int[] columns) {
+    return files.listParts(split, start, end, selectDataColumns(columns));
+  }
+
+  @Override
   public Predicate<ByteString> createSplitFilter(List<Expression> conditions) {
     return files.createSplitFilter(selectDataConditions(conditions));
   }

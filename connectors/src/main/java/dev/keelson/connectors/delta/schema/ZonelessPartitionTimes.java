@@ -28,6 +28,10 @@ public final class ZonelessPartitionTimes {
         .forEach(columnNames::add);
   }
 
+  public boolean hasColumns() {
+    return !columnNames.isEmpty();
+  }
+
   public void addPartition(List<PartitionValue> values) {
     for (PartitionValue value : values) {
       if (columnNames.contains(value.getColumn())

@@ -27,19 +27,22 @@ public record DataFile(
         new ColumnMapping(split.getStoredNamesMap()));
   }
 
-  public Split createSplit(FileRange range, FileSplit template) {
+  /** Returns {@code template} with the fields that describe this file. */
+  public FileSplit.Builder encodeFile(FileSplit template) {
     FileSplit.Builder split =
         template.toBuilder()
             .setUri(object.uri())
             .setLength(object.length())
             .setVersion(object.version())
             .addAllPartitionValues(partitionValues)
-            .setStart(range.start())
-            .setEnd(range.end())
             .putAllStoredNames(columnMapping.storedNamesByPath());
 
     deletionVector.ifPresent(split::setDeletionVector);
-    return new Split(
-        split.build().toByteString(), range.rowCount(), range.byteCount(), object.uri());
+    return split;
+  }
+
+  public Split createSplit(FileRange range, FileSplit template) {
+    FileSplit split = encodeFile(template).setStart(range.start()).setEnd(range.end()).build();
+    return new Split(split.toByteString(), range.rowCount(), range.byteCount(), object.uri());
   }
 }

@@ -7,6 +7,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.FileFormat;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.InputVersions;
 import dev.keelson.storage.ObjectMetadata;
@@ -16,7 +18,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** The data files at a path, which is one file or a directory tree with Hive-style partitions. */
@@ -205,8 +207,12 @@ public final class DirectoryListing implements FileListing {
   }
 
   @Override
-  public List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter) {
-    return files.stream().filter(file -> partitionFilter.test(file.partitionValues())).toList();
+  public void forEachFile(RangeFilter filter, Consumer<FileSplit> output) {
+    for (DataFile file : files) {
+      if (PartitionPaths.canMatch(file.partitionValues(), filter)) {
+        output.accept(file.encodeFile(FileSplit.getDefaultInstance()).build());
+      }
+    }
   }
 
   @Override

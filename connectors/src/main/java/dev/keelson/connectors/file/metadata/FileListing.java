@@ -1,9 +1,10 @@
 package dev.keelson.connectors.file.metadata;
 
 import dev.keelson.columnar.Field;
-import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.protocol.connector.FileSplit;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** One version of a table that consists of files. */
@@ -40,6 +41,11 @@ public interface FileListing {
             .toList();
   }
 
-  /** Returns the files whose partition values satisfy {@code partitionFilter}. */
-  List<DataFile> listFiles(Predicate<List<PartitionValue>> partitionFilter);
+  /** Emits, in a fixed order, the files that may match {@code filter}, without bounds. */
+  void forEachFile(RangeFilter filter, Consumer<FileSplit> output);
+
+  /** Returns some of the emitted {@code files} with their versions, which those may lack. */
+  default List<DataFile> resolveFiles(List<FileSplit> files) {
+    return files.stream().map(DataFile::ofSplit).toList();
+  }
 }

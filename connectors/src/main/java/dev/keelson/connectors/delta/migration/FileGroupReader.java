@@ -1,10 +1,11 @@
-package dev.keelson.connectors.delta.read;
+package dev.keelson.connectors.delta.migration;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.protocol.connector.FileGroup;
@@ -16,7 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 
-/** Reads the splits of {@link dev.keelson.connectors.delta.metadata.FileGroupWriter}. */
+/** Reads the splits in which earlier releases planned a scan of over 16,384 files. */
 public record FileGroupReader(
     ObjectStore store,
     Function<List<FileSplit>, TableSource.Bounded> sourceFactory,

@@ -1,4 +1,4 @@
-package dev.keelson.connectors.delta.metadata;
+package dev.keelson.connectors.file.metadata;
 
 import com.google.common.collect.Lists;
 import dev.keelson.protocol.connector.FileSplit;
@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** The totals of a sequence of files, and evenly spaced files from it, in constant memory. */
 public final class FileSample {
-  private static final int MAX_SAMPLE_SIZE = 16;
+  private static final int MAX_SAMPLE_SIZE = 48;
 
   private List<FileSplit> files = new ArrayList<>();
   private FileSplit lastFile = FileSplit.getDefaultInstance();
