@@ -179,7 +179,7 @@ final class AttemptTracker {
         continue;
       }
       // A share of a hot partition has its maps on only a part of the sources.
-      int sourceCount = task.stage.getProducer(slice).sourceWorkers.cardinality();
+      int sourceCount = task.stage.getProducer(slice).outputs.countSources();
       if (slice.getMapEnd() - slice.getMapStart()
           > Math.max(MAX_HINTED_MAP_COUNT, sourceCount / 2)) {
         continue;

@@ -32,7 +32,7 @@ final class BroadcastHolders {
   void updateDecision(ScheduledStage stage, WorkerPool workers) {
     replacesProducers =
         stage.broadcastProducers.stream()
-                .anyMatch(producer -> !producer.unavailableOutputs.isEmpty())
+                .anyMatch(producer -> producer.outputs.countUnavailableOutputs() > 0)
             && hasEnoughHolders(stage, workers)
             && Arrays.stream(stage.tasks)
                 .flatMap(task -> task.attempts.stream())

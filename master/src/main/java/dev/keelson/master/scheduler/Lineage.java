@@ -83,8 +83,8 @@ final class Lineage {
       releaseStage(stage);
       return;
     }
-    refreshCopies(stage);
-    stage.broadcastProducers.forEach(Lineage::refreshCopies);
+    stage.outputs.refreshAvailability();
+    stage.broadcastProducers.forEach(producer -> producer.outputs.refreshAvailability());
     stage.broadcastHolders.updateDecision(stage, workers);
     stage.outstandingTaskCount = 0;
     boolean coversAncestors = stage.checkpointState == ScheduledStage.CheckpointState.LOGGED;
@@ -132,28 +132,6 @@ final class Lineage {
     }
   }
 
-  private static void refreshCopies(ScheduledStage stage) {
-    BitSet sourceWorkers = new BitSet();
-    BitSet suspectWorkers = new BitSet();
-    for (ScheduledTask task : stage.tasks) {
-      task.copies = ScheduledTask.removeElements(task.copies, copy -> !copy.isRegistered());
-      for (OutputCopy copy : task.copies) {
-        if (copy.isReachable()) {
-          sourceWorkers.set(copy.worker().index);
-        } else if (!copy.worker().isAlive()) {
-          suspectWorkers.set(copy.worker().index);
-        }
-      }
-      stage.unavailableOutputs.set(task.index, task.findReachableCopy() == null);
-    }
-    stage.suspectSourceCount = suspectWorkers.cardinality();
-    if (!sourceWorkers.equals(stage.sourceWorkers)) {
-      stage.sourceWorkers.clear();
-      stage.sourceWorkers.or(sourceWorkers);
-      stage.sourceRecipients.clear();
-    }
-  }
-
   /** Stops the stage's attempts and deletes its outputs on all workers. */
   void releaseStage(ScheduledStage stage) {
     if (stage.involvedWorkers.isEmpty() && stage.outstandingTaskCount == 0) {
@@ -161,16 +139,13 @@ final class Lineage {
     }
     for (ScheduledTask task : stage.tasks) {
       task.attempts.forEach(attempts::cancelAttempt);
-      task.copies = List.of();
       task.isOutputNeeded = false;
       task.isQueued = false;
     }
     stage.outstandingTaskCount = 0;
-    stage.unavailableOutputs.set(0, stage.tasks.length);
+    stage.outputs.releaseOutputs();
     stage.involvedWorkers.stream().forEach(index -> outbox.releaseStage(index, stage.key));
     stage.involvedWorkers.clear();
-    stage.sourceWorkers.clear();
-    stage.sourceRecipients.clear();
     stage.definitionRecipients.clear();
   }
 }

@@ -256,7 +256,7 @@ final class LineageCheckpointer {
             stage ->
                 stage.checkpointState == CheckpointState.NONE
                     || stage.checkpointState == CheckpointState.PAUSED)
-        .filter(stage -> stage.hasExchanges() && stage.unavailableOutputs.isEmpty())
+        .filter(stage -> stage.hasExchanges() && stage.outputs.countUnavailableOutputs() == 0)
         .toList();
   }
 

@@ -76,7 +76,7 @@ final class Outbox {
   private void sendUnknownSources(ScheduledStage producer, ScheduledWorker worker) {
     if (!producer.sourceRecipients.get(worker.index)) {
       producer.sourceRecipients.set(worker.index);
-      sendSources(producer, worker, createSources(producer).build());
+      sendSources(producer, worker, producer.outputs.createSources().build());
     }
   }
 
@@ -86,7 +86,7 @@ final class Outbox {
       recipients.forEach(worker -> sendUnknownSources(producer, worker));
       return;
     }
-    OutputSources sources = createSources(producer).setIsPartial(true).build();
+    OutputSources sources = producer.outputs.createSources().setIsPartial(true).build();
     for (ScheduledWorker worker : recipients) {
       producer.sourceRecipients.clear(worker.index);
       sendSources(producer, worker, sources);
@@ -96,15 +96,6 @@ final class Outbox {
   private void sendSources(ScheduledStage producer, ScheduledWorker worker, OutputSources sources) {
     producer.involvedWorkers.set(worker.index);
     getWorkerCommand(worker).addSources(sources);
-  }
-
-  private static OutputSources.Builder createSources(ScheduledStage producer) {
-    OutputSources.Builder sources = OutputSources.newBuilder().setStage(producer.key);
-    producer.sourceWorkers.stream()
-        .forEach(
-            index ->
-                sources.addWorkerIndexes(index).addVersions(producer.sourceVersions.count(index)));
-    return sources;
   }
 
   /** Sends the definition of {@code stage} to {@code worker}, unless it has it. */

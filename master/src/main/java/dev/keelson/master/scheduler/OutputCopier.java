@@ -48,7 +48,7 @@ final class OutputCopier {
         if (copy != null
             && (isLive.test(task) || (hasSpace && !stage.hasEvictedOutputs))
             && !hasCopyOn(task, worker -> !worker.isDraining)) {
-          task.copies.forEach(other -> undrainedWorkers.set(other.worker().index));
+          task.getCopies().forEach(other -> undrainedWorkers.set(other.worker().index));
           startReplication(
               task, copy, worker -> !hasSpace || !worker.disk.isUnderPressure(), nowMillis);
         }
@@ -59,17 +59,14 @@ final class OutputCopier {
   /** Replaces each needed output on a partly reachable worker with a replica on another worker. */
   void relayOutputs(ScheduledJob job, ScheduledWorker source, long nowMillis) {
     for (ScheduledStage stage : job.stages) {
-      for (int index = 0;
-          stage.sourceWorkers.get(source.index) && index < stage.tasks.length;
-          index++) {
+      for (int index = 0; stage.outputs.isSource(source) && index < stage.tasks.length; index++) {
         ScheduledTask task = stage.tasks[index];
         OutputCopy copy = task.findReachableCopy();
         if (copy == null || !copy.worker().equals(source) || !task.isOutputNeeded) {
           continue;
         }
         if (hasCopyOn(task, worker -> !worker.isPartlyReachable)) {
-          task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
-          job.isLineageStale = true;
+          stage.outputs.removeCopies(task, copy::equals);
         } else {
           startReplication(
               task, copy, worker -> !source.disconnectedReaders.get(worker.index), nowMillis);
@@ -154,7 +151,7 @@ final class OutputCopier {
   }
 
   private static boolean hasCopyOn(ScheduledTask task, Predicate<ScheduledWorker> condition) {
-    return task.copies.stream()
+    return task.getCopies().stream()
         .anyMatch(copy -> copy.isReachable() && condition.test(copy.worker()));
   }
 

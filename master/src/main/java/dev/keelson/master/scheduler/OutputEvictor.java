@@ -67,9 +67,10 @@ final class OutputEvictor {
     for (ScheduledStage stage : root.job.stages) {
       if (stage.producerIds.stream().anyMatch(stageIds::get)) {
         stageIds.set(stage.id);
+        BitSet sourceWorkers = stage.outputs.getSourceWorkers();
         for (ScheduledTask task : stage.tasks) {
-          root.hasEvictedDescendants |= !task.copies.isEmpty();
-          evictCopies(task, stage.sourceWorkers, nowMillis);
+          root.hasEvictedDescendants |= !task.getCopies().isEmpty();
+          evictCopies(task, sourceWorkers, nowMillis);
         }
       }
     }
@@ -107,7 +108,7 @@ final class OutputEvictor {
                             / Math.max(1, stage.statistics.getByteCount())))
             .toList();
     for (ScheduledStage stage : stages) {
-      if (!stage.sourceWorkers.intersects(workerIndexes)) {
+      if (!stage.outputs.getSourceWorkers().intersects(workerIndexes)) {
         continue;
       }
       Predicate<ScheduledTask> isLive =
@@ -128,13 +129,12 @@ final class OutputEvictor {
   }
 
   private void evictCopies(ScheduledTask task, BitSet workerIndexes, long nowMillis) {
-    for (OutputCopy copy : task.copies) {
+    for (OutputCopy copy : task.getCopies()) {
       if (workerIndexes.get(copy.worker().index)) {
         outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId());
-        task.copies = ScheduledTask.removeElements(task.copies, copy::equals);
+        task.stage.outputs.removeCopies(task, copy::equals);
         copy.worker().disk.recordEviction(task.stage.estimateOutputBytes(1));
         task.stage.hasEvictedOutputs = true;
-        task.stage.job.isLineageStale = true;
         lastEvictionMillis = nowMillis;
       }
     }

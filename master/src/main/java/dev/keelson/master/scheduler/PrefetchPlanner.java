@@ -74,16 +74,14 @@ final class PrefetchPlanner {
   }
 
   private static boolean isMostlyAvailable(ScheduledStage producer) {
-    return producer.sourceWorkers.cardinality() >= MIN_SOURCE_COUNT
-        && producer.unavailableOutputs.cardinality()
+    return producer.outputs.countSources() >= MIN_SOURCE_COUNT
+        && producer.outputs.countUnavailableOutputs()
             <= Math.min(MAX_MISSING_MAP_COUNT, MISSING_SHARE * producer.tasks.length);
   }
 
   private boolean hasLargeAnswers(ScheduledStage producer) {
     return producer.estimateOutputBytes(producer.tasks.length)
-        >= MIN_REQUEST_BYTES
-            * producer.sourceWorkers.cardinality()
-            * workers.getUsableWorkers().size();
+        >= MIN_REQUEST_BYTES * producer.outputs.countSources() * workers.getUsableWorkers().size();
   }
 
   private static boolean isRoundDue(ScheduledStage stage) {

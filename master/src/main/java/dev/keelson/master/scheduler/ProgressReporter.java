@@ -102,7 +102,7 @@ final class ProgressReporter {
     }
     for (ScheduledStage stage : job.stages) {
       if (stage.hasDivergentRerun
-          && stage.suspectSourceCount > 0
+          && stage.outputs.countSuspectSources() > 0
           && stage.outstandingTaskCount > 0) {
         causes.add(
             "Stage %d gives other rows in each run, so the job waits until the suspect workers with its outputs are back or LOST"

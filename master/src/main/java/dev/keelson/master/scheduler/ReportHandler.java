@@ -154,12 +154,11 @@ final class ReportHandler {
       if (task != null) {
         Predicate<OutputCopy> isLost =
             copy -> copy.worker().equals(worker) && copy.attemptId().equals(id);
-        task.copies = ScheduledTask.removeElements(task.copies, isLost);
+        task.stage.outputs.removeCopies(task, isLost);
         task.stage
             .undecidedResults
             .getOrDefault(task, new ArrayList<>())
             .removeIf(reported -> isLost.test(reported.copy()));
-        task.stage.job.isLineageStale = true;
       }
     }
   }

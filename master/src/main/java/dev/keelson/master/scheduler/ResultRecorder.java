@@ -161,7 +161,7 @@ final class ResultRecorder {
       }
     }
     if (holdsOutput) {
-      addCopy(task, reported.copy());
+      stage.outputs.addCopy(task, reported.copy());
     }
     failurePolicy.recordSuccess(task, reported.copy().worker(), nowMillis);
     if (task.isOutstanding()) {
@@ -190,22 +190,6 @@ final class ResultRecorder {
     if (stage.isFinished()) {
       WorkerSpeed.recordStage(stage.speedSamples.values());
       stage.speedSamples.clear();
-    }
-  }
-
-  private static void addCopy(ScheduledTask task, OutputCopy copy) {
-    ScheduledStage stage = task.stage;
-    task.copies = ScheduledTask.appendElement(task.copies, copy);
-    // A late result of a released stage must be released too.
-    stage.job.isLineageStale |= !stage.mayBeNeeded;
-    stage.sourceVersions.add(copy.worker().index);
-    if (!stage.sourceWorkers.get(copy.worker().index)) {
-      stage.sourceWorkers.set(copy.worker().index);
-      stage.sourceRecipients.clear();
-    }
-    if (copy.isReachable()) {
-      stage.unavailableOutputs.clear(task.index);
-      stage.job.readyTasks.wakeWatchers(task);
     }
   }
 

@@ -130,7 +130,7 @@ final class ScheduledJob {
         .mapToLong(
             stage ->
                 stage.estimateOutputBytes(
-                    stage.tasks.length - stage.unavailableOutputs.cardinality()))
+                    stage.tasks.length - stage.outputs.countUnavailableOutputs()))
         .sum();
   }
 

@@ -1,7 +1,5 @@
 package dev.keelson.master.scheduler;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.ExchangeId;
@@ -35,13 +33,8 @@ final class ScheduledStage {
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
   final BroadcastHolders broadcastHolders = new BroadcastHolders();
-  // The tasks without a reachable copy of their output.
-  final BitSet unavailableOutputs = new BitSet();
-  // The workers that hold a reachable copy of some output.
-  final BitSet sourceWorkers = new BitSet();
-  // How many outputs each worker has reported, by worker index; see OutputSources.versions.
-  final Multiset<Integer> sourceVersions = HashMultiset.create();
-  // The workers that know the current value of `sourceWorkers`.
+  final OutputTracker outputs;
+  // The workers that know the current sources of `outputs`.
   final BitSet sourceRecipients = new BitSet();
   // The workers that know the stage's definition.
   final BitSet definitionRecipients = new BitSet();
@@ -56,8 +49,6 @@ final class ScheduledStage {
 
   // Whether any output may ever be read again, also by a recomputation.
   boolean mayBeNeeded = true;
-  // The number of SUSPECT workers that hold a copy of some output.
-  int suspectSourceCount;
   int outstandingTaskCount;
   int loggedFinishedTaskCount;
   int missingSinkResultCount;
@@ -128,7 +119,7 @@ final class ScheduledStage {
     this.producerIds = List.copyOf(producers);
     this.inputs = new StageInputs(this);
     this.missingSinkResultCount = hasSinks && !isDiscarded() ? tasks.length : 0;
-    unavailableOutputs.set(0, tasks.length);
+    this.outputs = new OutputTracker(this);
   }
 
   /** Returns whether a later plan step has restarted the job. */
@@ -175,18 +166,6 @@ final class ScheduledStage {
   /** Returns the exchange that node {@code nodeIndex} of the fragment reads. */
   ExchangeId getExchange(int nodeIndex) {
     return definition.getFragment().getNodes(nodeIndex).getExchangeRead().getExchange();
-  }
-
-  /**
-   * Returns the last task in {@code [start, end)} with an unavailable output. Tasks finish roughly
-   * in order, so a reader that waits for the last one is rarely woken too early.
-   */
-  @Nullable ScheduledTask findUnavailableOutput(int start, int end) {
-    if (end - start == 1) {
-      return unavailableOutputs.get(start) ? tasks[start] : null;
-    }
-    int index = unavailableOutputs.previousSetBit(end - 1);
-    return index >= start ? tasks[index] : null;
   }
 
   /** Returns the measured mean run time of a task or, before any has finished, the estimate. */

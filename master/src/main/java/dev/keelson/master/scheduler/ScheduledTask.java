@@ -18,8 +18,6 @@ final class ScheduledTask {
   final ScheduledStage stage;
   final int index;
   List<Attempt> attempts = List.of();
-  // Each copy has the same rows. Lineage removes those that are no longer registered.
-  List<OutputCopy> copies = List.of();
   // The sizes from the first accepted result; null if the task is not known to have finished.
   long @Nullable [] exchangeRowCounts;
   // The result whose sink and result outputs the job commits.
@@ -99,7 +97,11 @@ final class ScheduledTask {
   }
 
   boolean isOutputAvailable() {
-    return !stage.unavailableOutputs.get(index);
+    return stage.outputs.isAvailable(this);
+  }
+
+  List<OutputCopy> getCopies() {
+    return stage.outputs.getCopies(this);
   }
 
   boolean needsSinks() {
@@ -151,7 +153,7 @@ final class ScheduledTask {
     }
     // Until the stage has finished, suspect workers may return before anything waits for them. A
     // single one is probably restarting or collecting garbage.
-    boolean isUrgent = stage.isFinished() && stage.suspectSourceCount > 1;
+    boolean isUrgent = stage.isFinished() && stage.outputs.countSuspectSources() > 1;
     if ((hasCopyOnSuspectWorker() && !isUrgent)
         || attempts.stream().anyMatch(Attempt::isProducer)) {
       return AttemptReason.BACKUP;
@@ -162,7 +164,7 @@ final class ScheduledTask {
   }
 
   @Nullable OutputCopy findReachableCopy() {
-    for (OutputCopy copy : copies) {
+    for (OutputCopy copy : getCopies()) {
       if (copy.isReachable()) {
         return copy;
       }
@@ -173,14 +175,17 @@ final class ScheduledTask {
   /** Returns an input task whose output this task reads and that is unavailable, if any. */
   @Nullable ScheduledTask findUnavailableInput() {
     for (ScheduledStage producer : stage.getRequiredBroadcastProducers()) {
-      ScheduledTask input = producer.findUnavailableOutput(0, producer.tasks.length);
+      ScheduledTask input = producer.outputs.findUnavailableOutput(0, producer.tasks.length);
       if (input != null) {
         return input;
       }
     }
     for (ExchangeSlice slice : getDefinition().getSlicesList()) {
       ScheduledTask input =
-          stage.getProducer(slice).findUnavailableOutput(slice.getMapStart(), slice.getMapEnd());
+          stage
+              .getProducer(slice)
+              .outputs
+              .findUnavailableOutput(slice.getMapStart(), slice.getMapEnd());
       if (input != null) {
         return input;
       }
@@ -207,7 +212,7 @@ final class ScheduledTask {
   }
 
   private boolean hasCopyOnSuspectWorker() {
-    for (OutputCopy copy : copies) {
+    for (OutputCopy copy : getCopies()) {
       if (copy.isRegistered() && !copy.worker().isAlive()) {
         return true;
       }

@@ -60,7 +60,7 @@ final class StageInputs {
     ExchangeId exchange = stage.getExchange(nodeIndex);
     ScheduledStage producer = stage.job.stages.get(exchange.getStageId());
     return new ExchangeShape(
-        Math.max(1, producer.sourceWorkers.cardinality()),
+        Math.max(1, producer.outputs.countSources()),
         readerCount,
         producer.statistics.getByteCount(exchange),
         (long) producer.tasks.length * producer.statistics.getPartitionCount(exchange));

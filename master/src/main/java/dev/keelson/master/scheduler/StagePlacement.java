@@ -109,9 +109,10 @@ final class StagePlacement {
    * sources form other groups, whose proxies would fetch a whole range for that one task.
    */
   private boolean hasInitialSources(int nodeIndex) {
-    BitSet sources = stage.job.stages.get(stage.getExchange(nodeIndex).getStageId()).sourceWorkers;
+    BitSet sources =
+        stage.job.stages.get(stage.getExchange(nodeIndex).getStageId()).outputs.getSourceWorkers();
     if (2 * (stage.outstandingTaskCount - stage.attemptCount) > stage.tasks.length) {
-      initialSources.put(nodeIndex, (BitSet) sources.clone());
+      initialSources.put(nodeIndex, sources);
     }
     return sources.equals(initialSources.get(nodeIndex));
   }

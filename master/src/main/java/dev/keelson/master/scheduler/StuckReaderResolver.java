@@ -144,9 +144,9 @@ final class StuckReaderResolver {
     }
     for (int mapIndex : status.getMissingMapIndexesList()) {
       ScheduledTask map = producer.tasks[mapIndex];
-      map.copies.forEach(
-          copy -> outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId()));
-      map.copies = List.of();
+      map.getCopies()
+          .forEach(copy -> outbox.getWorkerCommand(copy.worker()).addRejections(copy.attemptId()));
+      producer.outputs.removeCopies(map, _ -> true);
     }
   }
 
