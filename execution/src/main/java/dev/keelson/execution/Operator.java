@@ -49,6 +49,9 @@ public interface Operator extends AutoCloseable {
   /** Ends one input. When the last input ends, the operator emits everything that it holds. */
   default void finishInput(int inputIndex) {}
 
+  /** Tells an operator that stays open between the passes of a batch task that one has ended. */
+  default void finishPass() {}
+
   /** In a stream task, emits what the operator has deferred, before a checkpoint barrier. */
   default void flushOutput() {}
 

@@ -25,6 +25,9 @@ public interface OperatorContext {
     return Long.MAX_VALUE;
   }
 
+  /** Makes idle operators spill or flush, until the task holds at most {@code maxBytes}. */
+  default void revokeIdleMemory(long maxBytes) {}
+
   SpillFile createSpillFile(List<DataType> types);
 
   /**

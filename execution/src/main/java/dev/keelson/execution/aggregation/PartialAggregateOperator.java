@@ -18,6 +18,9 @@ import java.util.List;
  * through as one state each, as its {@link PartialAggregationPolicy} decides.
  */
 public final class PartialAggregateOperator implements Operator {
+  /** A table of over this fraction of the task's memory could make the next pass spill. */
+  private static final int RETAINED_TABLE_DIVISOR = 4;
+
   private final PartialAggregationPolicy policy = new PartialAggregationPolicy();
   private final boolean mergesStates;
   private final int[] keyColumns;
@@ -25,6 +28,7 @@ public final class PartialAggregateOperator implements Operator {
   private final List<AggregateCall> calls;
   private final List<CallArguments> arguments = new ArrayList<>();
   private final MemoryReservation reservation;
+  private final OperatorContext context;
   private final BatchConsumer output;
   private AggregationTable table;
   private long tableRowCount;
@@ -40,6 +44,7 @@ public final class PartialAggregateOperator implements Operator {
     this.calls = node.getCallsList();
     this.table = new AggregationTable(keyTypes, calls);
     this.reservation = context.createReservation("Partial aggregation");
+    this.context = context;
     this.output = output;
     for (AggregateCall call : calls) {
       arguments.add(new CallArguments(call));
@@ -85,6 +90,13 @@ public final class PartialAggregateOperator implements Operator {
   @Override
   public void finishInput(int inputIndex) {
     flushOutput();
+  }
+
+  @Override
+  public void finishPass() {
+    if (reservation.getReservedBytes() > context.getMemoryShareBytes() / RETAINED_TABLE_DIVISOR) {
+      flushOutput();
+    }
   }
 
   @Override

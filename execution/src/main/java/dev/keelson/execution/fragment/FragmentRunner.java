@@ -26,22 +26,33 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Instantiates a fragment's operator DAG for one task and pushes batches through it, on the calling
  * thread. A leaf is a node without inputs; the caller supplies the rows of every leaf but VALUES.
  *
- * <p>A batch task calls {@link #runToCompletion} once. A stream task calls {@link #addBatch},
- * {@link #flushOutput} and {@link #finishLeaf}. Both close the runner, also after a failure.
+ * <p>A batch task calls {@link #runToCompletion} or {@link #runPasses} once. A stream task calls
+ * {@link #addBatch}, {@link #flushOutput} and {@link #finishLeaf}. Both close the runner, also
+ * after a failure.
  */
 public final class FragmentRunner implements AutoCloseable {
+  /** Between passes, the open operators keep at most this fraction of the task's memory. */
+  private static final int RETAINED_MEMORY_DIVISOR = 3;
+
   private final Fragment fragment;
   private final int taskIndex;
   private final OperatorContext context;
   private final List<RunningNode> nodes = new ArrayList<>();
   private final BitSet activeLeaves = new BitSet();
   private final NodeTimer timer;
+  private final OperatorFactory externalOperators;
+  private final @Nullable SharedJoinBuilds sharedBuilds;
+  // The nodes whose operators stay open after the current pass.
+  private final BitSet continuingNodes = new BitSet();
+  private int passIndex;
 
   /**
    * Creates the operators. It may wait for another task to finish a shared join build.
@@ -60,35 +71,50 @@ public final class FragmentRunner implements AutoCloseable {
     this.taskIndex = taskIndex;
     this.context = context;
     this.timer = new NodeTimer(fragment);
+    this.externalOperators = externalOperators;
+    this.sharedBuilds = sharedBuilds;
     for (PlanNode node : fragment.getNodesList()) {
       node.getInputNodesList().forEach(inputNode -> nodes.get(inputNode).isTerminal = false);
       nodes.add(new RunningNode(nodes.size(), node));
     }
     try {
-      // Consumers come first, so a node whose output nobody needs is never created.
-      for (RunningNode node : nodes.reversed()) {
-        if (node.isTerminal || !node.consumers.isEmpty()) {
-          activateNode(node, externalOperators, sharedBuilds);
-        }
-      }
+      activateNodes();
     } catch (RuntimeException | Error e) {
       close();
       throw e;
     }
   }
 
-  private void activateNode(
-      RunningNode node,
-      OperatorFactory externalOperators,
-      @Nullable SharedJoinBuilds sharedBuilds) {
+  private void activateNodes() {
+    nodes.forEach(RunningNode::startPass);
+    // Consumers come first, so a node whose output nobody needs is never created.
+    for (RunningNode node : nodes.reversed()) {
+      if (node.isTerminal || !node.consumers.isEmpty()) {
+        activateNode(node);
+      }
+    }
+  }
+
+  private void activateNode(RunningNode node) {
     List<Integer> inputNodes = node.plan.getInputNodesList();
     timer.switchTo(node.index);
     activeLeaves.set(node.index, inputNodes.isEmpty() && !node.plan.hasProfile());
     if (inputNodes.isEmpty() && !node.plan.hasValues()) {
       return;
     }
+    Operator operator = node.operator == null ? createOperator(node) : node.operator;
+    node.operator = operator;
+    for (int inputIndex = 0; inputIndex < inputNodes.size(); inputIndex++) {
+      if (operator.isInputNeeded(inputIndex)) {
+        nodes.get(inputNodes.get(inputIndex)).consumers.add(new Edge(node, operator, inputIndex));
+        node.openInputCount++;
+      }
+    }
+  }
+
+  private Operator createOperator(RunningNode node) {
     List<List<DataType>> inputTypes = new ArrayList<>();
-    for (int inputNode : inputNodes) {
+    for (int inputNode : node.plan.getInputNodesList()) {
       inputTypes.add(nodes.get(inputNode).outputTypes);
     }
     OperatorSpecification specification =
@@ -99,17 +125,30 @@ public final class FragmentRunner implements AutoCloseable {
             node.outputTypes,
             context.createOperatorContext(node::isIdle),
             node);
-    Operator operator =
-        BuiltInOperators.isBuiltIn(node.plan)
-            ? BuiltInOperators.createOperator(specification, taskIndex, sharedBuilds)
-            : externalOperators.createOperator(specification);
-    node.operator = operator;
-    for (int inputIndex = 0; inputIndex < inputNodes.size(); inputIndex++) {
-      if (operator.isInputNeeded(inputIndex)) {
-        nodes.get(inputNodes.get(inputIndex)).consumers.add(new Edge(node, operator, inputIndex));
-        node.openInputCount++;
-      }
+    return BuiltInOperators.isBuiltIn(node.plan)
+        ? BuiltInOperators.createOperator(specification, taskIndex, sharedBuilds)
+        : externalOperators.createOperator(specification);
+  }
+
+  /**
+   * Runs the fragment on each of {@code passCount} parts of the task's input, as if each were a
+   * task of its own, except that the {@link ContinuingNodes} see the rows of all passes.
+   *
+   * @param leafReaders returns the reader of the pass with the given index
+   */
+  public void runPasses(int passCount, IntFunction<LeafReader> leafReaders) {
+    if (passCount > 1) {
+      continuingNodes.or(ContinuingNodes.findNodes(fragment));
     }
+    while (passIndex < passCount - 1) {
+      runToCompletion(leafReaders.apply(passIndex));
+      callOpenOperators(Operator::finishPass);
+      context.revokeIdleMemory(context.getMemoryShareBytes() / RETAINED_MEMORY_DIVISOR);
+      passIndex++;
+      activateNodes();
+    }
+    continuingNodes.clear();
+    runToCompletion(leafReaders.apply(passIndex));
   }
 
   /** Reads the leaves that the task needs, join builds first, and finishes every operator. */
@@ -128,7 +167,9 @@ public final class FragmentRunner implements AutoCloseable {
           "The build input of node %d has not ended"
               .formatted(deferredReads.getFirst().join().index));
     }
-    nodes.stream().filter(node -> node.plan.hasProfile()).forEach(this::emitProfile);
+    if (continuingNodes.isEmpty()) {
+      nodes.stream().filter(node -> node.plan.hasProfile()).forEach(this::emitProfile);
+    }
   }
 
   /**
@@ -156,7 +197,7 @@ public final class FragmentRunner implements AutoCloseable {
     for (DeferredRead read : List.copyOf(deferredReads)) {
       if (read.join().openInputCount == 1) {
         deferredReads.remove(read);
-        read.leaf().outputRowCount = 0;
+        read.leaf().outputRowCount = read.leaf().earlierPassRowCount;
         read.leaf().consumers.add(read.edge());
         runLeaf(leafReader, read.leaf());
       }
@@ -233,7 +274,7 @@ public final class FragmentRunner implements AutoCloseable {
   /** Ends a leaf, and every operator whose inputs have then ended. A VALUES leaf emits its rows. */
   public void finishLeaf(int leafIndex) {
     RunningNode leaf = nodes.get(leafIndex);
-    if (leaf.operator != null && taskIndex == 0) {
+    if (leaf.operator != null && taskIndex == 0 && passIndex == 0) {
       leaf.operator.finishInput(0);
     }
     leaf.finishOutput();
@@ -241,10 +282,14 @@ public final class FragmentRunner implements AutoCloseable {
 
   /** Calls {@link Operator#flushOutput} on the open operators, inputs before their consumers. */
   public void flushOutput() {
+    callOpenOperators(Operator::flushOutput);
+  }
+
+  private void callOpenOperators(Consumer<Operator> action) {
     for (RunningNode node : nodes) {
       if (node.operator != null) {
         node.isExecuting = true;
-        node.operator.flushOutput();
+        action.accept(node.operator);
         node.isExecuting = false;
       }
     }
@@ -293,7 +338,7 @@ public final class FragmentRunner implements AutoCloseable {
     @Nullable Operator operator;
     int openInputCount;
     long outputRowCount;
-
+    long earlierPassRowCount;
     // Whether a call to the operator is on the stack.
     boolean isExecuting;
 
@@ -417,6 +462,12 @@ public final class FragmentRunner implements AutoCloseable {
       return filters;
     }
 
+    void startPass() {
+      consumers.clear();
+      openInputCount = 0;
+      earlierPassRowCount = outputRowCount;
+    }
+
     void finishOutput() {
       if (BuiltInOperators.isBuiltIn(plan)) {
         // The consumers finish next, and may need this operator's memory.
@@ -425,6 +476,9 @@ public final class FragmentRunner implements AutoCloseable {
       List<Edge> edges = List.copyOf(consumers);
       consumers.clear();
       for (Edge edge : edges) {
+        if (continuingNodes.get(edge.consumer().index)) {
+          continue;
+        }
         timer.switchTo(edge.consumer().index);
         edge.consumer().isExecuting = true;
         edge.operator().finishInput(edge.inputIndex());

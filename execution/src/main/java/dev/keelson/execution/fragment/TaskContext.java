@@ -92,6 +92,12 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  public void revokeIdleMemory(long maxBytes) {
+    memory.requestRevocation(maxBytes);
+    memory.revokeRequestedMemory();
+  }
+
+  @Override
   public OperatorContext createOperatorContext(BooleanSupplier isIdle) {
     return new NodeContext(isIdle);
   }
