@@ -8,12 +8,12 @@ import dev.keelson.master.commit.QueuedOperation.Waiting;
 import dev.keelson.master.commit.SinkOperation.Call;
 import dev.keelson.master.commit.SinkOperation.Publication;
 import dev.keelson.master.commit.SinkOperation.Verification;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
@@ -177,24 +177,12 @@ public final class CommitCoordinator {
   }
 
   /** Handles the first message of a control connection. The worker has closed its publishers. */
-  public void handleRegistration(String workerId, long incarnation) {
-    pool.registerWorker(workerId, incarnation);
+  public void handleRegistration(WorkerStatus worker) {
+    pool.registerWorker(worker);
   }
 
-  public void handleDisconnection(String workerId) {
-    pool.removeWorker(workerId);
-  }
-
-  public void handleWorkerState(String workerId, WorkerState state) {
-    if (state == WorkerState.LOST) {
-      pool.recordExit(workerId);
-    } else {
-      pool.setWorkerAlive(workerId, state == WorkerState.ALIVE);
-    }
-  }
-
-  public void setWorkerDraining(String workerId, boolean isDraining) {
-    pool.setWorkerDraining(workerId, isDraining);
+  public void updateWorker(WorkerStatus worker) {
+    pool.updateWorker(worker);
   }
 
   /** Sets the workers that run stream tasks. */

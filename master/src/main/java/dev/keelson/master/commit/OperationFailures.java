@@ -93,7 +93,7 @@ final class OperationFailures {
 
   long countCrashes() {
     return inheritedCrashCount
-        + disconnectedProcesses.stream().filter(PublisherPool.WorkerProcess::hasExited).count();
+        + disconnectedProcesses.stream().filter(PublisherPool.WorkerProcess::hasCrashed).count();
   }
 
   /** Returns the delay that follows the latest crash, if {@link #isCrashingWorkers}. */

@@ -1,5 +1,7 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.WorkerStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,27 +33,26 @@ final class PublisherPool {
   /** One process of a worker, which may register several times. */
   static final class WorkerProcess {
     private final long incarnation;
-    private boolean hasExited;
+    private boolean hasCrashed;
 
     private WorkerProcess(long incarnation) {
       this.incarnation = incarnation;
     }
 
-    boolean hasExited() {
-      return hasExited;
+    /** Returns whether the process has ended or is lost, without having announced its exit. */
+    boolean hasCrashed() {
+      return hasCrashed;
     }
   }
 
   /** One registration of a worker. Its publishers end with it. */
   private static final class RegisteredWorker {
-    final String workerId;
     final Set<Long> publisherIds = new HashSet<>();
-    boolean isAlive = true;
-    boolean isDraining;
+    WorkerStatus status;
     long avoidedUntilMillis = Long.MIN_VALUE;
 
-    RegisteredWorker(String workerId) {
-      this.workerId = workerId;
+    RegisteredWorker(WorkerStatus status) {
+      this.status = status;
     }
   }
 
@@ -69,36 +70,37 @@ final class PublisherPool {
     this.commands = commands;
   }
 
-  void registerWorker(String workerId, long incarnation) {
+  void registerWorker(WorkerStatus status) {
+    String workerId = status.getWorkerId();
+    long incarnation = status.descriptor().getIncarnation();
     WorkerProcess previous = processesByWorkerId.get(workerId);
     if (previous == null || previous.incarnation != incarnation) {
-      recordExit(workerId);
+      recordExit(workerId, status.descriptor().getFollowsOrderlyStop());
       processesByWorkerId.put(workerId, new WorkerProcess(incarnation));
     }
-    workers.put(workerId, new RegisteredWorker(workerId));
+    workers.put(workerId, new RegisteredWorker(status));
   }
 
-  void recordExit(String workerId) {
-    removeWorker(workerId);
+  void updateWorker(WorkerStatus status) {
+    String workerId = status.getWorkerId();
+    if (status.liveness().isConnected() && status.lifecycle() != Lifecycle.STOPPED) {
+      Optional.ofNullable(workers.get(workerId)).ifPresent(worker -> worker.status = status);
+      return;
+    }
+    workers.remove(workerId);
+    if (status.isLost() || status.lifecycle().isExitAnnounced()) {
+      recordExit(workerId, status.lifecycle().isExitAnnounced());
+    }
+  }
+
+  private void recordExit(String workerId, boolean isOrderly) {
     Optional.ofNullable(processesByWorkerId.remove(workerId))
-        .ifPresent(process -> process.hasExited = true);
+        .ifPresent(process -> process.hasCrashed = !isOrderly);
   }
 
   /** Returns the process of a publisher that is not lost. */
   WorkerProcess getProcess(PublisherAssignment publisher) {
     return Objects.requireNonNull(processesByWorkerId.get(publisher.workerId()));
-  }
-
-  void removeWorker(String workerId) {
-    workers.remove(workerId);
-  }
-
-  void setWorkerAlive(String workerId, boolean isAlive) {
-    Optional.ofNullable(workers.get(workerId)).ifPresent(worker -> worker.isAlive = isAlive);
-  }
-
-  void setWorkerDraining(String workerId, boolean isDraining) {
-    Optional.ofNullable(workers.get(workerId)).ifPresent(worker -> worker.isDraining = isDraining);
   }
 
   void setStreamWorkers(Set<String> workerIds) {
@@ -111,18 +113,20 @@ final class PublisherPool {
    */
   Optional<PublisherAssignment> startPublisher(boolean isForStream, long nowMillis) {
     return workers.values().stream()
-        .filter(worker -> worker.isAlive)
+        .filter(worker -> worker.status.isResponsive())
         .min(
-            Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.isDraining)
+            Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.status.isLeaving())
                 .thenComparingLong(worker -> Math.max(nowMillis, worker.avoidedUntilMillis))
+                .thenComparing(worker -> worker.status.isExcluded())
                 .thenComparingInt(worker -> worker.publisherIds.size() / PUBLISHERS_PER_WORKER)
-                .thenComparing(worker -> streamWorkerIds.contains(worker.workerId) != isForStream)
+                .thenComparing(
+                    worker -> streamWorkerIds.contains(worker.status.getWorkerId()) != isForStream)
                 // A new leader then chooses the same worker as its predecessor.
-                .thenComparing(worker -> worker.workerId))
+                .thenComparing(worker -> worker.status.getWorkerId()))
         .map(
             worker -> {
               worker.publisherIds.add(++publisherCount);
-              return new PublisherAssignment(publisherCount, worker.workerId, attempt);
+              return new PublisherAssignment(publisherCount, worker.status.getWorkerId(), attempt);
             });
   }
 
@@ -155,7 +159,7 @@ final class PublisherPool {
   }
 
   boolean isAlive(PublisherAssignment publisher) {
-    return findWorker(publisher).filter(worker -> worker.isAlive).isPresent();
+    return findWorker(publisher).filter(worker -> worker.status.isResponsive()).isPresent();
   }
 
   /** Returns whether the registration in which the publisher started has ended. */
@@ -171,11 +175,12 @@ final class PublisherPool {
     if (worker == null) {
       return true;
     }
-    if (!worker.isAlive) {
-      return workers.values().stream().anyMatch(other -> other.isAlive);
+    if (!worker.status.isResponsive()) {
+      return workers.values().stream().anyMatch(other -> other.status.isResponsive());
     }
-    return worker.isDraining
-        && workers.values().stream().anyMatch(other -> other.isAlive && !other.isDraining);
+    return worker.status.isLeaving()
+        && workers.values().stream()
+            .anyMatch(other -> other.status.isResponsive() && !other.status.isLeaving());
   }
 
   /** Returns whether the publisher of another job may have fenced this one. */

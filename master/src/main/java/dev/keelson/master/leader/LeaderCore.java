@@ -2,7 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
-import dev.keelson.master.membership.Membership;
+import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.scheduler.BatchScheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * thread, clock or socket of its own, so {@link Leader} and the simulator run the same code.
  */
 public final class LeaderCore {
-  private static final long IDLE_TICK_MILLIS = Membership.TICK_INTERVAL_MILLIS / 4;
+  private static final long IDLE_TICK_MILLIS = WorkerRegistry.TICK_INTERVAL_MILLIS / 4;
 
   private final LeaderContext context;
   private final LeaderEnvironment environment;

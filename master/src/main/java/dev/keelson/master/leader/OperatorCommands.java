@@ -111,6 +111,6 @@ public final class OperatorCommands {
     WorkerDrain.Builder drain =
         WorkerDrain.newBuilder().setWorkerId(workerId).setIncarnation(worker.getIncarnation());
     context.log().appendRecord(LogRecord.newBuilder().setWorkerDrain(drain));
-    loop.execute(() -> workers.findMember(workerId).ifPresent(workers::updateDraining));
+    loop.execute(() -> workers.applyLoggedDrain(workerId));
   }
 }

@@ -2,8 +2,8 @@ package dev.keelson.master.leader;
 
 import dev.keelson.master.commit.CommitCoordinator;
 import dev.keelson.master.commit.LeaderContext;
-import dev.keelson.master.membership.Membership;
 import dev.keelson.master.membership.MembershipSettings;
+import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.stream.StreamCoordinator;
 
@@ -16,7 +16,7 @@ record StateMachines(
     EventLoop loop,
     EventLoop streamLoop,
     WorkerSessions sessions,
-    Membership membership,
+    WorkerRegistry registry,
     BatchScheduler scheduler,
     StreamCoordinator coordinator,
     CommitCoordinator commits) {
@@ -24,12 +24,13 @@ record StateMachines(
   static StateMachines createForEpoch(
       LeaderContext context, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
     long epoch = context.epoch();
+    WorkerRegistry registry = new WorkerRegistry(settings, loop.getNowMillis());
     return new StateMachines(
         loop,
         streamLoop,
         new WorkerSessions(epoch, settings.suspectTimeoutMillis()),
-        new Membership(settings, loop.getNowMillis()),
-        new BatchScheduler(epoch, loop.getNowMillis()),
+        registry,
+        new BatchScheduler(epoch, registry, loop.getNowMillis()),
         new StreamCoordinator(epoch),
         new CommitCoordinator(context.state().getJobs().listJobs(), loop.getNowMillis()));
   }

@@ -2,45 +2,51 @@ package dev.keelson.master.leader;
 
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.master.commit.LeaderContext;
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerStatus;
+import dev.keelson.master.state.KnownWorkers;
 import dev.keelson.protocol.control.WorkerDescriptor;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.KnownWorker;
 import dev.keelson.protocol.log.LogRecord;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Logs the workers' registrations and losses, so that the status also lists the workers that have
- * not registered in this epoch. Nothing is scheduled from it. Thread-safe.
+ * Logs the workers' registrations and losses, so that the status also lists the workers that are
+ * lost or have not registered in this epoch. Nothing is scheduled from it. Thread-safe.
  */
 final class WorkerLog {
   private final LeaderContext context;
   private final long lostTimeoutMillis;
   // The latest record of each worker, which may not be applied yet.
-  private final Map<String, KnownWorker> workers = new HashMap<>();
-  private final Map<String, KnownWorker> unregisteredWorkers = new LinkedHashMap<>();
+  private final KnownWorkers workers = new KnownWorkers();
+  // The workers of earlier epochs that have neither registered nor timed out.
+  private final Set<String> unknownWorkerIds = new LinkedHashSet<>();
   private long lossDeadlineMillis = Long.MAX_VALUE;
 
   WorkerLog(LeaderContext context, long lostTimeoutMillis) {
     this.context = context;
     this.lostTimeoutMillis = lostTimeoutMillis;
     for (KnownWorker worker : context.state().getWorkers().listKnownWorkers()) {
-      unregisteredWorkers.put(worker.getWorker().getWorkerId(), worker);
+      var _ = workers.putWorker(worker);
+      if (!worker.hasLossTimeMillis()) {
+        unknownWorkerIds.add(worker.getWorker().getWorkerId());
+      }
     }
-    workers.putAll(unregisteredWorkers);
   }
 
-  synchronized void updateWorker(Member member) {
-    unregisteredWorkers.remove(member.getWorkerId());
-    KnownWorker.Builder worker = KnownWorker.newBuilder().setWorker(member.descriptor());
-    if (member.state() == WorkerState.LOST) {
-      worker.setLossTimeMillis(member.stateSinceMillis());
-    }
-    logWorker(worker.build());
+  synchronized void recordRegistration(WorkerDescriptor worker) {
+    unknownWorkerIds.remove(worker.getWorkerId());
+    logWorker(KnownWorker.newBuilder().setWorker(worker).build());
+  }
+
+  synchronized void recordLoss(WorkerStatus worker, long nowMillis) {
+    logWorker(
+        KnownWorker.newBuilder()
+            .setWorker(worker.descriptor())
+            .setLossTimeMillis(nowMillis)
+            .build());
   }
 
   /** The first call starts the timeout, because no registration is handled before it. */
@@ -49,26 +55,34 @@ final class WorkerLog {
     if (nowMillis <= lossDeadlineMillis) {
       return;
     }
-    for (Map.Entry<String, KnownWorker> entry : unregisteredWorkers.entrySet()) {
-      if (!entry.getValue().hasLossTimeMillis()) {
-        entry.setValue(entry.getValue().toBuilder().setLossTimeMillis(nowMillis).build());
-        logWorker(entry.getValue());
-      }
+    for (String workerId : unknownWorkerIds) {
+      logWorker(
+          workers.findWorker(workerId).orElseThrow().toBuilder()
+              .setLossTimeMillis(nowMillis)
+              .build());
     }
+    unknownWorkerIds.clear();
   }
 
   private void logWorker(KnownWorker worker) {
-    if (!worker.equals(workers.put(worker.getWorker().getWorkerId(), worker))) {
+    if (!workers.findWorker(worker.getWorker().getWorkerId()).equals(Optional.of(worker))) {
+      var _ = workers.putWorker(worker);
       context.log().startAppend(LogRecord.newBuilder().setKnownWorker(worker));
     }
   }
 
   synchronized Optional<WorkerDescriptor> findWorker(String workerId) {
-    return Optional.ofNullable(workers.get(workerId)).map(KnownWorker::getWorker);
+    return workers.findWorker(workerId).map(KnownWorker::getWorker);
   }
 
   synchronized List<NodeStatus> listUnregisteredWorkers() {
-    return unregisteredWorkers.values().stream().map(this::createStatus).toList();
+    return workers.listWorkers().stream()
+        .filter(
+            worker ->
+                worker.hasLossTimeMillis()
+                    || unknownWorkerIds.contains(worker.getWorker().getWorkerId()))
+        .map(this::createStatus)
+        .toList();
   }
 
   private NodeStatus createStatus(KnownWorker knownWorker) {

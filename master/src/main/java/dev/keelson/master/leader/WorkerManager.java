@@ -1,10 +1,10 @@
 package dev.keelson.master.leader;
 
-import com.google.common.collect.Sets;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.master.commit.CommitCoordinator;
-import dev.keelson.master.membership.Member;
-import dev.keelson.master.membership.Membership;
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.WorkerRegistry;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.stream.StreamCoordinator;
@@ -17,26 +17,23 @@ import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
-import dev.keelson.protocol.control.WorkerState;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Turns the workers' messages into events of the failure detector, the batch scheduler and the
- * stream and commit coordinators. Only the event loop calls it.
+ * Turns the workers' messages into events of the worker registry, the batch scheduler and the
+ * stream and commit coordinators, and passes the changes of the registry to the others. Only the
+ * event loop calls it.
  */
 public final class WorkerManager {
   private final EventLoop loop;
   private final ReplicatedState state;
-  private final Membership membership;
+  private final WorkerRegistry registry;
   private final WorkerSessions sessions;
   private final BatchScheduler scheduler;
   private final StreamCoordinator coordinator;
@@ -49,8 +46,7 @@ public final class WorkerManager {
   private final Consumer<List<String>> endedJobListener;
   private final BiConsumer<WorkerDescriptor, Runnable> exitProbe;
   private final TableCopyTracker tableCopies;
-  // The ALIVE workers that the stream and commit coordinators already treat as SUSPECT.
-  private final Set<String> silentWorkerIds = new HashSet<>();
+
   // The last logged cause of each worker's refusal or stall.
   private final Map<String, String> lastProblemsByWorkerId = new HashMap<>();
   private long nextTickMillis;
@@ -67,7 +63,7 @@ public final class WorkerManager {
     this.endedJobListener = endedJobListener;
     this.failureListener = failureListener;
     this.loop = machines.loop();
-    this.membership = machines.membership();
+    this.registry = machines.registry();
     this.sessions = machines.sessions();
     this.scheduler = machines.scheduler();
     this.coordinator = machines.coordinator();
@@ -80,6 +76,7 @@ public final class WorkerManager {
     this.exitProbe = exitProbe;
     tableCopies =
         new TableCopyTracker(this::listAvailableWorkerIds, sessions::sendWithoutDirectory);
+    registry.addListener(new StatusListener());
   }
 
   WorkerLog getWorkerLog() {
@@ -90,11 +87,15 @@ public final class WorkerManager {
     return tableCopies;
   }
 
+  /** Includes excluded workers only if there is no other. */
   private List<String> listAvailableWorkerIds() {
-    return membership.getMembers().stream()
-        .filter(member -> member.state() == WorkerState.ALIVE && !isDraining(member))
-        .map(Member::getWorkerId)
-        .filter(sessions::hasSession)
+    List<WorkerStatus> workers = registry.listStatuses();
+    boolean hasAvailableWorker = workers.stream().anyMatch(WorkerStatus::isAvailable);
+    return workers.stream()
+        .filter(
+            status ->
+                hasAvailableWorker ? status.isAvailable() : status.isAlive() && !status.isLeaving())
+        .map(WorkerStatus::getWorkerId)
         .toList();
   }
 
@@ -107,8 +108,7 @@ public final class WorkerManager {
     if (session == null) {
       connection.close();
     } else if (message.getIsStopping()) {
-      scheduler.markWorkerStopping(session.workerIndex);
-      coordinator.handleWorkerStop(connection.getPeerId(), loop.getNowMillis());
+      registry.advanceLifecycle(connection.getPeerId(), Lifecycle.STOPPED);
     } else if (message.hasTableCopyReport()) {
       tableCopies.handleReport(message.getTableCopyReport());
     } else if (message.hasBatchReport()) {
@@ -140,47 +140,45 @@ public final class WorkerManager {
 
   private void registerWorker(WorkerChannel connection, Registration registration) {
     WorkerDescriptor worker = registration.getWorker();
-    Optional<Member> previous = membership.findMember(worker.getWorkerId());
-    Optional<Member> registered =
+    Optional<WorkerStatus> previous = registry.findStatus(worker.getWorkerId());
+    Optional<WorkerStatus> registered =
         worker.getWorkerId().equals(connection.getPeerId())
-            ? membership.registerWorker(worker, loop.getNowMillis())
+            ? registry.registerWorker(worker, getLoggedLifecycle(worker), loop.getNowMillis())
             : Optional.empty();
     if (registered.isEmpty()) {
       refuseRegistration(connection, worker, previous);
       return;
     }
-    Member member = registered.get();
-    workerLog.updateWorker(member);
+    WorkerStatus status = registered.get();
+    previous.ifPresent(
+        known ->
+            recordEvent(
+                status,
+                "INFO",
+                known.hasIncarnationOf(worker) ? "has reconnected" : "has restarted"));
+    workerLog.recordRegistration(worker);
     lastProblemsByWorkerId.remove(worker.getWorkerId());
-    silentWorkerIds.remove(worker.getWorkerId());
     tableCopies.abandonCopies(worker.getWorkerId());
-    if (previous.isPresent()) {
-      boolean hasRestarted =
-          previous.get().descriptor().getIncarnation() != worker.getIncarnation();
-      recordEvent(member, "INFO", hasRestarted ? "has restarted" : "has reconnected");
-    }
-    sessions.addDirectoryChange(member);
-    sessions.openSession(member, connection, membership.getMembers());
+    sessions.addDirectoryChange(status);
+    sessions.openSession(status, connection, registry.listStatuses());
     List<String> endedJobIds =
         listJobIds(registration)
             .distinct()
             .filter(jobId -> !state.getJobs().isJobLive(jobId))
             .toList();
     if (!endedJobIds.isEmpty()) {
-      sessions.sendEndedJobs(member.index(), endedJobIds);
+      sessions.sendEndedJobs(status.index(), endedJobIds);
       endedJobListener.accept(endedJobIds);
     }
     readerWarnings.logBatchReport(registration.getBatchState());
     registration.getStreamStateList().forEach(readerWarnings::logStreamReport);
-    scheduler.registerWorker(member, registration);
-    coordinator.handleRegistration(worker, registration.getStreamStateList(), loop.getNowMillis());
-    streamLoop.execute(
-        () -> commits.handleRegistration(worker.getWorkerId(), worker.getIncarnation()));
-    updateDraining(member);
+    scheduler.registerWorker(status, registration);
+    coordinator.handleRegistration(status, registration.getStreamStateList(), loop.getNowMillis());
+    streamLoop.execute(() -> commits.handleRegistration(status));
   }
 
   private void refuseRegistration(
-      WorkerChannel connection, WorkerDescriptor worker, Optional<Member> previous) {
+      WorkerChannel connection, WorkerDescriptor worker, Optional<WorkerStatus> previous) {
     if (previous.isEmpty() || !worker.getWorkerId().equals(connection.getPeerId())) {
       connection.close();
       return;
@@ -193,9 +191,9 @@ public final class WorkerManager {
     sessions.sendRefusal(connection, cause);
   }
 
-  private void recordProblem(Member member, String predicate) {
-    if (!predicate.equals(lastProblemsByWorkerId.put(member.getWorkerId(), predicate))) {
-      recordEvent(member, "WARN", predicate);
+  private void recordProblem(WorkerStatus status, String predicate) {
+    if (!predicate.equals(lastProblemsByWorkerId.put(status.getWorkerId(), predicate))) {
+      recordEvent(status, "WARN", predicate);
     }
   }
 
@@ -214,14 +212,13 @@ public final class WorkerManager {
 
   public void handleHeartbeat(Heartbeat heartbeat) {
     if (!heartbeat.getStallCause().isEmpty()) {
-      membership
-          .findMember(heartbeat.getWorkerId())
-          .ifPresent(member -> recordProblem(member, "is stalled: " + heartbeat.getStallCause()));
+      registry
+          .findStatus(heartbeat.getWorkerId())
+          .ifPresent(status -> recordProblem(status, "is stalled: " + heartbeat.getStallCause()));
       return;
     }
-    membership
-        .recordHeartbeat(heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis())
-        .ifPresent(this::applyChange);
+    registry.recordHeartbeat(
+        heartbeat.getWorkerId(), heartbeat.getIncarnation(), loop.getNowMillis());
   }
 
   void handleDisconnection(WorkerChannel connection) {
@@ -229,110 +226,112 @@ public final class WorkerManager {
       return;
     }
     WorkerDescriptor worker =
-        membership.findMember(connection.getPeerId()).orElseThrow().descriptor();
+        registry.findStatus(connection.getPeerId()).orElseThrow().descriptor();
     sessions.closeSession(worker.getWorkerId());
-    streamLoop.execute(() -> commits.handleDisconnection(worker.getWorkerId()));
-    coordinator.handleDisconnection(worker.getWorkerId(), loop.getNowMillis());
-    membership
-        .recordDisconnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
-        .ifPresent(this::applyChange);
-    tableCopies.abandonCopies(worker.getWorkerId());
+
+    registry.recordDisconnection(
+        worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis());
     exitProbe.accept(worker, () -> loop.execute(() -> handleExit(worker)));
   }
 
   private void handleExit(WorkerDescriptor worker) {
-    membership
-        .recordRefusedConnection(worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis())
-        .ifPresent(this::applyChange);
+    registry.recordRefusedConnection(
+        worker.getWorkerId(), worker.getIncarnation(), loop.getNowMillis());
   }
 
   void advanceTime(long nowMillis) {
     if (nowMillis >= nextTickMillis) {
-      nextTickMillis = nowMillis + Membership.TICK_INTERVAL_MILLIS / 2;
-      membership.advanceTime(nowMillis).forEach(this::applyChange);
+      nextTickMillis = nowMillis + WorkerRegistry.TICK_INTERVAL_MILLIS / 2;
+      registry.advanceTime(nowMillis);
       workerLog.advanceTime(nowMillis);
-      updateSilentWorkers();
-      sessions.setSuspectTimeout(membership.getSuspectTimeoutMillis());
-      scheduler.setOverloadDelayMillis(membership.getOverloadDelayMillis());
-      for (Member member : membership.getMembers()) {
-        sessions.setWorkerExcluded(member, scheduler.isWorkerExcluded(member.index()));
-      }
+      sessions.setSuspectTimeout(registry.getSuspectTimeoutMillis());
+      scheduler.setOverloadDelayMillis(registry.getOverloadDelayMillis());
     }
     sessions.broadcastDirectoryChanges(nowMillis);
   }
 
-  private void updateSilentWorkers() {
-    Set<String> currentIds = new LinkedHashSet<>(membership.listSilentWorkerIds());
-    Sets.difference(silentWorkerIds, currentIds)
-        .forEach(workerId -> notifyCoordinators(workerId, WorkerState.ALIVE));
-    Sets.difference(currentIds, silentWorkerIds)
-        .forEach(workerId -> notifyCoordinators(workerId, WorkerState.SUSPECT));
-    silentWorkerIds.clear();
-    silentWorkerIds.addAll(currentIds);
-  }
-
-  private void notifyCoordinators(String workerId, WorkerState workerState) {
-    streamLoop.execute(() -> commits.handleWorkerState(workerId, workerState));
-    coordinator.handleWorkerState(workerId, workerState, loop.getNowMillis());
-  }
-
-  private void applyChange(Member member) {
-    recordEvent(
-        member,
-        member.state() == WorkerState.ALIVE || isDraining(member) ? "INFO" : "WARN",
-        "is " + member.state() + (member.hasExited() ? ": its process has ended" : ""));
-    if (member.state() != WorkerState.ALIVE) {
-      tableCopies.abandonCopies(member.getWorkerId());
+  /** Passes each status to all components that place work, in the same order. */
+  private final class StatusListener implements WorkerRegistry.Listener {
+    @Override
+    public void handleStatusChange(WorkerStatus previous, WorkerStatus current) {
+      recordEvents(previous, current);
+      if (!current.isAlive() || current.lifecycle() == Lifecycle.STOPPED) {
+        tableCopies.abandonCopies(current.getWorkerId());
+      }
+      if (current.isLost() && !previous.isLost()) {
+        sessions.closeSession(current.getWorkerId());
+        workerLog.recordLoss(current, loop.getNowMillis());
+      }
+      sessions.addDirectoryChange(previous, current);
+      scheduler.updateWorker(current);
+      streamLoop.execute(() -> commits.updateWorker(current));
+      coordinator.updateWorker(current);
     }
-    if (member.state() == WorkerState.LOST) {
-      sessions.closeSession(member.getWorkerId());
-      workerLog.updateWorker(member);
+
+    @Override
+    public void handleRemoval(WorkerStatus status) {
+      lastProblemsByWorkerId.remove(status.getWorkerId());
+      scheduler.removeWorker(status.index());
+      coordinator.removeWorker(status.getWorkerId());
     }
-    sessions.addDirectoryChange(member);
-    scheduler.updateWorker(member);
-    silentWorkerIds.remove(member.getWorkerId());
-    notifyCoordinators(member.getWorkerId(), member.state());
   }
 
-  private void recordEvent(Member member, String level, String predicate) {
+  private void recordEvents(WorkerStatus previous, WorkerStatus current) {
+    boolean hasExited = current.liveness().hasExited();
+    if (previous.getState() != current.getState() || previous.liveness().hasExited() != hasExited) {
+      recordEvent(
+          current,
+          current.isAlive() || current.isLeaving() ? "INFO" : "WARN",
+          "is " + current.getState() + (hasExited ? ": its process has ended" : ""));
+    }
+    if (previous.lifecycle() != current.lifecycle() && current.lifecycle() != Lifecycle.STOPPED) {
+      recordEvent(current, "INFO", "is draining");
+    }
+    if (previous.isExcluded() != current.isExcluded()) {
+      current
+          .exclusion()
+          .ifPresentOrElse(
+              exclusion -> recordEvent(current, "WARN", "is excluded: " + exclusion.reason()),
+              () -> recordEvent(current, "INFO", "is no longer excluded"));
+    }
+  }
+
+  private void recordEvent(WorkerStatus status, String level, String predicate) {
     timeline.addEntry(
         loop.getNowMillis(),
         level,
         "Worker %s in rack %s %s"
-            .formatted(member.getWorkerId(), member.descriptor().getRack(), predicate));
+            .formatted(status.getWorkerId(), status.descriptor().getRack(), predicate));
   }
 
-  public List<Member> listMembers() {
-    return membership.getMembers();
+  public List<WorkerStatus> listStatuses() {
+    return registry.listStatuses();
   }
 
-  public Optional<Member> findMember(String workerId) {
-    return membership.findMember(workerId);
+  public Optional<WorkerStatus> findStatus(String workerId) {
+    return registry.findStatus(workerId);
   }
 
-  /** Applies the log's drain request for the worker's current incarnation, or its absence. */
-  public void updateDraining(Member member) {
-    boolean isDraining = isDraining(member);
-    streamLoop.execute(() -> commits.setWorkerDraining(member.getWorkerId(), isDraining));
-    coordinator.setWorkerDraining(member.getWorkerId(), isDraining);
-    if (isDraining) {
-      scheduler.drainWorker(member.index());
-      recordEvent(member, "INFO", "is draining");
-    }
+  /** Applies the log's drain request for the worker's current incarnation, if there is one. */
+  public void applyLoggedDrain(String workerId) {
+    registry
+        .findStatus(workerId)
+        .ifPresent(
+            status -> registry.advanceLifecycle(workerId, getLoggedLifecycle(status.descriptor())));
   }
 
-  private boolean isDraining(Member member) {
-    return state
-        .getWorkers()
-        .isWorkerDraining(member.getWorkerId(), member.descriptor().getIncarnation());
+  private Lifecycle getLoggedLifecycle(WorkerDescriptor worker) {
+    return state.getWorkers().isWorkerDraining(worker.getWorkerId(), worker.getIncarnation())
+        ? Lifecycle.DRAINING
+        : Lifecycle.ACTIVE;
   }
 
   /** Returns nothing while no worker has registered or more are about to. */
   Optional<ClusterShape> findClusterShape() {
     List<WorkerDescriptor> workers =
-        membership.getMembers().stream()
-            .filter(member -> member.state() != WorkerState.LOST && !isDraining(member))
-            .map(Member::descriptor)
+        registry.listStatuses().stream()
+            .filter(status -> !status.isLost() && !status.isLeaving())
+            .map(WorkerStatus::descriptor)
             .toList();
     if (workers.isEmpty() || scheduler.isAwaitingRegistrations()) {
       return Optional.empty();
@@ -350,23 +349,21 @@ public final class WorkerManager {
 
   public List<NodeStatus> listWorkers() {
     return Stream.concat(
-            listMembers().stream().map(this::createStatus),
+            listStatuses().stream().filter(status -> !status.isLost()).map(this::createNodeStatus),
             workerLog.listUnregisteredWorkers().stream())
         .toList();
   }
 
-  public NodeStatus createStatus(Member member) {
-    WorkerDescriptor worker = member.descriptor();
+  private NodeStatus createNodeStatus(WorkerStatus status) {
+    WorkerDescriptor worker = status.descriptor();
     int streamTaskCount = coordinator.getReservedSlotCount(worker.getWorkerId());
-    String stateName = member.state().name();
-    if (member.state() == WorkerState.ALIVE && isDraining(member)) {
+    String stateName = status.getState().name();
+    if (status.isAlive() && status.isLeaving()) {
       stateName =
-          scheduler.isWorkerDrained(member.index()) && streamTaskCount == 0
+          scheduler.isWorkerDrained(status.index()) && streamTaskCount == 0
               ? "DRAINED"
               : "DRAINING";
-    } else if (member.state() == WorkerState.LOST && isDraining(member)) {
-      stateName = "REMOVED";
-    } else if (member.state() == WorkerState.ALIVE && scheduler.isWorkerExcluded(member.index())) {
+    } else if (status.isAlive() && status.isExcluded()) {
       stateName = "EXCLUDED";
     }
     return new NodeStatus(
@@ -377,6 +374,6 @@ public final class WorkerManager {
         stateName,
         false,
         worker.getSlotCount(),
-        scheduler.getAttemptCount(member.index()) + streamTaskCount);
+        scheduler.getAttemptCount(status.index()) + streamTaskCount);
   }
 }

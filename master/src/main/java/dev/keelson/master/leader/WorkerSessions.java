@@ -1,6 +1,6 @@
 package dev.keelson.master.leader;
 
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
 import dev.keelson.protocol.control.JobRetention;
@@ -38,7 +38,7 @@ final class WorkerSessions {
   }
 
   private final long epoch;
-  private final BitSet excludedWorkerIndexes = new BitSet();
+
   private final Map<String, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private final Map<Integer, Session> sessionsByIndex = new HashMap<>();
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
@@ -53,13 +53,13 @@ final class WorkerSessions {
     this.epoch = epoch;
   }
 
-  /** Replaces the worker's session, and sends it {@code members}, the whole directory. */
-  void openSession(Member member, WorkerChannel connection, List<Member> members) {
-    closeSession(member.getWorkerId());
-    Session session = new Session(member.index(), connection, directoryChanges.size());
-    sendDirectory(session, members.stream().map(this::createEntry).toList());
-    sessionsByWorkerId.put(member.getWorkerId(), session);
-    sessionsByIndex.put(member.index(), session);
+  /** Replaces the worker's session, and sends it {@code statuses}, the whole directory. */
+  void openSession(WorkerStatus status, WorkerChannel connection, List<WorkerStatus> statuses) {
+    closeSession(status.getWorkerId());
+    Session session = new Session(status.index(), connection, directoryChanges.size());
+    sendDirectory(session, statuses.stream().map(WorkerSessions::createEntry).toList());
+    sessionsByWorkerId.put(status.getWorkerId(), session);
+    sessionsByIndex.put(status.index(), session);
   }
 
   /** The worker closes {@code connection}, because closing it here could drop the message. */
@@ -85,23 +85,23 @@ final class WorkerSessions {
     return session != null && session.connection.equals(connection) ? session : null;
   }
 
-  void addDirectoryChange(Member member) {
-    directoryChanges.add(createEntry(member));
+  void addDirectoryChange(WorkerStatus status) {
+    directoryChanges.add(createEntry(status));
   }
 
-  void setWorkerExcluded(Member member, boolean isExcluded) {
-    if (excludedWorkerIndexes.get(member.index()) != isExcluded) {
-      excludedWorkerIndexes.set(member.index(), isExcluded);
-      addDirectoryChange(member);
+  /** Adds no change if the workers would not see a difference. */
+  void addDirectoryChange(WorkerStatus previous, WorkerStatus current) {
+    if (!createEntry(previous).equals(createEntry(current))) {
+      addDirectoryChange(current);
     }
   }
 
-  private DirectoryUpdate.Entry createEntry(Member member) {
+  private static DirectoryUpdate.Entry createEntry(WorkerStatus status) {
     return DirectoryUpdate.Entry.newBuilder()
-        .setWorkerIndex(member.index())
-        .setWorker(member.descriptor())
-        .setState(member.state())
-        .setIsExcluded(excludedWorkerIndexes.get(member.index()))
+        .setWorkerIndex(status.index())
+        .setWorker(status.descriptor())
+        .setState(status.getState())
+        .setIsExcluded(status.isExcluded())
         .build();
   }
 

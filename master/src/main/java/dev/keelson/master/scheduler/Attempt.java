@@ -64,9 +64,9 @@ final class Attempt {
   boolean mayHaveStoppedWorker() {
     return kind == Assignment.Kind.COMPUTE
         && blockedStatus == null
-        && !worker.isStopping
+        && !worker.status.lifecycle().isExitAnnounced()
         && (worker.isAlive()
-            || assignmentMillis - worker.member.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
+            || assignmentMillis - worker.status.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
   }
 
   /** Returns whether the scheduler counts on this attempt, so that the task needs no other. */

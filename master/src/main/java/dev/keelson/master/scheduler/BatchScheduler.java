@@ -1,7 +1,8 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerRegistry;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.ChosenOutputs;
@@ -9,7 +10,6 @@ import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.SinkOutput;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.plan.ExchangeStatistics;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.JobSettings;
@@ -42,7 +42,7 @@ public final class BatchScheduler {
   private static final long REBALANCE_INTERVAL_MILLIS = 5;
 
   private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
-  private final WorkerPool workers = new WorkerPool();
+  private final WorkerPool workers;
   private final Outbox outbox = new Outbox();
   private final InheritedJobs inheritedJobs = new InheritedJobs();
   private final NetworkCosts networkCosts = new NetworkCosts();
@@ -70,7 +70,9 @@ public final class BatchScheduler {
   private long nextMaintenanceMillis;
   private long nextRebalanceMillis;
 
-  public BatchScheduler(long epoch, long nowMillis) {
+  /** The host passes the changes of {@code registry} to {@link #updateWorker} as they happen. */
+  public BatchScheduler(long epoch, WorkerRegistry registry, long nowMillis) {
+    workers = new WorkerPool(registry);
     this.nowMillis = nowMillis;
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
     attempts = new AttemptTracker(epoch, workers, outbox);
@@ -162,48 +164,35 @@ public final class BatchScheduler {
     }
   }
 
-  public void registerWorker(Member member, Registration registration) {
+  public void registerWorker(WorkerStatus status, Registration registration) {
     expectedWorkerCount = Math.max(expectedWorkerCount, registration.getKnownWorkerCount());
-    if (workers.findWorker(member.index()) == null) {
+    if (workers.findWorker(status.index()) == null) {
       registrationDeadlineMillis =
           Math.max(registrationDeadlineMillis, nowMillis + REGISTRATION_GAP_MILLIS);
     }
-    drainedWorkers.clear(member.index());
+    drainedWorkers.clear(status.index());
     reports.registerWorker(
-        member,
-        inheritedJobs.deferRegistration(member.index(), registration.getBatchState()),
+        status,
+        inheritedJobs.deferRegistration(status.index(), registration.getBatchState()),
         nowMillis);
   }
 
-  /** Applies a change of state that the failure detector returned. */
-  public void updateWorker(Member member) {
-    reports.updateWorker(member);
+  public void updateWorker(WorkerStatus status) {
+    reports.updateWorker(status);
   }
 
   /** Applies a report from the connection of the worker's latest registration. */
   public void applyReport(int workerIndex, BatchReport report) {
     ScheduledWorker worker = workers.findWorker(workerIndex);
-    if (worker != null && worker.member.state() != WorkerState.LOST) {
+    if (worker != null && !worker.status.isLost()) {
       reports.applyReport(worker, inheritedJobs.deferReport(workerIndex, report), false, nowMillis);
     }
   }
 
-  /** Gives the worker no more tasks and copies its outputs elsewhere, until it restarts. */
-  public void drainWorker(int workerIndex) {
-    ScheduledWorker worker = workers.findWorker(workerIndex);
-    if (worker != null) {
-      worker.isDraining = true;
-      workers.recordChange();
-    }
-  }
-
-  /** Records the announcement of an orderly shutdown, which counts as no task's crash. */
-  public void markWorkerStopping(int workerIndex) {
-    ScheduledWorker worker = workers.findWorker(workerIndex);
-    if (worker != null) {
-      worker.isStopping = true;
-      workers.recordChange();
-    }
+  /** Forgets a lost worker, so that another can have its index. */
+  public void removeWorker(int workerIndex) {
+    inheritedJobs.discardReports(workerIndex);
+    workers.removeWorker(workerIndex);
   }
 
   /** Sets the time by which overload has lengthened the suspect timeout. */
@@ -219,12 +208,6 @@ public final class BatchScheduler {
   /** Returns whether a draining worker can stop without causing a recomputation. */
   public boolean isWorkerDrained(int workerIndex) {
     return drainedWorkers.get(workerIndex);
-  }
-
-  /** Returns whether the worker gets no tasks because of its failures. */
-  public boolean isWorkerExcluded(int workerIndex) {
-    ScheduledWorker worker = workers.findWorker(workerIndex);
-    return worker != null && worker.exclusionReason != null;
   }
 
   /** Returns the number of unfinished attempts on the worker, queued ones included. */
@@ -263,7 +246,7 @@ public final class BatchScheduler {
     if (isMaintenanceDue) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       workers.reserveWorkers();
-      workers.expireExclusions(nowMillis);
+      workers.readmitLastWorkers();
       workers.avoidFullWorkers();
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
@@ -286,7 +269,7 @@ public final class BatchScheduler {
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
       for (ScheduledWorker worker : workers.getWorkers()) {
-        if (worker.isPartlyReachable) {
+        if (worker.isPartlyReachable()) {
           jobs.values().forEach(job -> copier.relayOutputs(job, worker, nowMillis));
         }
       }
@@ -372,10 +355,10 @@ public final class BatchScheduler {
     int slotCount = 0;
     long memoryBytesPerSlot = Long.MAX_VALUE;
     for (ScheduledWorker worker : workers.getWorkers()) {
-      if (worker.member.state() != WorkerState.LOST && !worker.isDraining && !worker.isReserved) {
+      if (!worker.status.isLost() && !worker.status.isLeaving() && !worker.isReserved) {
         workerCount++;
         slotCount += worker.getSlotCount();
-        long memoryBytes = worker.member.descriptor().getTaskMemoryBytes();
+        long memoryBytes = worker.status.descriptor().getTaskMemoryBytes();
         memoryBytesPerSlot =
             Math.min(memoryBytesPerSlot, memoryBytes / Math.max(1, worker.getSlotCount()));
       }
@@ -415,7 +398,7 @@ public final class BatchScheduler {
   private void advanceDrains() {
     List<ScheduledWorker> drainingWorkers =
         workers.getWorkers().stream()
-            .filter(worker -> worker.isDraining && worker.isAlive())
+            .filter(worker -> worker.status.isLeaving() && worker.isAlive())
             .toList();
     if (drainingWorkers.isEmpty()) {
       return;

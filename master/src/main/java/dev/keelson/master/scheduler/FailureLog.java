@@ -78,7 +78,7 @@ final class FailureLog {
               .setIsolatedWorkerId(
                   task.attempts.stream()
                       .filter(attempt -> attempt.isIsolated)
-                      .map(attempt -> attempt.worker.member.getWorkerId())
+                      .map(attempt -> attempt.worker.status.getWorkerId())
                       .findFirst()
                       .orElse(unreportedWorkerIds.getOrDefault(task, "")));
       if (task.failures != null) {
@@ -127,7 +127,7 @@ final class FailureLog {
   /** Records an attempt that a worker has reported in its registration. */
   void recordReport(Attempt attempt) {
     if (attempt.isProducer()
-        && unreportedWorkerIds.remove(attempt.task, attempt.worker.member.getWorkerId())) {
+        && unreportedWorkerIds.remove(attempt.task, attempt.worker.status.getWorkerId())) {
       attempt.isIsolated = true;
       attempt.worker.isolatedTask = attempt.task;
       recordChange(attempt.task);

@@ -1,12 +1,12 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.Liveness;
 import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.membership.WorkerSpecificErrors;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.Assignment;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -68,7 +68,7 @@ final class FailurePolicy {
     }
     boolean isWorkerExcluded =
         code == ErrorCode.LOCAL_DISK_FAILURE
-            && workers.tryExcludeWorker(attempt.worker, failure.getMessage(), nowMillis);
+            && workers.tryExcludeWorker(attempt.worker, failure.getMessage());
     if (!attempt.isProducer()) {
       // A copy is only an optimization, which OutputCopier tries again later.
       task.stage.copyRetryMillis = nowMillis + COPY_RETRY_DELAY_MILLIS;
@@ -185,15 +185,15 @@ final class FailurePolicy {
       return;
     }
     task.stage.job.failureLog.recordCrash(task);
-    task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.member.getWorkerId());
+    task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.status.getWorkerId());
     int crashCount = task.countCrashes();
     if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
-      Member member = attempt.worker.member;
-      boolean isSilent = member.state() == WorkerState.LOST && !member.hasExited();
+      WorkerStatus status = attempt.worker.status;
+      boolean isSilent = status.liveness() == Liveness.LOST_AFTER_SILENCE;
       String message =
           "The process of worker %s %s while it ran only this task%s"
               .formatted(
-                  member.getWorkerId(),
+                  status.getWorkerId(),
                   isSilent ? "stopped responding" : "ended",
                   describeInput(task));
       failJob(
@@ -261,7 +261,7 @@ final class FailurePolicy {
   }
 
   /** Blames the workers on which {@code task} failed, now that it has succeeded on another. */
-  void recordSuccess(ScheduledTask task, ScheduledWorker successfulWorker, long nowMillis) {
+  void recordSuccess(ScheduledTask task, ScheduledWorker successfulWorker) {
     task.formerWorker = null;
     successfulWorker.outage.recordLocalSuccess(task.stage.key);
     FailureHistory history = task.failures;
@@ -277,12 +277,10 @@ final class FailurePolicy {
       if (history.outageWorkers.contains(worker)) {
         if (worker.outage.recordSuccessElsewhere() >= EXCLUSION_FAILURE_COUNT) {
           workers.tryExcludeWorker(
-              worker,
-              "it cannot reach a service that other workers reach: " + history.lastMessage,
-              nowMillis);
+              worker, "it cannot reach a service that other workers reach: " + history.lastMessage);
         }
       } else if (++worker.blamedFailureCount >= EXCLUSION_FAILURE_COUNT) {
-        workers.tryExcludeWorker(worker, "it fails tasks that succeed elsewhere", nowMillis);
+        workers.tryExcludeWorker(worker, "it fails tasks that succeed elsewhere");
       }
     }
   }

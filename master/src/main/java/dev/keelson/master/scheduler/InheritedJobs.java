@@ -64,6 +64,10 @@ final class InheritedJobs {
     return filterReport(report, isInherited.negate()).build();
   }
 
+  void discardReports(int workerIndex) {
+    deferredReportsByWorkerIndex.remove(workerIndex);
+  }
+
   boolean hasApplicableReports() {
     return !hasUnreadPlans && !deferredReportsByWorkerIndex.isEmpty();
   }
@@ -79,7 +83,7 @@ final class InheritedJobs {
       entry.getValue().forEach(report -> handler.applyReport(worker, report, false, nowMillis));
       if (!worker.isAlive()) {
         // Ends the restored attempts if the worker has exited or is lost.
-        handler.updateWorker(worker.member);
+        handler.updateWorker(worker.status);
       }
       attemptCount += state.getStatusesCount() + state.getResultsCount();
     }

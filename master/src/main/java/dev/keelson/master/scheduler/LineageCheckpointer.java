@@ -213,7 +213,7 @@ final class LineageCheckpointer {
       }
       SinkCheckpoint.Builder checkpoint = SinkCheckpoint.newBuilder().setStage(stage.key);
       for (ScheduledTask task : stage.tasks) {
-        if (task.sinkWorker != null && task.sinkWorker.isDraining) {
+        if (task.sinkWorker != null && task.sinkWorker.status.isLeaving()) {
           undrainedWorkers.set(task.sinkWorker.index);
           if (!task.isLoggingSinkResult) {
             addSinkResult(task, checkpoint.addTaskIndexes(task.index));

@@ -47,7 +47,7 @@ final class OutputCopier {
         OutputCopy copy = task.findReachableCopy();
         if (copy != null
             && (isLive.test(task) || (hasSpace && !stage.hasEvictedOutputs))
-            && !hasCopyOn(task, worker -> !worker.isDraining)) {
+            && !hasCopyOn(task, worker -> !worker.status.isLeaving())) {
           task.getCopies().forEach(other -> undrainedWorkers.set(other.worker().index));
           startReplication(
               task, copy, worker -> !hasSpace || !worker.disk.isUnderPressure(), nowMillis);
@@ -65,7 +65,7 @@ final class OutputCopier {
         if (copy == null || !copy.worker().equals(source) || !task.isOutputNeeded) {
           continue;
         }
-        if (hasCopyOn(task, worker -> !worker.isPartlyReachable)) {
+        if (hasCopyOn(task, worker -> !worker.isPartlyReachable())) {
           stage.outputs.removeCopies(task, copy::equals);
         } else {
           startReplication(

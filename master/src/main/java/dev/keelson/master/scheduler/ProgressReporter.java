@@ -77,14 +77,15 @@ final class ProgressReporter {
     }
     Set<String> suspectIds = new TreeSet<>();
     for (ScheduledWorker worker : workers.getWorkers()) {
-      if (worker.member.state() == WorkerState.SUSPECT && hasDataOn(job, worker)) {
-        suspectIds.add(worker.member.getWorkerId());
+      if (worker.status.getState() == WorkerState.SUSPECT && hasDataOn(job, worker)) {
+        suspectIds.add(worker.status.getWorkerId());
       } else if (worker.isAlive()
-          && worker.exclusionReason != null
+          && worker.status.isExcluded()
           && causes.size() < MAX_LISTED_WORKER_COUNT) {
         causes.add(
             "Worker %s is excluded: %s"
-                .formatted(worker.member.getWorkerId(), worker.exclusionReason));
+                .formatted(
+                    worker.status.getWorkerId(), worker.status.exclusion().orElseThrow().reason()));
       }
     }
     workers.getWorkers().stream()
@@ -136,7 +137,7 @@ final class ProgressReporter {
         .map(
             task ->
                 "Worker %s is reserved for %s, which runs alone because its earlier workers failed"
-                    .formatted(worker.member.getWorkerId(), task.describeTask()));
+                    .formatted(worker.status.getWorkerId(), task.describeTask()));
   }
 
   private static boolean hasDataOn(ScheduledJob job, ScheduledWorker worker) {

@@ -1,6 +1,6 @@
 package dev.keelson.master.scheduler;
 
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.AttemptId;
@@ -8,7 +8,6 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.PartitionHistogram;
-import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,19 +42,17 @@ final class ReportHandler {
   }
 
   /** Replaces everything that is known about the worker with {@code state}. */
-  void registerWorker(Member member, BatchReport state, long nowMillis) {
-    ScheduledWorker worker = workers.getOrAddWorker(member);
-    boolean hasRestarted =
-        worker.member.descriptor().getIncarnation() != member.descriptor().getIncarnation();
-    if (hasRestarted) {
-      worker.isStopping |= member.descriptor().getFollowsOrderlyStop();
-      endAttempts(worker, failurePolicy::recordCrash);
-      worker.isDraining = false;
-      worker.isStopping = false;
-      worker.exclusionMillis = 0;
-      workers.readmitWorker(worker);
+  void registerWorker(WorkerStatus status, BatchReport state, long nowMillis) {
+    ScheduledWorker worker = workers.getOrAddWorker(status);
+    if (!worker.status.hasIncarnationOf(status.descriptor())) {
+      endAttempts(
+          worker,
+          status.descriptor().getFollowsOrderlyStop()
+              ? failurePolicy::recordLoss
+              : failurePolicy::recordCrash);
+      worker.disconnectedReaders.clear();
     }
-    worker.member = member;
+    worker.status = status;
     worker.registrationNumber++;
     workers.recordChange();
     workers.getUploadRate().recordUpload(state.getSlowUpload(), nowMillis);
@@ -70,7 +67,7 @@ final class ReportHandler {
     Set<Attempt> unreportedAttempts = new LinkedHashSet<>(worker.attempts.values());
     state
         .getStatusesList()
-        .forEach(status -> unreportedAttempts.remove(worker.attempts.get(status.getAttempt())));
+        .forEach(reported -> unreportedAttempts.remove(worker.attempts.get(reported.getAttempt())));
     restoreAttempts(worker, state, nowMillis);
     // Their assignments, or their failures, were lost with the previous connection.
     unreportedAttempts.stream()
@@ -90,24 +87,31 @@ final class ReportHandler {
         task.stage.job.failureLog.recordReport(attempt);
       }
     }
-    if (worker.member.descriptor().getFollowsOrderlyStop()) {
+    if (worker.status.descriptor().getFollowsOrderlyStop()) {
       for (ScheduledJob job : jobs.values()) {
-        job.failureLog.recordOrderlyStop(worker.member.getWorkerId());
+        job.failureLog.recordOrderlyStop(worker.status.getWorkerId());
       }
     }
     applyReport(worker, state, true, nowMillis);
   }
 
-  void updateWorker(Member member) {
-    ScheduledWorker worker = workers.getOrAddWorker(member);
-    worker.member = member;
-    if (member.hasExited() || member.state() == WorkerState.LOST) {
+  void updateWorker(WorkerStatus status) {
+    ScheduledWorker worker = workers.getOrAddWorker(status);
+    WorkerStatus previous = worker.status;
+    worker.status = status;
+    if (previous.isExcluded() && !status.isExcluded()) {
+      worker.disconnectedReaders.clear();
+    }
+    if (status.liveness().hasExited() || status.isLost()) {
       endAttempts(worker, failurePolicy::recordCrash);
     }
-    if (member.state() == WorkerState.LOST) {
+    if (status.isLost()) {
       worker.registrationNumber++;
     }
-    workers.recordChange();
+    // A short silence changes nothing for batch tasks, and a change costs a lineage pass per job.
+    if (!previous.isAvailable() || !status.isAvailable()) {
+      workers.recordChange();
+    }
   }
 
   void applyReport(

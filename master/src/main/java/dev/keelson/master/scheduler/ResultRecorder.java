@@ -163,7 +163,7 @@ final class ResultRecorder {
     if (holdsOutput) {
       stage.outputs.addCopy(task, reported.copy());
     }
-    failurePolicy.recordSuccess(task, reported.copy().worker(), nowMillis);
+    failurePolicy.recordSuccess(task, reported.copy().worker());
     if (task.isOutstanding()) {
       stage.job.isLineageStale = true;
     } else if (wasOutstanding) {

@@ -77,7 +77,7 @@ final class ScheduledTask {
     for (Attempt attempt : attempts) {
       if (attempt.kind == Assignment.Kind.COMPUTE
           && !attempt.worker.isAlive()
-          && !attempt.worker.isStopping) {
+          && !attempt.worker.status.lifecycle().isExitAnnounced()) {
         crashCount++;
       }
     }
@@ -93,7 +93,7 @@ final class ScheduledTask {
   }
 
   boolean hasCrashedOn(ScheduledWorker worker) {
-    return failures != null && failures.crashedWorkerIds.contains(worker.member.getWorkerId());
+    return failures != null && failures.crashedWorkerIds.contains(worker.status.getWorkerId());
   }
 
   boolean isOutputAvailable() {

@@ -1,8 +1,8 @@
 package dev.keelson.master.scheduler;
 
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.Exclusion;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.AttemptId;
-import dev.keelson.protocol.control.WorkerState;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ final class ScheduledWorker {
           .thenComparingDouble(worker -> worker.speed.getSlowdown());
 
   final int index;
-  Member member;
+  WorkerStatus status;
   // Increases whenever the worker's reported state is discarded, which invalidates its copies.
   int registrationNumber;
   // All unfinished attempts.
@@ -38,45 +38,38 @@ final class ScheduledWorker {
   // Whether the tasks that write exchanges go to other workers, which have disk space left.
   boolean isAvoidedForDiskSpace;
 
-  boolean isDraining;
-  // Whether this incarnation has announced its orderly shutdown.
-  boolean isStopping;
-
   // Whether the worker is left to the stream tasks that it hosts.
   boolean isReserved;
-  // Why the worker gets no tasks until `exclusionEndMillis`, or null.
-  @Nullable String exclusionReason;
-  long exclusionEndMillis;
-  // Set during an exclusion if other workers cannot fetch from this one.
-  boolean isUnreachable;
-  // Set during an exclusion if only some can. They then copy its needed outputs for the others.
-  boolean isPartlyReachable;
-  // The length of the latest exclusion, or 0.
-  long exclusionMillis;
+
   // The number of tasks that failed here and then succeeded elsewhere, since the last exclusion.
   int blamedFailureCount;
   // The workers that could not fetch from this one while both were ALIVE.
   final BitSet disconnectedReaders = new BitSet();
 
-  ScheduledWorker(Member member) {
-    this.index = member.index();
-    this.member = member;
+  ScheduledWorker(WorkerStatus status) {
+    this.index = status.index();
+    this.status = status;
   }
 
   int getSlotCount() {
-    return member.descriptor().getSlotCount();
+    return status.descriptor().getSlotCount();
   }
 
   boolean isAlive() {
-    return member.state() == WorkerState.ALIVE;
+    return status.isAlive();
   }
 
   boolean canServeOutputs() {
-    return isAlive() && !isUnreachable;
+    return isAlive() && status.getOutputAccess() != Exclusion.OutputAccess.NONE;
+  }
+
+  /** Returns whether other workers copy this one's needed outputs, and serve them in its place. */
+  boolean isPartlyReachable() {
+    return status.getOutputAccess() == Exclusion.OutputAccess.COPIED;
   }
 
   boolean canRunTasks() {
-    return isAlive() && !isDraining && !isStopping && !isReserved && exclusionReason == null;
+    return status.isAvailable() && !isReserved;
   }
 
   boolean acceptsTasks() {

@@ -90,7 +90,7 @@ final class StagePlacement {
   private void chooseProxies(List<ScheduledWorker> workers, int readerCount, NetworkCosts costs) {
     long maxProxyBytes =
         workers.stream()
-                .mapToLong(worker -> worker.member.descriptor().getTaskMemoryBytes())
+                .mapToLong(worker -> worker.status.descriptor().getTaskMemoryBytes())
                 .min()
                 .orElse(0)
             / PROXY_MEMORY_DIVISOR;

@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.master.membership.Exclusion;
 import dev.keelson.protocol.control.AttemptStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,7 +68,7 @@ final class StuckReaderResolver {
       } else if (getStuckMillis(attempt, nowMillis) > timeoutMillis) {
         moveAttempt(attempt);
         if (isEvidence) {
-          actOnEvidence(attempt, nowMillis);
+          actOnEvidence(attempt);
         }
       } else if (isEvidence) {
         unexplainedAttempts.add(attempt);
@@ -85,7 +86,7 @@ final class StuckReaderResolver {
     Set<ScheduledWorker> overdueWorkers = new HashSet<>();
     for (Attempt attempt : stuckAttempts) {
       for (ScheduledWorker source : listUnreachableSources(attempt)) {
-        if (!source.isPartlyReachable) {
+        if (!source.isPartlyReachable()) {
           paths.addPath(attempt.worker, source);
           if (getStuckMillis(attempt, nowMillis) > BROKEN_PATH_TIMEOUT_MILLIS) {
             overdueWorkers.add(attempt.worker);
@@ -107,10 +108,8 @@ final class StuckReaderResolver {
         endpoint.peers().forEach(reader -> worker.disconnectedReaders.set(reader.index));
         // Copying the outputs needs workers that reach the source.
         excludeSource(
-            worker,
-            2 * worker.disconnectedReaders.cardinality() < workers.getWorkers().size(),
-            nowMillis);
-      } else if (excludeReader(worker, List.copyOf(endpoint.peers()), nowMillis)) {
+            worker, 2 * worker.disconnectedReaders.cardinality() < workers.getWorkers().size());
+      } else if (excludeReader(worker, List.copyOf(endpoint.peers()))) {
         stuckAttempts.stream()
             .filter(attempt -> attempt.worker.equals(worker))
             .forEach(this::moveAttempt);
@@ -132,10 +131,10 @@ final class StuckReaderResolver {
   }
 
   /** Removes one side of a broken path or, if all sources answered, the copies that they lack. */
-  private void actOnEvidence(Attempt attempt, long nowMillis) {
+  private void actOnEvidence(Attempt attempt) {
     List<ScheduledWorker> sources = listUnreachableSources(attempt);
     if (!sources.isEmpty()) {
-      separateWorkers(attempt.worker, sources, nowMillis);
+      separateWorkers(attempt.worker, sources);
     }
     AttemptStatus status = Objects.requireNonNull(attempt.blockedStatus);
     ScheduledStage producer = attempt.task.stage.job.findStage(status.getMissingStage());
@@ -154,45 +153,41 @@ final class StuckReaderResolver {
    * Excludes the reader, which loses no output. A source is excluded instead, and its outputs are
    * recomputed, only if several readers that reach most other workers cannot reach it.
    */
-  private void separateWorkers(
-      ScheduledWorker reader, List<ScheduledWorker> sources, long nowMillis) {
-    boolean isReaderExcluded = excludeReader(reader, sources, nowMillis);
+  private void separateWorkers(ScheduledWorker reader, List<ScheduledWorker> sources) {
+    boolean isReaderExcluded = excludeReader(reader, sources);
     double minReaderCount =
         Math.max(isReaderExcluded ? 2 : 1, MIN_BLAMING_SHARE * workers.getWorkers().size());
     for (ScheduledWorker source : sources) {
       if (source.disconnectedReaders.get(reader.index)
           && source.disconnectedReaders.cardinality() >= minReaderCount) {
-        excludeSource(source, false, nowMillis);
+        excludeSource(source, false);
       }
     }
   }
 
   /** Returns false if too many workers are excluded already. */
-  private boolean excludeReader(
-      ScheduledWorker reader, List<ScheduledWorker> sources, long nowMillis) {
+  private boolean excludeReader(ScheduledWorker reader, List<ScheduledWorker> sources) {
     if (sources.size() <= Math.max(2, MAX_BLAMED_SOURCE_SHARE * workers.getWorkers().size())) {
       sources.forEach(source -> source.disconnectedReaders.set(reader.index));
     }
-    String reason = "it cannot fetch from worker " + sources.getFirst().member.getWorkerId();
-    return workers.tryExcludeWorker(reader, reason, nowMillis);
+    String reason = "it cannot fetch from worker " + sources.getFirst().status.getWorkerId();
+    return workers.tryExcludeWorker(reader, reason);
   }
 
   /**
    * The source's outputs are copied to other workers if {@code isPartlyReachable}, and otherwise
    * recomputed.
    */
-  private void excludeSource(ScheduledWorker source, boolean isPartlyReachable, long nowMillis) {
+  private void excludeSource(ScheduledWorker source, boolean isPartlyReachable) {
     // The readers that were excluded because of this source were not at fault.
     source.disconnectedReaders.stream()
         .mapToObj(workers::findWorker)
         .filter(Objects::nonNull)
-        .filter(
-            other ->
-                other.exclusionReason != null && !other.isUnreachable && !other.isPartlyReachable)
+        .filter(other -> other.status.getOutputAccess() == Exclusion.OutputAccess.DIRECT)
         .forEach(workers::readmitWorker);
-    if (workers.tryExcludeWorker(source, "other workers cannot fetch from it", nowMillis)) {
-      source.isPartlyReachable = isPartlyReachable;
-      source.isUnreachable = !isPartlyReachable;
+    if (workers.tryExcludeWorker(source, "other workers cannot fetch from it")) {
+      workers.setOutputAccess(
+          source, isPartlyReachable ? Exclusion.OutputAccess.COPIED : Exclusion.OutputAccess.NONE);
     }
   }
 }

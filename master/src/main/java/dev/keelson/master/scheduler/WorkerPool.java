@@ -1,6 +1,8 @@
 package dev.keelson.master.scheduler;
 
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.Exclusion;
+import dev.keelson.master.membership.WorkerRegistry;
+import dev.keelson.master.membership.WorkerStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,17 +13,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** All workers of the epoch, with the indexes that dispatching needs. */
+/** The workers of the registry, with the indexes that dispatching needs. */
 final class WorkerPool {
-  // An exclusion doubles if the previous one ended less than the maximum ago.
-  private static final long MIN_EXCLUSION_MILLIS = 60_000;
-  private static final long MAX_EXCLUSION_MILLIS = 480_000;
-  // More exclusions than this indicate overload, which excluding workers would worsen.
-  private static final int MAX_EXCLUDED_PERCENT = 10;
-  private static final int MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER = 10;
 
   private static final int MAX_RESERVED_PERCENT = 10;
 
+  private final WorkerRegistry registry;
   private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
   private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
@@ -33,8 +30,17 @@ final class WorkerPool {
   private long version;
   private long indexedVersion;
 
-  ScheduledWorker getOrAddWorker(Member member) {
-    return workers.computeIfAbsent(member.index(), _ -> new ScheduledWorker(member));
+  WorkerPool(WorkerRegistry registry) {
+    this.registry = registry;
+  }
+
+  /** Forgets a lost worker, which has no attempts and no registered outputs. */
+  void removeWorker(int workerIndex) {
+    workers.remove(workerIndex);
+  }
+
+  ScheduledWorker getOrAddWorker(WorkerStatus status) {
+    return workers.computeIfAbsent(status.index(), _ -> new ScheduledWorker(status));
   }
 
   @Nullable ScheduledWorker findWorker(int workerIndex) {
@@ -133,7 +139,7 @@ final class WorkerPool {
         100L * streamWorkerIds.size() <= MAX_RESERVED_PERCENT * aliveCount;
     for (ScheduledWorker worker : workers.values()) {
       boolean isReserved =
-          isWithinReservationLimit && streamWorkerIds.contains(worker.member.getWorkerId());
+          isWithinReservationLimit && streamWorkerIds.contains(worker.status.getWorkerId());
       if (worker.isReserved != isReserved) {
         worker.isReserved = isReserved;
         recordChange();
@@ -154,49 +160,27 @@ final class WorkerPool {
   }
 
   /** Stops giving tasks to {@code worker} for a while, unless too many get none already. */
-  boolean tryExcludeWorker(ScheduledWorker worker, String reason, long nowMillis) {
-    long aliveCount =
-        workers.values().stream()
-            .filter(other -> other.isAlive() && !other.isReserved && !other.isDraining)
-            .count();
-    long maxExcludedCount =
-        Math.min(
-            aliveCount / 2,
-            Math.max(MAX_EXCLUDED_COUNT_IN_SMALL_CLUSTER, aliveCount * MAX_EXCLUDED_PERCENT / 100));
-    if (worker.canRunTasks() && aliveCount - getUsableWorkers().size() >= maxExcludedCount) {
-      return false;
+  boolean tryExcludeWorker(ScheduledWorker worker, String reason) {
+    boolean isExcluded = registry.tryExcludeWorker(worker.status.getWorkerId(), reason);
+    if (isExcluded) {
+      worker.blamedFailureCount = 0;
     }
-    if (worker.exclusionReason == null) {
-      boolean isRepeated = nowMillis - worker.exclusionEndMillis < MAX_EXCLUSION_MILLIS;
-      worker.exclusionMillis =
-          Math.clamp(
-              isRepeated ? 2 * worker.exclusionMillis : 0,
-              MIN_EXCLUSION_MILLIS,
-              MAX_EXCLUSION_MILLIS);
-    }
-    worker.exclusionReason = reason;
-    worker.exclusionEndMillis = nowMillis + worker.exclusionMillis;
-    worker.blamedFailureCount = 0;
-    recordChange();
-    return true;
+    return isExcluded;
   }
 
-  /** Ends the exclusions that have expired, and all of them if no other worker is left. */
-  void expireExclusions(long nowMillis) {
-    boolean isEmpty = getUsableWorkers().isEmpty();
-    for (ScheduledWorker worker : workers.values()) {
-      if (worker.exclusionReason != null && (isEmpty || nowMillis >= worker.exclusionEndMillis)) {
-        readmitWorker(worker);
-      }
+  void setOutputAccess(ScheduledWorker worker, Exclusion.OutputAccess access) {
+    registry.setOutputAccess(worker.status.getWorkerId(), access);
+  }
+
+  /** Ends all exclusions if no other worker is left. */
+  void readmitLastWorkers() {
+    if (getUsableWorkers().isEmpty()) {
+      workers.values().forEach(this::readmitWorker);
     }
   }
 
   void readmitWorker(ScheduledWorker worker) {
-    worker.exclusionReason = null;
-    worker.isUnreachable = false;
-    worker.isPartlyReachable = false;
-    worker.disconnectedReaders.clear();
-    recordChange();
+    registry.readmitWorker(worker.status.getWorkerId());
   }
 
   private void refreshIndexes() {

@@ -14,13 +14,14 @@ public final class WorkerStore implements StateComponent {
   private static final Duration LOST_WORKER_RETENTION = Duration.ofDays(1);
 
   private final Map<String, WorkerDrain> workerDrains = new LinkedHashMap<>();
-  private final Map<String, KnownWorker> knownWorkers = new LinkedHashMap<>();
+  private KnownWorkers knownWorkers = new KnownWorkers();
 
   /**
-   * Returns the workers that have registered, without those that were lost a day before the epoch.
+   * Returns the workers that have registered. It omits those that were lost a day before the epoch,
+   * and all but the latest {@link KnownWorkers#MAX_LOST_WORKER_COUNT} lost ones.
    */
   public synchronized List<KnownWorker> listKnownWorkers() {
-    return List.copyOf(knownWorkers.values());
+    return knownWorkers.listWorkers();
   }
 
   public synchronized boolean isWorkerDraining(String workerId, long incarnation) {
@@ -40,13 +41,16 @@ public final class WorkerStore implements StateComponent {
   }
 
   private void removeWorkersLostBefore(long timeMillis) {
-    knownWorkers
-        .values()
-        .removeIf(worker -> worker.hasLossTimeMillis() && worker.getLossTimeMillis() < timeMillis);
+    for (KnownWorker worker : knownWorkers.listWorkers()) {
+      if (worker.hasLossTimeMillis() && worker.getLossTimeMillis() < timeMillis) {
+        knownWorkers.removeWorker(worker.getWorker().getWorkerId());
+        workerDrains.remove(worker.getWorker().getWorkerId());
+      }
+    }
   }
 
   private void putWorker(KnownWorker worker) {
-    knownWorkers.put(worker.getWorker().getWorkerId(), worker);
+    knownWorkers.putWorker(worker).ifPresent(workerDrains::remove);
   }
 
   private void putDrain(WorkerDrain drain) {
@@ -55,12 +59,14 @@ public final class WorkerStore implements StateComponent {
 
   @Override
   public synchronized void writeSnapshot(StateSnapshot.Builder snapshot) {
-    snapshot.addAllKnownWorkers(knownWorkers.values()).addAllWorkerDrains(workerDrains.values());
+    snapshot
+        .addAllKnownWorkers(knownWorkers.listWorkers())
+        .addAllWorkerDrains(workerDrains.values());
   }
 
   @Override
   public synchronized void restoreSnapshot(StateSnapshot snapshot) {
-    knownWorkers.clear();
+    knownWorkers = new KnownWorkers();
     workerDrains.clear();
     snapshot.getKnownWorkersList().forEach(this::putWorker);
     snapshot.getWorkerDrainsList().forEach(this::putDrain);

@@ -104,6 +104,7 @@ final class SpareWarmer {
 
   /** Returns whether the worker was not warm before. */
   private boolean recordWarmWorker(StreamPlacement.Slot slot) {
+    warmIncarnations.keySet().removeIf(workerId -> !workers.isRegistered(workerId));
     return !Objects.equals(
         warmIncarnations.put(slot.getWorkerId(), slot.getIncarnation()), slot.getIncarnation());
   }

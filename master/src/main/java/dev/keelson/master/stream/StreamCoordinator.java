@@ -1,8 +1,7 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.StreamReport;
-import dev.keelson.protocol.control.WorkerDescriptor;
-import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,38 +56,27 @@ public final class StreamCoordinator {
 
   /** Handles the first message of a control connection. The worker is then {@code ALIVE}. */
   public synchronized void handleRegistration(
-      WorkerDescriptor worker, List<StreamReport> streamState, long nowMillis) {
-    workers.registerWorker(worker);
+      WorkerStatus worker, List<StreamReport> streamState, long nowMillis) {
+    workers.updateWorker(worker);
     for (StreamReport report : streamState) {
       if (!jobs.containsKey(report.getExecution().getJobId())) {
         actions.add(Execution.createCancellation(worker.getWorkerId(), report.getExecution()));
       }
     }
     for (StreamJob job : jobs.values()) {
-      job.handleRegistration(worker, streamState, nowMillis);
+      job.handleRegistration(worker.descriptor(), streamState, nowMillis);
     }
   }
 
-  /** Handles the end of a worker's current control connection. */
-  public synchronized void handleDisconnection(String workerId, long nowMillis) {
-    workers.disconnectWorker(workerId, nowMillis);
-  }
-
-  public synchronized void handleWorkerState(String workerId, WorkerState state, long nowMillis) {
-    workers.setWorkerState(workerId, state, nowMillis);
-    if (state == WorkerState.LOST) {
-      jobs.values().forEach(job -> job.handleWorkerLoss(workerId));
+  public synchronized void updateWorker(WorkerStatus worker) {
+    workers.updateWorker(worker);
+    if (worker.isLost()) {
+      jobs.values().forEach(job -> job.handleWorkerLoss(worker.getWorkerId()));
     }
   }
 
-  /** Handles a worker's announcement of its orderly shutdown. */
-  public synchronized void handleWorkerStop(String workerId, long nowMillis) {
-    workers.stopWorker(workerId, nowMillis);
-  }
-
-  /** Moves stream tasks off a worker and places no more there, or ends that. */
-  public synchronized void setWorkerDraining(String workerId, boolean isDraining) {
-    workers.setDraining(workerId, isDraining);
+  public synchronized void removeWorker(String workerId) {
+    workers.removeWorker(workerId);
   }
 
   public synchronized void handleReport(String workerId, StreamReport report, long nowMillis) {

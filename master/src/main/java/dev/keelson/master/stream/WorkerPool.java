@@ -1,22 +1,24 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamPlacement.Slot;
 import dev.keelson.protocol.control.WorkerDescriptor;
-import dev.keelson.protocol.control.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** The workers as the stream coordinator sees them, and the slots that executions reserve. */
+/** The latest status of each worker, and the slots that executions reserve. */
 final class WorkerPool {
-  /** The condition of the worker process that a slot names. */
+  /** What the status of a worker means for a slot that names one of its processes. */
   enum Health {
     HEALTHY,
     /** The worker has not registered with this leader. */
@@ -29,73 +31,44 @@ final class WorkerPool {
     DRAINING
   }
 
-  private static final class Worker {
-    private final WorkerDescriptor descriptor;
-    private Health health = Health.HEALTHY;
-    private long unhealthySinceMillis;
-
-    Worker(WorkerDescriptor descriptor) {
-      this.descriptor = descriptor;
-    }
-  }
-
-  private final Map<String, Worker> workers = new TreeMap<>();
+  private final Map<String, WorkerStatus> workers = new TreeMap<>();
   private final Map<String, Integer> reservedSlotCounts = new HashMap<>();
-  private final Set<String> drainingWorkerIds = new HashSet<>();
+
   private volatile Set<String> reservedWorkerIds = Set.of();
 
-  void registerWorker(WorkerDescriptor descriptor) {
-    workers.put(descriptor.getWorkerId(), new Worker(descriptor));
+  void updateWorker(WorkerStatus status) {
+    workers.put(status.getWorkerId(), status);
   }
 
-  void disconnectWorker(String workerId, long nowMillis) {
-    setHealth(workerId, Health.DISCONNECTED, nowMillis);
-  }
-
-  void stopWorker(String workerId, long nowMillis) {
-    setHealth(workerId, Health.STOPPED, nowMillis);
-  }
-
-  void setWorkerState(String workerId, WorkerState state, long nowMillis) {
-    setHealth(workerId, state == WorkerState.ALIVE ? Health.HEALTHY : Health.SUSPECT, nowMillis);
-  }
-
-  void setDraining(String workerId, boolean isDraining) {
-    if (isDraining) {
-      drainingWorkerIds.add(workerId);
-    } else {
-      drainingWorkerIds.remove(workerId);
-    }
-  }
-
-  private void setHealth(String workerId, Health health, long nowMillis) {
-    Worker worker = workers.get(workerId);
-    // Only a registration ends DISCONNECTED and STOPPED.
-    if (worker != null
-        && worker.health != Health.DISCONNECTED
-        && worker.health != Health.STOPPED
-        && worker.health != health) {
-      worker.health = health;
-      worker.unhealthySinceMillis = nowMillis;
-    }
+  void removeWorker(String workerId) {
+    workers.remove(workerId);
   }
 
   Health getHealth(Slot slot) {
-    Worker worker = workers.get(slot.getWorkerId());
+    WorkerStatus worker = workers.get(slot.getWorkerId());
     if (worker == null) {
       return Health.UNREGISTERED;
     }
-    if (worker.descriptor.getIncarnation() != slot.getIncarnation()) {
-      return Health.RESTARTED;
+    return worker.descriptor().getIncarnation() == slot.getIncarnation()
+        ? getHealth(worker)
+        : Health.RESTARTED;
+  }
+
+  private static Health getHealth(WorkerStatus worker) {
+    if (worker.lifecycle() == Lifecycle.STOPPED) {
+      return Health.STOPPED;
     }
-    boolean isDraining = drainingWorkerIds.contains(slot.getWorkerId());
-    return worker.health == Health.HEALTHY && isDraining ? Health.DRAINING : worker.health;
+    return switch (worker.liveness()) {
+      case RESPONSIVE -> worker.isLeaving() ? Health.DRAINING : Health.HEALTHY;
+      case SILENT, SUSPECT, LOST_AFTER_SILENCE -> Health.SUSPECT;
+      case DISCONNECTED, EXITED, LOST_AFTER_EXIT -> Health.DISCONNECTED;
+    };
   }
 
   /** Returns when the slot's worker became {@code SUSPECT} or {@code DISCONNECTED}. */
   long getUnhealthySinceMillis(Slot slot) {
-    Worker worker = workers.get(slot.getWorkerId());
-    return worker == null ? 0 : worker.unhealthySinceMillis;
+    WorkerStatus worker = workers.get(slot.getWorkerId());
+    return worker == null ? 0 : worker.unresponsiveSinceMillis();
   }
 
   /** Returns the slot count of the workers that can take tasks, including reserved slots. */
@@ -128,9 +101,9 @@ final class WorkerPool {
     return placement.getSlotsList().stream()
         .anyMatch(
             slot -> {
-              Worker worker = workers.get(slot.getWorkerId());
+              WorkerStatus worker = workers.get(slot.getWorkerId());
               return worker != null
-                  && getReservedSlotCount(slot.getWorkerId()) > worker.descriptor.getSlotCount();
+                  && getReservedSlotCount(slot.getWorkerId()) > worker.descriptor().getSlotCount();
             });
   }
 
@@ -162,6 +135,7 @@ final class WorkerPool {
         candidates.removeIf(worker -> avoidedWorkerIds.contains(worker.getWorkerId()));
       }
     }
+    removeExcludedWorkers(candidates, slotCount);
     Set<String> suspectRacks = listSuspectRacks();
     candidates.sort(
         Comparator.<WorkerDescriptor, Boolean>comparing(
@@ -174,13 +148,13 @@ final class WorkerPool {
                 (double) slotCounts.getOrDefault(worker.getWorkerId(), 0) / worker.getSlotCount());
     Map<Integer, WorkerDescriptor> choices = new TreeMap<>();
     for (int index = 0; index < Math.min(slotCount, previous.getSlotsCount()); index++) {
-      Worker worker = workers.get(previous.getSlots(index).getWorkerId());
+      WorkerStatus worker = workers.get(previous.getSlots(index).getWorkerId());
       if (worker != null
-          && candidates.contains(worker.descriptor)
-          && slotCounts.getOrDefault(worker.descriptor.getWorkerId(), 0)
-              < worker.descriptor.getSlotCount()) {
-        choices.put(index, worker.descriptor);
-        slotCounts.merge(worker.descriptor.getWorkerId(), 1, Integer::sum);
+          && candidates.contains(worker.descriptor())
+          && slotCounts.getOrDefault(worker.descriptor().getWorkerId(), 0)
+              < worker.descriptor().getSlotCount()) {
+        choices.put(index, worker.descriptor());
+        slotCounts.merge(worker.descriptor().getWorkerId(), 1, Integer::sum);
       }
     }
     for (int index = 0; index < slotCount; index++) {
@@ -205,10 +179,10 @@ final class WorkerPool {
   private Set<String> listSuspectRacks() {
     Set<String> racks = new HashSet<>();
     Set<String> racksWithExit = new HashSet<>();
-    for (Worker worker : workers.values()) {
-      String rack = worker.descriptor.getRack();
-      if (worker.health == Health.SUSPECT
-          || (worker.health == Health.DISCONNECTED && !racksWithExit.add(rack))) {
+    for (WorkerStatus worker : workers.values()) {
+      String rack = worker.descriptor().getRack();
+      if (getHealth(worker) == Health.SUSPECT
+          || (getHealth(worker) == Health.DISCONNECTED && !racksWithExit.add(rack))) {
         racks.add(rack);
       }
     }
@@ -232,16 +206,27 @@ final class WorkerPool {
 
   List<WorkerDescriptor> listUsableWorkers() {
     List<WorkerDescriptor> result = new ArrayList<>();
-    for (Worker worker : workers.values()) {
-      if (isUsable(worker)) {
-        result.add(worker.descriptor);
+    for (WorkerStatus worker : workers.values()) {
+      if (getHealth(worker) == Health.HEALTHY) {
+        result.add(worker.descriptor());
       }
     }
     return result;
   }
 
-  private boolean isUsable(Worker worker) {
-    return worker.health == Health.HEALTHY
-        && !drainingWorkerIds.contains(worker.descriptor.getWorkerId());
+  /** Removes the excluded {@code candidates} if the others have {@code slotCount} free slots. */
+  private void removeExcludedWorkers(List<WorkerDescriptor> candidates, int slotCount) {
+    Predicate<WorkerDescriptor> isExcluded =
+        worker -> Objects.requireNonNull(workers.get(worker.getWorkerId())).isExcluded();
+    int freeSlotCount =
+        candidates.stream()
+            .filter(isExcluded.negate())
+            .mapToInt(
+                worker ->
+                    Math.max(0, worker.getSlotCount() - getReservedSlotCount(worker.getWorkerId())))
+            .sum();
+    if (freeSlotCount >= slotCount) {
+      candidates.removeIf(isExcluded);
+    }
   }
 }

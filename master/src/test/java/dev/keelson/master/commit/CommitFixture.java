@@ -3,6 +3,7 @@ package dev.keelson.master.commit;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.membership.TestWorkerStatuses;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
@@ -13,6 +14,7 @@ import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.Blob;
@@ -95,6 +97,8 @@ public final class CommitFixture {
   final List<PublisherAssignment> withdrawnPublishers = new ArrayList<>();
 
   /** The workers that do not execute their requests. */
+  final TestWorkerStatuses statuses = new TestWorkerStatuses();
+
   final Set<String> pausedWorkerIds = new HashSet<>();
 
   public CommitFixture(Path storageDirectory) {
@@ -138,8 +142,16 @@ public final class CommitFixture {
             new JobIds("cluster"));
     readIsolation = new ReadIsolation(Duration.ofMillis(50), state);
     coordinator = new CommitCoordinator(state.getJobs().listJobs(), nowMillis);
-    List.of("worker-1", "worker-2")
-        .forEach(workerId -> coordinator.handleRegistration(workerId, 0));
+    List.of("worker-1", "worker-2").forEach(workerId -> registerWorker(workerId, 0));
+  }
+
+  void registerWorker(String workerId, long incarnation) {
+    coordinator.handleRegistration(
+        statuses.registerWorker(
+            WorkerDescriptor.newBuilder()
+                .setWorkerId(workerId)
+                .setIncarnation(incarnation)
+                .build()));
   }
 
   private void runStep(String name, Runnable step) {

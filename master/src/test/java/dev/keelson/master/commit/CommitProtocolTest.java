@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.Liveness;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishRequest;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.Garbage;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.LogRecord;
@@ -263,7 +264,7 @@ class CommitProtocolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"suspect", "disconnected", "restarted", "draining"})
+  @ValueSource(strings = {"suspect", "disconnected", "restarted", "stopped", "draining"})
   void replacesAPublisherAtOnceWithAHigherAttempt(String fault) {
     fixture.submitJob("job", true, "a", "b");
     fixture.pausedWorkerIds.add("worker-1");
@@ -272,10 +273,19 @@ class CommitProtocolTest {
     fixture.pausedWorkerIds.clear();
 
     switch (fault) {
-      case "suspect" -> fixture.coordinator.handleWorkerState("worker-1", WorkerState.SUSPECT);
-      case "disconnected" -> fixture.coordinator.handleDisconnection("worker-1");
-      case "restarted" -> fixture.coordinator.handleRegistration("worker-1", 1);
-      default -> fixture.coordinator.setWorkerDraining("worker-1", true);
+      case "suspect" ->
+          fixture.coordinator.updateWorker(
+              fixture.statuses.setLiveness("worker-1", Liveness.SUSPECT, 0));
+      case "disconnected" ->
+          fixture.coordinator.updateWorker(
+              fixture.statuses.setLiveness("worker-1", Liveness.DISCONNECTED, 0));
+      case "restarted" -> fixture.registerWorker("worker-1", 1);
+      case "stopped" ->
+          fixture.coordinator.updateWorker(
+              fixture.statuses.setLifecycle("worker-1", Lifecycle.STOPPED));
+      default ->
+          fixture.coordinator.updateWorker(
+              fixture.statuses.setLifecycle("worker-1", Lifecycle.DRAINING));
     }
     fixture.runCoordinator();
 
@@ -349,14 +359,29 @@ class CommitProtocolTest {
   }
 
   @Test
+  void orderlyStopsDuringAVerificationCountAsNoCrashes() {
+    fixture.submitJob("job", false, "a", "b");
+    fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
+    fixture.commitBatchJob("job");
+
+    for (int incarnation = 1; incarnation <= 2 * OperationFailures.MAX_CRASH_COUNT; incarnation++) {
+      String workerId = fixture.publishers.getLast().workerId();
+      fixture.coordinator.updateWorker(fixture.statuses.setLifecycle(workerId, Lifecycle.STOPPED));
+      fixture.registerWorker(workerId, incarnation);
+      fixture.runCoordinator();
+    }
+
+    assertThat(fixture.getJob("job").hasFailure()).isFalse();
+  }
+
+  @Test
   void verificationThatEndsEveryWorkerFailsItsJob() {
     fixture.submitJob("job", false, "a", "b");
     fixture.pausedWorkerIds.addAll(List.of("worker-1", "worker-2"));
     fixture.commitBatchJob("job");
 
     for (int crashCount = 0; crashCount < 10; crashCount++) {
-      fixture.coordinator.handleRegistration(
-          fixture.publishers.getLast().workerId(), crashCount + 1);
+      fixture.registerWorker(fixture.publishers.getLast().workerId(), crashCount + 1);
       fixture.runCoordinator();
     }
 

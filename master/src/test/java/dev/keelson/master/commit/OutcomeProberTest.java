@@ -70,7 +70,7 @@ class OutcomeProberTest {
     fixture.advanceTime(1000);
     for (int count = 1; count <= OperationFailures.MAX_CRASH_COUNT; count++) {
       fixture.runCoordinator();
-      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId(), count);
+      fixture.registerWorker(fixture.publishers.getLast().workerId(), count);
     }
     fixture.pausedWorkerIds.clear();
 

@@ -166,8 +166,7 @@ class PartialCommitTest {
     startPausedPublication();
 
     for (int count = 1; count <= OperationFailures.MAX_CRASH_COUNT; count++) {
-      fixture.coordinator.handleRegistration(
-          fixture.publishers.getLast().workerId(), hasExited ? count : 0);
+      fixture.registerWorker(fixture.publishers.getLast().workerId(), hasExited ? count : 0);
       if (count == OperationFailures.MAX_CRASH_COUNT) {
         fixture.pausedWorkerIds.clear();
       }
@@ -185,7 +184,7 @@ class PartialCommitTest {
   void failoversKeepTheCrashCountOfAPublication() {
     startPausedPublication();
     for (int count = 0; count < OperationFailures.MAX_CRASH_COUNT; count++) {
-      fixture.coordinator.handleRegistration(fixture.publishers.getLast().workerId(), 1);
+      fixture.registerWorker(fixture.publishers.getLast().workerId(), 1);
       fixture.runCoordinator();
       fixture.failOver();
       fixture.runCoordinator();

@@ -14,6 +14,7 @@ final class Connection implements WorkerChannel {
   int unansweredCount;
   private long lastDeliveryMillis;
   private boolean isReset;
+  private boolean isRegistered;
 
   Connection(SimulatedWorker worker, SimulatedLeader leader) {
     this.worker = worker;
@@ -34,6 +35,9 @@ final class Connection implements WorkerChannel {
     // Simulated workers look up their peers directly.
     if (!message.hasDirectoryUpdate()) {
       sendMessage(worker, () -> worker.handleMessage(this, message));
+    } else if (!isRegistered) {
+      isRegistered = true;
+      leader.recordIndex(worker.host);
     }
   }
 

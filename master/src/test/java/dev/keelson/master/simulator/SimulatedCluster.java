@@ -45,8 +45,7 @@ final class SimulatedCluster {
     this.slotsPerWorker = slotsPerWorker;
     leader = new SimulatedLeader(this, 1, new ReplicatedState().createSnapshot());
     for (int index = 0; index < rackCount * workersPerRack; index++) {
-      hosts.add(new SimulatedHost("worker-" + index, "rack-" + index / workersPerRack));
-      startWorker(hosts.getLast());
+      addHost("rack-" + index / workersPerRack);
     }
     advanceTime(1_000);
   }
@@ -121,6 +120,13 @@ final class SimulatedCluster {
   void waitForSuccess(SimulatedJob job) {
     waitUntil(job::hasEnded);
     assertThat(job.failure).isNull();
+  }
+
+  /** Starts a worker with a new id and an empty disk. */
+  SimulatedHost addHost(String rack) {
+    hosts.add(new SimulatedHost("worker-" + hosts.size(), rack));
+    startWorker(hosts.getLast());
+    return hosts.getLast();
   }
 
   void startWorker(SimulatedHost host) {

@@ -16,8 +16,8 @@ import dev.keelson.master.leader.JobSummary;
 import dev.keelson.master.leader.LeaderCore;
 import dev.keelson.master.leader.LeaderEnvironment;
 import dev.keelson.master.leader.LeaderSettings;
-import dev.keelson.master.membership.Member;
-import dev.keelson.master.membership.Membership;
+import dev.keelson.master.membership.WorkerRegistry;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
@@ -28,7 +28,6 @@ import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.WorkerDescriptor;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
@@ -41,7 +40,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +64,7 @@ final class SimulatedLeader extends SimulatedProcess {
   private final LoopThread mainThread;
   private final LoopThread streamThread;
   private final LeaderCore core;
-  private final List<SimulatedHost> hosts = new ArrayList<>();
+  private final Map<Integer, SimulatedHost> hostsByIndex = new HashMap<>();
   private int aliveWorkerCount;
   private long blockingCallMillis;
 
@@ -141,16 +140,24 @@ final class SimulatedLeader extends SimulatedProcess {
     }
     mainThread.startThread(core::advanceTime);
     streamThread.startThread(core.getJobs()::runCoordinators);
-    repeatAction(Membership.TICK_INTERVAL_MILLIS, this::sampleMembers);
+    repeatAction(WorkerRegistry.TICK_INTERVAL_MILLIS, this::sampleStatuses);
   }
 
   SimulatedHost getHost(int workerIndex) {
-    if (workerIndex >= hosts.size()) {
-      core.getWorkers().listMembers().stream()
-          .skip(hosts.size())
-          .forEach(member -> hosts.add(cluster.getHost(member.getWorkerId())));
-    }
-    return hosts.get(workerIndex);
+    return hostsByIndex.get(workerIndex);
+  }
+
+  /** Records the index that a registration has given to {@code host}. */
+  void recordIndex(SimulatedHost host) {
+    hostsByIndex.put(getStatus(host).index(), host);
+  }
+
+  List<WorkerStatus> listStatuses() {
+    return core.getWorkers().listStatuses();
+  }
+
+  List<NodeStatus> listWorkers() {
+    return core.getWorkers().listWorkers();
   }
 
   int getAliveWorkerCount() {
@@ -170,13 +177,13 @@ final class SimulatedLeader extends SimulatedProcess {
                     WorkerDrain.newBuilder()
                         .setWorkerId(host.workerId)
                         .setIncarnation(host.incarnation)));
-    mainThread.loop.execute(() -> core.getWorkers().updateDraining(getMember(host)));
+    mainThread.loop.execute(() -> core.getWorkers().applyLoggedDrain(host.workerId));
   }
 
   List<String> listExcludedWorkerIds() {
-    return core.getWorkers().listMembers().stream()
-        .filter(member -> core.getWorkers().createStatus(member).state().equals("EXCLUDED"))
-        .map(Member::getWorkerId)
+    return core.getWorkers().listStatuses().stream()
+        .filter(status -> status.isAlive() && status.isExcluded())
+        .map(WorkerStatus::getWorkerId)
         .toList();
   }
 
@@ -188,7 +195,7 @@ final class SimulatedLeader extends SimulatedProcess {
   }
 
   boolean isWorkerDrained(SimulatedHost host) {
-    return core.getWorkers().createStatus(getMember(host)).state().equals("DRAINED");
+    return findWorkerState(host).equals(Optional.of("DRAINED"));
   }
 
   /** Logs the submission even if this leader is dead, as if it had died right afterwards. */
@@ -227,8 +234,8 @@ final class SimulatedLeader extends SimulatedProcess {
     return clockOffsetMillis + (long) (cluster.events.getNowMillis() * clockRate);
   }
 
-  private Member getMember(SimulatedHost host) {
-    return core.getWorkers().findMember(host.workerId).orElseThrow();
+  private WorkerStatus getStatus(SimulatedHost host) {
+    return core.getWorkers().findStatus(host.workerId).orElseThrow();
   }
 
   private void probeWorker(WorkerDescriptor worker, Runnable exitListener) {
@@ -237,11 +244,10 @@ final class SimulatedLeader extends SimulatedProcess {
     }
   }
 
-  private void sampleMembers() {
-    List<Member> members = core.getWorkers().listMembers();
-    members.forEach(cluster.metrics::recordState);
-    aliveWorkerCount =
-        (int) members.stream().filter(member -> member.state() == WorkerState.ALIVE).count();
+  private void sampleStatuses() {
+    List<WorkerStatus> statuses = core.getWorkers().listStatuses();
+    statuses.forEach(cluster.metrics::recordState);
+    aliveWorkerCount = (int) statuses.stream().filter(status -> status.isAlive()).count();
   }
 
   /** Commits unless a later epoch has begun. The leader may die before its loops learn of it. */

@@ -1,6 +1,6 @@
 package dev.keelson.master.simulator;
 
-import dev.keelson.master.membership.Member;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.WorkerState;
 import java.util.Set;
@@ -22,11 +22,11 @@ final class SimulationMetrics {
   // Real time inside the state machines. It never influences the simulation.
   long leaderNanos;
 
-  void recordState(Member member) {
-    if (member.state() == WorkerState.SUSPECT) {
-      suspectedWorkerIds.add(member.getWorkerId());
-    } else if (member.state() == WorkerState.LOST) {
-      lostWorkerIds.add(member.getWorkerId());
+  void recordState(WorkerStatus status) {
+    if (status.getState() == WorkerState.SUSPECT) {
+      suspectedWorkerIds.add(status.getWorkerId());
+    } else if (status.isLost()) {
+      lostWorkerIds.add(status.getWorkerId());
     }
   }
 

@@ -3,12 +3,15 @@ package dev.keelson.master.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.Liveness;
+import dev.keelson.master.membership.TestWorkerStatuses;
+import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamReport;
-import dev.keelson.protocol.control.WorkerState;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -57,6 +60,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   long maxLagMillis;
 
   private final JobPlan plan;
+  private TestWorkerStatuses statuses = new TestWorkerStatuses();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequenceNumber));
@@ -135,19 +139,26 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   void pauseWorker(SimulatedStreamWorker worker, long durationMillis) {
     worker.pausedUntilMillis = Math.max(worker.pausedUntilMillis, timeMillis + durationMillis);
     if (durationMillis > SUSPICION_DELAY_MILLIS) {
-      schedule(
-          SUSPICION_DELAY_MILLIS,
-          () -> coordinator.handleWorkerState(worker.workerId, WorkerState.SUSPECT, timeMillis));
-      scheduleOnWorker(
-          worker,
-          0,
-          () -> coordinator.handleWorkerState(worker.workerId, WorkerState.ALIVE, timeMillis));
+      schedule(SUSPICION_DELAY_MILLIS, () -> setLiveness(worker.workerId, Liveness.SUSPECT));
+      scheduleOnWorker(worker, 0, () -> setLiveness(worker.workerId, Liveness.RESPONSIVE));
     }
+  }
+
+  /** Ignores a worker that has no connection to the current leader. */
+  void setLiveness(String workerId, Liveness liveness) {
+    WorkerStatus status = statuses.getStatus(workerId);
+    if (status != null && status.liveness().isConnected()) {
+      coordinator.updateWorker(statuses.setLiveness(workerId, liveness, timeMillis));
+    }
+  }
+
+  void setLifecycle(String workerId, Lifecycle lifecycle) {
+    coordinator.updateWorker(statuses.setLifecycle(workerId, lifecycle));
   }
 
   void disconnectWorker(SimulatedStreamWorker worker, long durationMillis) {
     worker.connectionId = 0;
-    coordinator.handleDisconnection(worker.workerId, timeMillis);
+    setLiveness(worker.workerId, Liveness.DISCONNECTED);
     scheduleOnWorker(worker, durationMillis, () -> connectWorker(worker));
   }
 
@@ -158,6 +169,7 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
     }
     pendingDecision = null;
     coordinator = new StreamCoordinator(++epoch);
+    statuses = new TestWorkerStatuses();
     if (endAction == null) {
       addJob(true);
     }
@@ -177,7 +189,8 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
         .filter(worker -> getStatus().workerIds().contains(worker.workerId))
         .forEach(
             worker ->
-                restored.handleRegistration(worker.getDescriptor(), worker.getState(), timeMillis));
+                restored.handleRegistration(
+                    statuses.getStatus(worker.workerId), worker.getState(), timeMillis));
     return restored.advanceTime(timeMillis);
   }
 
@@ -225,7 +238,8 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
   private void connectWorker(SimulatedStreamWorker worker) {
     if (worker.isAlive && worker.connectionId == 0) {
       worker.connectionId = ++sequenceNumber;
-      coordinator.handleRegistration(worker.getDescriptor(), worker.getState(), timeMillis);
+      coordinator.handleRegistration(
+          statuses.registerWorker(worker.getDescriptor()), worker.getState(), timeMillis);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.Lifecycle;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -263,7 +264,7 @@ final class StreamCoordinatorTest {
 
   @Test
   void movesOffDrainingOrUnreachableWorker() {
-    cluster.coordinator.setWorkerDraining("worker-0", true);
+    cluster.setLifecycle("worker-0", Lifecycle.DRAINING);
     cluster.runFor(2000);
     cluster.workers.get(2).failTasks(ErrorCode.SERVICE_UNAVAILABLE, "worker-1");
     cluster.runFor(2000);
@@ -404,7 +405,7 @@ final class StreamCoordinatorTest {
       cluster.runFor(1);
     }
     cluster.workers.forEach(worker -> worker.restoreDelayMillis = 10_000);
-    cluster.coordinator.setWorkerDraining("worker-0", true);
+    cluster.setLifecycle("worker-0", Lifecycle.DRAINING);
     cluster.runFor(200);
 
     assertThat(cluster.workers.getFirst().hasTasks()).isFalse();

@@ -4,7 +4,8 @@ import static dev.keelson.master.stream.SimulatedStreamCluster.INTERVAL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.protocol.control.WorkerState;
+import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.Liveness;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +72,7 @@ final class StreamRestartTest {
     worker.snapshotDelayMillis = 600_000;
     cluster.runFor(2_000);
 
-    cluster.coordinator.setWorkerDraining(worker.workerId, true);
+    cluster.setLifecycle(worker.workerId, Lifecycle.DRAINING);
 
     assertRecovery();
   }
@@ -162,15 +163,11 @@ final class StreamRestartTest {
     List<String> silentWorkerIds = new ArrayList<>();
     for (int count = 0; count < 5; count++) {
       silentWorkerIds.add(cluster.getStatus().workerIds().getFirst());
-      cluster.coordinator.handleWorkerState(
-          silentWorkerIds.getLast(), WorkerState.SUSPECT, cluster.getTimeMillis());
+      cluster.setLiveness(silentWorkerIds.getLast(), Liveness.SUSPECT);
       cluster.runFor(3_000);
     }
     cluster.runFor(30_000);
-    silentWorkerIds.forEach(
-        workerId ->
-            cluster.coordinator.handleWorkerState(
-                workerId, WorkerState.LOST, cluster.getTimeMillis()));
+    silentWorkerIds.forEach(workerId -> cluster.setLiveness(workerId, Liveness.LOST_AFTER_SILENCE));
 
     assertRecovery();
   }
@@ -182,9 +179,9 @@ final class StreamRestartTest {
 
     for (int count = 0; count < 5; count++) {
       String workerId = cluster.getStatus().workerIds().getFirst();
-      cluster.coordinator.handleWorkerState(workerId, WorkerState.SUSPECT, cluster.getTimeMillis());
+      cluster.setLiveness(workerId, Liveness.SUSPECT);
       cluster.runFor(32_000);
-      cluster.coordinator.handleWorkerState(workerId, WorkerState.LOST, cluster.getTimeMillis());
+      cluster.setLiveness(workerId, Liveness.LOST_AFTER_SILENCE);
     }
     cluster.runFor(1_000);
 
@@ -213,7 +210,7 @@ final class StreamRestartTest {
 
     for (int count = 0; count < 10; count++) {
       SimulatedStreamWorker worker = cluster.findBusyWorker();
-      cluster.coordinator.handleWorkerStop(worker.workerId, cluster.getTimeMillis());
+      cluster.setLifecycle(worker.workerId, Lifecycle.STOPPED);
       cluster.killWorker(worker, 1_000);
       cluster.runFor(5_000);
     }

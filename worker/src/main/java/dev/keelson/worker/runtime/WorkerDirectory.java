@@ -12,8 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's workers as the leader last described them. It stays usable without a leader. Any
- * thread may look a worker up by id; everything else belongs to the event loop.
+ * The cluster's workers as the leader last described them, without the lost ones. It stays usable
+ * without a leader. Any thread may look a worker up by id; everything else belongs to the event
+ * loop.
  */
 public final class WorkerDirectory {
   private static final long MIN_PEER_TIMEOUT_MILLIS = 5000;
@@ -23,16 +24,30 @@ public final class WorkerDirectory {
   private final Map<Integer, String> idsByIndex = new TreeMap<>();
   private long suspectTimeoutMillis;
 
-  /** Forgets the worker indexes, which are valid only within one registration. */
+  /**
+   * Forgets the worker indexes, which are valid only within one registration, and the SUSPECT
+   * workers that the previous registration did not list.
+   */
   public void clearIndexes() {
+    if (!idsByIndex.isEmpty()) {
+      entriesById
+          .values()
+          .removeIf(entry -> entry.getState() != WorkerState.ALIVE && !isListed(entry));
+    }
     idsByIndex.clear();
   }
 
   public void applyUpdate(DirectoryUpdate update) {
     suspectTimeoutMillis = update.getSuspectTimeoutMillis();
     for (DirectoryUpdate.Entry entry : update.getEntriesList()) {
-      entriesById.put(entry.getWorker().getWorkerId(), entry);
-      idsByIndex.put(entry.getWorkerIndex(), entry.getWorker().getWorkerId());
+      String workerId = entry.getWorker().getWorkerId();
+      if (entry.getState() == WorkerState.LOST) {
+        entriesById.remove(workerId);
+        idsByIndex.remove(entry.getWorkerIndex());
+      } else {
+        entriesById.put(workerId, entry);
+        idsByIndex.put(entry.getWorkerIndex(), workerId);
+      }
     }
   }
 

@@ -60,7 +60,7 @@ final class PeerPool {
   /** Returns a connected or connecting peer, or null for a lost worker. */
   @Nullable Peer getPeer(String workerId) {
     DirectoryUpdate.Entry entry = services.workers().findEntry(workerId);
-    if (entry == null || entry.getState() == WorkerState.LOST) {
+    if (entry == null) {
       return null;
     }
     Peer peer = peers.get(workerId);
@@ -180,16 +180,22 @@ final class PeerPool {
     askedPeers.removeIf(
         peer -> peer.hasFailed() || (!peer.hasPendingReads() && peer.getSilentTickCount() == 0));
     for (Peer peer : List.copyOf(includesIdlePeers ? peers.values() : askedPeers)) {
-      DirectoryUpdate.Entry entry = services.workers().findEntry(peer.getWorker().getWorkerId());
-      if (peer.hasFailed() || entry == null) {
+      String workerId = peer.getWorker().getWorkerId();
+      DirectoryUpdate.Entry entry = services.workers().findEntry(workerId);
+      if (entry == null) {
+        peers.remove(workerId, peer);
+        silentRelayIds.remove(workerId);
+        peer.failPeer("the worker was lost");
+        continue;
+      }
+      if (peer.hasFailed()) {
         continue;
       }
       if (!window.isWaiting(peer) || peer.getSilentTickCount() > 0) {
         peer.handleTick();
       }
-      if (entry.getState() == WorkerState.LOST
-          || entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
-        peer.failPeer("the worker was lost or restarted");
+      if (entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
+        peer.failPeer("the worker has restarted");
       } else if (entry.getState() == WorkerState.ALIVE
           && peer.getSilentTickCount() > RECONNECT_FACTOR * computeUnresponsiveTicks()) {
         peer.failPeer("the connection is silent");

@@ -12,28 +12,29 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** When silent workers become SUSPECT, in three racks of four. */
-class MembershipTest {
+class WorkerRegistryTest {
   private static final int WORKER_COUNT = 12;
 
-  private final Membership membership = new Membership(MembershipSettings.DEFAULT, 0);
+  private final WorkerRegistry registry = new WorkerRegistry(MembershipSettings.DEFAULT, 0);
   private long nowMillis;
 
   @BeforeEach
   void registerWorkers() {
     for (int index = 0; index < WORKER_COUNT; index++) {
-      membership.registerWorker(
+      registry.registerWorker(
           WorkerDescriptor.newBuilder()
               .setWorkerId("worker-" + index)
               .setRack("rack-" + index / 4)
               .build(),
+          Lifecycle.ACTIVE,
           0);
     }
   }
 
   @Test
   void suspectsASilentRackAfterTheFullTimeoutAlsoIfAnotherWorkerHasExited() {
-    membership.recordDisconnection("worker-8", 0, nowMillis);
-    membership.recordRefusedConnection("worker-8", 0, nowMillis);
+    registry.recordDisconnection("worker-8", 0, nowMillis);
+    registry.recordRefusedConnection("worker-8", 0, nowMillis);
 
     advanceTime(3_000, Set.of(0, 1, 2, 3, 4));
     assertThat(listSuspectIndexes()).containsExactly(8);
@@ -89,32 +90,32 @@ class MembershipTest {
   void acceptsALowerIncarnationOnceTheHigherOneHasExitedOrIsLost() {
     WorkerDescriptor lower = WorkerDescriptor.newBuilder().setWorkerId("worker-0").build();
     WorkerDescriptor higher = lower.toBuilder().setIncarnation(9).build();
-    membership.registerWorker(higher, nowMillis);
-    assertThat(membership.registerWorker(lower, nowMillis)).isEmpty();
+    registry.registerWorker(higher, Lifecycle.ACTIVE, nowMillis);
+    assertThat(registry.registerWorker(lower, Lifecycle.ACTIVE, nowMillis)).isEmpty();
 
-    membership.recordDisconnection("worker-0", 9, nowMillis);
-    membership.recordRefusedConnection("worker-0", 9, nowMillis);
-    assertThat(membership.registerWorker(lower, nowMillis)).isPresent();
+    registry.recordDisconnection("worker-0", 9, nowMillis);
+    registry.recordRefusedConnection("worker-0", 9, nowMillis);
+    assertThat(registry.registerWorker(lower, Lifecycle.ACTIVE, nowMillis)).isPresent();
 
-    membership.registerWorker(higher, nowMillis);
+    registry.registerWorker(higher, Lifecycle.ACTIVE, nowMillis);
     advanceTime(36_000, Set.of());
-    assertThat(membership.registerWorker(lower, nowMillis)).isPresent();
+    assertThat(registry.registerWorker(lower, Lifecycle.ACTIVE, nowMillis)).isPresent();
   }
 
   private void advanceTime(long durationMillis, Set<Integer> silentIndexes) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
-      nowMillis += Membership.TICK_INTERVAL_MILLIS;
+      nowMillis += WorkerRegistry.TICK_INTERVAL_MILLIS;
       IntStream.range(0, WORKER_COUNT)
           .filter(index -> !silentIndexes.contains(index))
-          .forEach(index -> membership.recordHeartbeat("worker-" + index, 0, nowMillis));
-      membership.advanceTime(nowMillis);
+          .forEach(index -> registry.recordHeartbeat("worker-" + index, 0, nowMillis));
+      registry.advanceTime(nowMillis);
     }
   }
 
   private List<Integer> listSuspectIndexes() {
-    return membership.getMembers().stream()
-        .filter(member -> member.state() == WorkerState.SUSPECT)
-        .map(Member::index)
+    return registry.listStatuses().stream()
+        .filter(status -> status.getState() == WorkerState.SUSPECT)
+        .map(WorkerStatus::index)
         .toList();
   }
 }
