@@ -139,10 +139,17 @@ final class PartitionEventTimes {
     }
   }
 
-  /** Advances the arrival time. The caller knows that no event has arrived since the last one. */
-  void recordSilence(long nowMillis, long monotonicMillis) {
-    arrivalTimeMillis = Math.min(nowMillis, arrivalTimeMillis + monotonicMillis - updateMillis);
-    updateMillis = monotonicMillis;
+  /** Advances the arrival time. No unread event had arrived by {@code observationMillis}. */
+  void recordSilence(long observationMillis, long nowMillis, long monotonicMillis) {
+    long silenceMillis =
+        LongMath.saturatedSubtract(
+            monotonicMillis - updateMillis,
+            LongMath.saturatedSubtract(nowMillis, observationMillis));
+    if (silenceMillis > 0) {
+      arrivalTimeMillis += silenceMillis;
+      updateMillis += silenceMillis;
+    }
+    arrivalTimeMillis = Math.min(nowMillis, arrivalTimeMillis);
     deferredTimes.drainReachedBuckets(toReachedMicros(arrivalTimeMillis), this::countBucket);
   }
 

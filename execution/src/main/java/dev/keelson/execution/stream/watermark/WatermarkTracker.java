@@ -212,7 +212,8 @@ public final class WatermarkTracker {
               Partition partition = getPartition(name);
               if (state == PartitionState.CAUGHT_UP) {
                 partition.emptyTimeMillis = Math.min(nowMillis, status.observationTimeMillis());
-                partition.eventTimes.recordSilence(nowMillis, getMonotonicMillis());
+                partition.eventTimes.recordSilence(
+                    partition.emptyTimeMillis, nowMillis, getMonotonicMillis());
               } else {
                 partition.activeTimeMillis = nowMillis;
               }

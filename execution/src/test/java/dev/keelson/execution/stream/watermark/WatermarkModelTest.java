@@ -152,10 +152,12 @@ final class WatermarkModelTest {
       if (random.nextInt(10) == 0) {
         tracker = createTracker(tracker.getProgress().getPartitions(0));
       }
-      nowMillis += random.nextInt(maxPauseMillis);
+      long observationMillis = nowMillis + random.nextInt(maxPauseMillis);
+      // A directory's status repeats the result of its last scan.
+      nowMillis = observationMillis + (random.nextBoolean() ? 0 : random.nextInt(maxPauseMillis));
       PartitionState state =
           random.nextBoolean() ? PartitionState.BEHIND : PartitionState.BACKLOGGED;
-      if (offset == events.size() || events.get(offset).arrivalMillis() > nowMillis) {
+      if (offset == events.size() || events.get(offset).arrivalMillis() > observationMillis) {
         state = PartitionState.CAUGHT_UP;
       }
       tracker.recordStatus(
@@ -163,7 +165,7 @@ final class WatermarkModelTest {
               Map.of(PARTITION, state),
               1,
               nowMillis,
-              nowMillis,
+              observationMillis,
               OptionalLong.empty(),
               true,
               Optional.empty()));

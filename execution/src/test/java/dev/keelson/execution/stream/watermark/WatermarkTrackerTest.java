@@ -240,16 +240,20 @@ final class WatermarkTrackerTest {
     recordStatus(PartitionState.CAUGHT_UP);
     nowSeconds += 600;
     assertThat(tracker.getProgress().getPartitions(0).getIsIdle()).isFalse();
-    tracker.recordStatus(
-        new ReaderStatus(
-            Map.of(PARTITION, PartitionState.CAUGHT_UP),
-            1,
-            nowSeconds * 1000,
-            1_000_000,
-            OptionalLong.of(0),
-            true,
-            Optional.empty()));
+    recordScan(1000);
     assertThat(tracker.getProgress().getPartitions(0).getIsIdle()).isFalse();
+  }
+
+  @Test
+  void advancesTheArrivalTimeOnlyToTheLastScanOfADirectory() {
+    addArrivedEvents(1_000_000, 1000, 1030);
+    nowSeconds = 1059;
+    recordScan(1000);
+    assertThat(getWatermarkSeconds()).isEqualTo(998);
+
+    nowSeconds = 1060;
+    recordScan(1060);
+    assertThat(getWatermarkSeconds()).isEqualTo(1028);
   }
 
   @Test
@@ -403,6 +407,18 @@ final class WatermarkTrackerTest {
             isReachable,
             Optional.empty()));
     return tracker.getProgress().getPartitions(0);
+  }
+
+  private void recordScan(long scanSeconds) {
+    tracker.recordStatus(
+        new ReaderStatus(
+            Map.of(PARTITION, PartitionState.CAUGHT_UP),
+            1,
+            Long.MAX_VALUE,
+            scanSeconds * 1000,
+            OptionalLong.of(0),
+            true,
+            Optional.empty()));
   }
 
   private long getWatermarkSeconds() {
