@@ -40,6 +40,22 @@ public final class RecordHashes {
     return head;
   }
 
+  /** Reads {@code file} until it finds two consecutive records with {@code tailHash}. */
+  public static boolean containsTail(ListedFile file, long tailHash) {
+    long currentHash = 0;
+    RecordHashes line = new RecordHashes();
+    try (TextInput input = file.openText(0, Long.MAX_VALUE)) {
+      while (currentHash != tailHash && input.hasBytes()) {
+        int end = input.findLineEnd();
+        line.recordCount = 0;
+        line.addLine(input, input.getOffset(), end);
+        currentHash = line.extendTailHash(currentHash);
+        input.skipLine();
+      }
+    }
+    return tailHash != 0 && currentHash == tailHash;
+  }
+
   /** Hashes the unconsumed lines before the index {@code end} of the buffer of {@code input}. */
   public static RecordHashes hashBuffer(TextInput input, int end) {
     RecordHashes records = new RecordHashes();
@@ -67,6 +83,15 @@ public final class RecordHashes {
   public static boolean areCompatible(long[] head, long[] otherHead) {
     int length = Math.min(head.length, otherHead.length);
     return Arrays.equals(head, 0, length, otherHead, 0, length);
+  }
+
+  /** Returns the hash of the last two records, after these follow a text with {@code tailHash}. */
+  public long extendTailHash(long tailHash) {
+    long result = tailHash;
+    for (int index = Math.max(0, recordCount - 2); index < recordCount; index++) {
+      result = (result << Integer.SIZE) + hashes[index];
+    }
+    return result;
   }
 
   public int getRecordCount() {

@@ -75,7 +75,8 @@ record CopyDetector(
 
   /**
    * Throws if {@code file} looks like an edited version of the file {@code replaced}: their heads
-   * have a common record after their first difference.
+   * have a common record after their first difference, or it has the last two records that were
+   * read.
    */
   void checkReplacement(ListedFile file, FilePosition replaced) {
     if (directory.repeatedTextPolicy() == RepeatedTextPolicy.READ) {
@@ -84,8 +85,9 @@ record CopyDetector(
     long[] head = RecordHashes.readHead(file, 0).getHead(0);
     long[] replacedHead = KnownFiles.getHead(replaced);
     if (!RecordHashes.areCompatible(head, replacedHead)
-        && Arrays.stream(head, Arrays.mismatch(head, replacedHead), head.length)
-            .anyMatch(hash -> Longs.contains(replacedHead, hash))) {
+        && (Arrays.stream(head, Arrays.mismatch(head, replacedHead), head.length)
+                .anyMatch(hash -> Longs.contains(replacedHead, hash))
+            || RecordHashes.containsTail(file, replaced.getTailHash()))) {
       throw createPartialCopyError(file, replaced.getName());
     }
   }
@@ -197,6 +199,15 @@ record CopyDetector(
     return position.toBuilder()
         .setOffset(text.offset())
         .setContentChecksum(text.checksum())
+        .setTailHash(
+            originals.stream()
+                .filter(
+                    original ->
+                        original.overlap.kind() == TextOverlap.Kind.EXTENDS_ORIGINAL
+                            && original.overlap.endOffset() == text.offset())
+                .map(original -> original.position.getTailHash())
+                .findFirst()
+                .orElse(position.getTailHash()))
         .clearHeadRecordHashes()
         .addAllHeadRecordHashes(head.listHashesBefore(text.offset()))
         .setSharesText(true)

@@ -274,6 +274,7 @@ final class DirectoryScanner {
     FilePosition next =
         position
             .setOffset(input.getPosition())
+            .setTailHash(records.extendTailHash(position.getTailHash()))
             .setContentChecksum(
                 TextPrefix.extendChecksum(position.getContentChecksum(), bytes, length))
             .build();

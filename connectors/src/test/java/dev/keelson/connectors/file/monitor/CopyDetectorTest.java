@@ -136,6 +136,35 @@ final class CopyDetectorTest extends ScannerTestBase {
     assertThat(ids).hasSize(1000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,0,FAIL", "100,3,FAIL", "150000,3,SKIP"})
+  void stopsAtReplacementWithoutTheFirstLines(
+      int keptLineCount, int newLineCount, RepeatedTextPolicy initialPolicy) throws IOException {
+    policy = initialPolicy;
+    writeFile("a.json", createEvents(keptLineCount + 100));
+    scanDirectory();
+    appendText("a.json", createEvents(1));
+    scanDirectory();
+    writeFile(
+        "a.json",
+        formatEvents(LongStream.range(eventCount - keptLineCount, eventCount + newLineCount)));
+
+    assertEveryRestartFails("a.json repeats only a part");
+    writeFile("a.json", createEvents(newLineCount));
+    scanDirectory();
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void readsReplacementThatSharesOnlyAHeaderAndAFooter() throws IOException {
+    for (int exportIndex = 0; exportIndex < 3; exportIndex++) {
+      writeFile("a.json", "{\"id\":-1}\n" + createEvents(20) + "{\"id\":-2}\n");
+      scanDirectory();
+    }
+
+    assertThat(ids).hasSize(66);
+  }
+
   @Test
   void doesNotSkipShorterFileThatCannotBeVerified() throws IOException {
     policy = RepeatedTextPolicy.SKIP;
