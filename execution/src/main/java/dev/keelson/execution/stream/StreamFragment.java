@@ -14,6 +14,7 @@ import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamNode;
@@ -87,7 +88,7 @@ public final class StreamFragment implements AutoCloseable {
         result.getNodesBuilder(nodeIndex).setStream(StreamNode.getDefaultInstance());
       }
       if (joinsBoundedInput) {
-        boundedInputs.add(new BoundedJoinInput(fragment, node, settings));
+        boundedInputs.add(new BoundedJoinInput(fragment, nodeIndex, settings));
         boundedInputsByJoinIndex.put(nodeIndex, boundedInputs.getLast());
         result
             .addNodesBuilder()
@@ -214,7 +215,19 @@ public final class StreamFragment implements AutoCloseable {
    * #flushOutput}, and must succeed before the snapshot is reported.
    */
   public void verifyUnmatchedRows(ConnectorContext connectors) {
-    boundedInputs.forEach(input -> input.verifyUnmatchedRows(connectors, context));
+    boundedInputs.forEach(
+        input -> input.verifyUnmatchedRows(this::countExclusions, connectors, context));
+  }
+
+  /** Returns a number that grows if a filter or a join drops a row, or a row has no match. */
+  private long countExclusions(int nodeIndex) {
+    PlanNode node = fragment.getNodes(nodeIndex);
+    BoundedJoinInput input = boundedInputsByJoinIndex.get(nodeIndex);
+    long droppedCount =
+        node.hasProject() || node.getJoin().getType() == JoinNode.Type.ANTI
+            ? runner.getOutputRowCount(node.getInputNodes(0)) - runner.getOutputRowCount(nodeIndex)
+            : 0;
+    return droppedCount + (input == null ? 0 : input.getUnmatchedReportCount());
   }
 
   /** Captures the state after {@link #flushOutput}. The result completes once it is durable. */

@@ -21,10 +21,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Changes a joined table at random. A checkpoint fails exactly if one of its events has no match
- * and the table's keys have changed, and a reload then joins every event of that checkpoint.
+ * Changes a joined table at random. A checkpoint fails exactly if one of its events has no match or
+ * is dropped, and the table's keys have changed, and a reload then joins every event of that
+ * checkpoint.
  */
 final class BoundedJoinModelTest {
   private static final String INNER_JOIN = "JOIN rates r ON e.k = r.k AND r.rate > 0";
@@ -43,6 +45,8 @@ final class BoundedJoinModelTest {
         "4|false|true|0|WHERE NOT EXISTS (SELECT 1 FROM rates r WHERE r.k = e.k AND rate > 0)",
         "5|true|false|0|JOIN rates r ON e.k BETWEEN r.k AND r.k + 0.5 AND r.rate > 0",
         "6|true|false|0|JOIN (SELECT k FROM rates GROUP BY k HAVING MAX(rate) > 0) USING (k)",
+        "8|false|true|0|WHERE k NOT IN (SELECT k FROM rates WHERE rate > 0)",
+        "9|false|true|0|LEFT " + INNER_JOIN + " WHERE r.name IS NULL",
         "7|true|false|200000|JOIN rates r ON CAST(e.k AS VARCHAR) = r.name AND r.rate > 0"
       })
   void noEventMissesAnAddedRow(
@@ -68,7 +72,7 @@ final class BoundedJoinModelTest {
         }
         long key = random.nextLong(4);
         addEvent(runner, id, key);
-        if (!pinnedKeys.contains(key) && !pinnedKeys.equals(keys)) {
+        if ((!pinnedKeys.contains(key) || !keepsMatched) && !pinnedKeys.equals(keys)) {
           assertThatThrownBy(runner::takeCheckpoint)
               .hasMessageContaining("no match in the tables [rates]");
           failureCount++;
@@ -85,6 +89,36 @@ final class BoundedJoinModelTest {
       }
     }
     assertThat(failureCount).isPositive();
+  }
+
+  /** The event has a match in {@code r}, whose rate is 1 in the pinned version and then 2. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LEFT JOIN rates r USING (k) WHERE COALESCE(r.rate, 9) > id",
+        "WHERE id = 7 OR id < (SELECT MAX(rate) FROM rates)",
+        "JOIN rates r USING (k) JOIN (VALUES (1), (5)) zones (zone_id) ON zone_id = r.rate - id",
+        "LEFT JOIN rates r USING (k) CROSS JOIN UNNEST(ARRAY[r.rate]) u (factor) WHERE factor > id"
+      })
+  void failsOnlyIfAnOutdatedValueOfAMatchDropsAnEvent(String clauses) throws IOException {
+    writeRates(Set.of(100L), 0);
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(planJob(clauses, "fail"), directory, new Random(1))) {
+      addEvent(runner, 1, 100);
+      runner.takeCheckpoint();
+      Files.writeString(
+          directory.resolve("rates/1.json"), formatRate(1, 0) + "\n\n" + formatRate(100, 2) + "\n");
+      addEvent(runner, 0, 100);
+      runner.takeCheckpoint();
+      addEvent(runner, 1, 100);
+
+      assertThatThrownBy(runner::takeCheckpoint)
+          .hasMessageContaining("[rates], which have changed");
+      runner.restart(planJob(clauses, "fail"));
+      addEvent(runner, 1, 100);
+      runner.takeCheckpoint();
+      assertThat(runner.getCommittedRows(0)).containsExactly(List.of(0L), List.of(1L));
+    }
   }
 
   @Test

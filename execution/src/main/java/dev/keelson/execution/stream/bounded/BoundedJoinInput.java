@@ -8,61 +8,64 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.protocol.control.StreamCheckpoint;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
-import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
  * Receives the bounded input of a stream's join, and detects where a change of its tables would
- * give a wrong result: at a resume, and for a row without a match.
+ * give a wrong result: at a resume, for a row without a match, and for a row that a condition on
+ * the joined columns drops.
  */
 public final class BoundedJoinInput implements Operator {
   private final BoundedRelation relation;
   private final StreamSettings settings;
 
-  /** The columns that decide whether a row matches. */
-  private final int[] matchColumns;
-
+  private final List<Condition> conditions = new ArrayList<>();
   private long checksum;
-  private long matchChecksum;
-  private boolean hasUnmatchedRow;
+  private long unmatchedReportCount;
 
-  /** The latest versions of the tables that are known to have {@link #matchChecksum}. */
-  private List<String> verifiedVersions = List.of();
+  /** The join, or a later filter or join that uses its columns. */
+  private static final class Condition {
+    final int nodeIndex;
 
-  public BoundedJoinInput(Fragment fragment, PlanNode join, StreamSettings settings) {
-    this.settings = settings;
-    relation = new BoundedRelation(fragment, join.getInputNodes(1));
-    int probeColumnCount = fragment.getNodes(join.getInputNodes(0)).getOutputTypesCount();
-    matchColumns =
-        IntStream.concat(
-                join.getJoin().getBuildKeyColumnsList().stream().mapToInt(Integer::intValue),
-                listColumns(join.getJoin().getResidualCondition())
-                    .map(column -> column - probeColumnCount)
-                    .filter(column -> column >= 0))
-            .distinct()
-            .toArray();
+    /** The columns of the bounded input that decide whether a row passes the node. */
+    final int[] columns;
+
+    long checksum;
+    long verifiedExclusionCount;
+
+    /** The latest versions of the tables that are known to have {@link #checksum}. */
+    List<String> verifiedVersions = List.of();
+
+    Condition(int nodeIndex, int[] columns) {
+      this.nodeIndex = nodeIndex;
+      this.columns = columns;
+    }
   }
 
-  private static IntStream listColumns(Expression expression) {
-    return expression.hasColumnIndex()
-        ? IntStream.of(expression.getColumnIndex())
-        : expression.getCall().getArgumentsList().stream()
-            .flatMapToInt(BoundedJoinInput::listColumns);
+  public BoundedJoinInput(Fragment fragment, int joinIndex, StreamSettings settings) {
+    this.settings = settings;
+    relation = new BoundedRelation(fragment, fragment.getNodes(joinIndex).getInputNodes(1));
+    DecidingColumns.findColumns(fragment, joinIndex)
+        .forEach(
+            (nodeIndex, columns) ->
+                conditions.add(new Condition(nodeIndex, columns.stream().toArray())));
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     checksum += sumHashes(batch, GroupTable.createSequence(0, batch.getColumnCount()));
-    matchChecksum += sumHashes(batch, matchColumns);
+    conditions.forEach(condition -> condition.checksum += sumHashes(batch, condition.columns));
   }
 
   private static long sumHashes(RowBatch batch, int[] columns) {
@@ -89,20 +92,36 @@ public final class BoundedJoinInput implements Operator {
   }
 
   public void recordUnmatchedRow() {
-    hasUnmatchedRow = true;
+    unmatchedReportCount++;
+  }
+
+  /** Returns the number of calls of {@link #recordUnmatchedRow}. */
+  public long getUnmatchedReportCount() {
+    return unmatchedReportCount;
   }
 
   /**
-   * Throws if a row since the last call had no match, and might have one in the current tables. The
-   * tables are read after that row, so they have every change that preceded it.
+   * Throws if a row since the last call had no match or was dropped, and the current tables might
+   * give it another result. They are read after that row, so they have every change that preceded
+   * it.
+   *
+   * @param exclusionCounts by node index, a number that changes with each such row
    */
-  public void verifyUnmatchedRows(ConnectorContext connectors, OperatorContext context) {
-    if (!hasUnmatchedRow || settings.getIgnoresTableChanges()) {
+  public void verifyUnmatchedRows(
+      IntToLongFunction exclusionCounts, ConnectorContext connectors, OperatorContext context) {
+    List<Condition> unverifiedConditions =
+        conditions.stream()
+            .filter(
+                condition ->
+                    exclusionCounts.applyAsLong(condition.nodeIndex)
+                        != condition.verifiedExclusionCount)
+            .toList();
+    if (unverifiedConditions.isEmpty() || settings.getIgnoresTableChanges()) {
       return;
     }
     boolean isCurrent;
     try {
-      isCurrent = hasCurrentMatchColumns(connectors, context);
+      isCurrent = hasCurrentColumns(unverifiedConditions, connectors, context);
     } catch (KeelsonException e) {
       throw new KeelsonException(
           e.getErrorCode(),
@@ -116,26 +135,37 @@ public final class BoundedJoinInput implements Operator {
               "which have changed since the job read them. The row is not committed. To join it with the current rows, resume the job with '%s' = 'true'"
                   .formatted(ResumeOptions.RELOAD_TABLES)));
     }
-    hasUnmatchedRow = false;
+    for (Condition condition : unverifiedConditions) {
+      condition.verifiedExclusionCount = exclusionCounts.applyAsLong(condition.nodeIndex);
+    }
   }
 
-  private boolean hasCurrentMatchColumns(ConnectorContext connectors, OperatorContext context) {
+  private boolean hasCurrentColumns(
+      List<Condition> unverifiedConditions, ConnectorContext connectors, OperatorContext context) {
     List<CurrentScan> scans = relation.openScans(connectors);
     List<String> versions = scans.stream().map(CurrentScan::readVersion).toList();
-    if (!versions.equals(verifiedVersions)) {
-      long[] currentChecksum = {0};
-      relation.emitRows(
-          scans, context, batch -> currentChecksum[0] += sumHashes(batch, matchColumns));
-      if (currentChecksum[0] != matchChecksum) {
-        return false;
-      }
-      verifiedVersions = versions;
+    Predicate<Condition> isCurrent = condition -> condition.verifiedVersions.equals(versions);
+    if (unverifiedConditions.stream().allMatch(isCurrent)) {
+      return true;
     }
-    return true;
+    long[] checksums = new long[conditions.size()];
+    relation.emitRows(
+        scans,
+        context,
+        batch ->
+            Arrays.setAll(
+                checksums,
+                index -> checksums[index] + sumHashes(batch, conditions.get(index).columns)));
+    for (int index = 0; index < checksums.length; index++) {
+      if (checksums[index] == conditions.get(index).checksum) {
+        conditions.get(index).verifiedVersions = versions;
+      }
+    }
+    return unverifiedConditions.stream().allMatch(isCurrent);
   }
 
   private String describeProblem(String problem) {
-    return "A row has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = 'ignore'"
+    return "A row is filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = 'ignore'"
         .formatted(relation.listTableNames(), problem, StreamOptions.ON_TABLE_CHANGE);
   }
 }
