@@ -13,6 +13,7 @@ import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.io.IOException;
@@ -29,13 +30,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plans that store the same values have the same identity, and no others do. */
 final class StateDescriberTest {
   private static final String TABLES =
       """
-      CREATE TABLE events (k INT, a INT, b INT, s VARCHAR)
+      CREATE TABLE events (k INT, a INT, b INT, s VARCHAR, d DECIMAL(9, 2), f DOUBLE, t TIMESTAMP)
         WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
       CREATE TABLE sink (k INT PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'sink');
       INSERT INTO sink
@@ -179,6 +181,28 @@ final class StateDescriberTest {
           """)
   void ignoresFormOfCondition(String condition, String equivalentCondition) {
     assertSameIdentity(planCondition(condition), planCondition(equivalentCondition));
+  }
+
+  /** The variants of each query store other values, mostly in columns of the same types. */
+  @ParameterizedTest
+  @CsvFileSource(
+      resources = "/stream/distinct_states.txt",
+      delimiterString = " => ",
+      quoteCharacter = '`')
+  void variantsWithOtherStoredValuesHaveOtherIdentity(String query, String variants) {
+    Map<List<String>, String> variantsByDigests = new HashMap<>();
+    for (String variant : variants.split(" ; ", -1)) {
+      List<String> digests =
+          StateDescriber.describePlan(planQuery(query.formatted(variant)))
+              .getOperatorsList()
+              .stream()
+              .map(StateDescription.Operator::getDigest)
+              .toList();
+
+      assertThat(variantsByDigests.put(digests, variant))
+          .as("another variant with the identity of %s", variant)
+          .isNull();
+    }
   }
 
   @Test
