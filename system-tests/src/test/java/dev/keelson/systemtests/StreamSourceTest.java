@@ -7,6 +7,7 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.Conditions;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.PostgresServer;
 import java.io.IOException;
@@ -18,11 +19,13 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -126,6 +129,53 @@ final class StreamSourceTest extends ServiceClusterFixture {
         .hasToString("[[2]]");
   }
 
+  /** The arrival time has reached the wrong time, which therefore looks like a gap. */
+  @ParameterizedTest
+  @CsvSource({"gap, -1, 30, false", "local, -5, 60, false", "future, -1, 120, true"})
+  void appendsAWindowOnceAndNamesTheCauseIfAWrongTimeHasClosedIt(
+      String topic, int startHours, int errorMinutes, boolean resetsWatermark) throws Exception {
+    kafka.createTopic(topic, 1);
+    String tables =
+        defineDelta(topic + "_counts", "(event_count BIGINT)") + defineDelta(topic + "_late", "");
+    String script =
+        tables
+            + "SET 'stream.dead-letter-table' = '%s_late';".formatted(topic)
+            + countEventsPerMinute(topic);
+    LocalDateTime start =
+        LocalDateTime.now(ZoneOffset.UTC).plusHours(startHours).truncatedTo(ChronoUnit.MINUTES);
+    IntFunction<String> times = seconds -> "%1$tF %1$tT".formatted(start.plusSeconds(seconds));
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      sendTimedEvent(producer, topic, 0, times.apply(0));
+      sendTimedEvent(producer, topic, 0, times.apply(60 * errorMinutes));
+      submitJob(script + (resetsWatermark ? "SET 'stream.watermark.max-clock-skew' = '3 h';" : ""));
+      waitForEvents(2);
+      waitForStatus(_ -> !readTable(tables, topic + "_counts").isEmpty());
+      if (resetsWatermark) {
+        client.stopJob(jobId);
+        assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+        script += "SET 'stream.watermark.reset-to' = '%s';".formatted(times.apply(1));
+        jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+      }
+      sendTimedEvent(producer, topic, 0, times.apply(2));
+      for (int seconds : resetsWatermark ? List.of(70, 71, 130) : List.<Integer>of()) {
+        sendTimedEvent(producer, topic, 0, times.apply(seconds));
+      }
+    }
+    waitForEvents(resetsWatermark ? 6 : 3);
+    List<String> expectedCounts = resetsWatermark ? List.of("1", "2") : List.of("1");
+    waitForStatus(_ -> readTable(tables, topic + "_counts").size() >= expectedCounts.size());
+
+    assertThat(readTable(tables, topic + "_counts"))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrderElementsOf(expectedCounts);
+    assertThat(readTable(tables, topic + "_late"))
+        .singleElement()
+        .asString()
+        .contains(
+            times.apply(2),
+            resetsWatermark ? "before the watermark was reset" : topic + "-0 at offset 1");
+  }
+
   @Test
   void namesTheEventOrTheIdleTimeoutThatMadeAnEventLateAlsoAfterAResume() throws Exception {
     kafka.createTopic("causes", 2);
@@ -202,6 +252,35 @@ final class StreamSourceTest extends ServiceClusterFixture {
 
     assertThat(cluster.getRunner().runQuery(sink + "SELECT id FROM matches"))
         .hasToString("[[2], [2]]");
+  }
+
+  @Test
+  void writesATombstoneToTheDeadLetterTableOnlyIfTheTableSkipsTombstones() throws Exception {
+    kafka.createTopic("payments", 1);
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("payments", "a", "{\"id\":1}")).get();
+      producer.send(new ProducerRecord<>("payments", "a", null)).get();
+      producer.send(new ProducerRecord<>("payments", "b", "{\"id\":2}")).get();
+    }
+    String tables = defineDelta("payment_ids", "(id BIGINT)") + defineDelta("tombstones", "");
+    String script =
+        defineTopic("payments", "id BIGINT", "%s")
+            + tables
+            + "SET 'stream.dead-letter-table' = 'tombstones'; INSERT INTO payment_ids SELECT id FROM payments";
+    submitJob(script.formatted(""));
+    Conditions.waitUntil("the job fails", () -> client.getJob(jobId).state() == JobState.FAILED);
+    assertThat(client.getJob(jobId).error().message()).contains("offset 1", "scan.on-tombstone");
+
+    jobId =
+        client.submitJob(
+            createRequest(script.formatted(", 'scan.on-tombstone' = 'skip'"))
+                .withResumeJobId(jobId));
+    waitForEvents(3);
+
+    assertThat(cluster.getRunner().runQuery(tables + "SELECT id FROM payment_ids ORDER BY 1"))
+        .hasToString("[[1], [2]]");
+    assertThat(cluster.getRunner().runQuery(tables + "SELECT source_offset FROM tombstones"))
+        .hasToString("[[1]]");
   }
 
   @Test
@@ -307,6 +386,10 @@ final class StreamSourceTest extends ServiceClusterFixture {
     waitForEvents(2);
     assertThat(cluster.getRunner().runQuery(sink + "SELECT id FROM grown_ids ORDER BY 1"))
         .hasToString("[[1], [2]]");
+  }
+
+  private List<List<String>> readTable(String tables, String tableName) {
+    return cluster.getRunner().runQuery(tables + "SELECT * FROM " + tableName);
   }
 
   private String readMetrics() throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
+import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -47,7 +48,10 @@ public final class KafkaConnector implements Connector {
   @Override
   public List<String> getRecoveryKeys() {
     return List.of(
-        "scan.on-data-loss", SinkOptions.LAST_APPLIED_COMMIT, SinkOptions.KEY_PARTITION_COUNT);
+        "scan.on-data-loss",
+        BoundedScanOptions.ON_TOMBSTONE,
+        SinkOptions.LAST_APPLIED_COMMIT,
+        SinkOptions.KEY_PARTITION_COUNT);
   }
 
   @Override
@@ -91,6 +95,12 @@ public final class KafkaConnector implements Connector {
   public void validateSubmittedSink(SinkDefinition sink) {
     TableDefinition table = sink.getTable();
     JsonLinesFormat.validateWrittenOptions(table);
+    if (sink.getOmittedColumnsCount() > 0) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The upsert into table %s omits column %s, but a Kafka record replaces the whole row, so the column would lose its value. Write every column; write NULL to clear one"
+              .formatted(table.getName(), table.getColumns(sink.getOmittedColumns(0)).getName()));
+    }
     for (String key :
         List.of("properties.partitioner.class", "properties.partitioner.ignore.keys")) {
       if (!table.getOptionsOrDefault(key, "false").equals("false")) {
@@ -140,7 +150,14 @@ public final class KafkaConnector implements Connector {
     TableSource source =
         boundedMode.equals("unbounded")
             ? new KafkaStreamSource(
-                table, columns, start, discoveryInterval, DataLossPolicy.parseOption(options))
+                table,
+                columns,
+                new StreamScanOptions(
+                    start,
+                    discoveryInterval,
+                    DataLossPolicy.parseOption(options),
+                    BoundedScanOptions.parseTombstoneOption(
+                        options, definition.getPrimaryKeyCount() > 0)))
             : new KafkaBoundedSource(
                 table,
                 definition,

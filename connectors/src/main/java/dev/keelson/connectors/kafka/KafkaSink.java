@@ -12,13 +12,14 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes a topic. Tasks stage encoded records, and one transaction sends each commit. */
 final class KafkaSink implements TableSink {
   private final ConnectorContext context;
   private final KafkaTable table;
-  private final boolean hasKeys;
+  private final List<Field> keyColumns;
   private final SinkOptions options;
   private final RecordEncoder encoder;
 
@@ -33,7 +34,7 @@ final class KafkaSink implements TableSink {
     this.options = options;
     this.context = context;
     this.table = table;
-    hasKeys = keyIndexes.length > 0;
+    keyColumns = Arrays.stream(keyIndexes).mapToObj(columns::get).toList();
     encoder = new RecordEncoder(columns, constraints, keyIndexes, isUpsert);
   }
 
@@ -59,6 +60,6 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkCommitter createCommitter(FencingToken token) {
-    return new KafkaCommitter(context, table, hasKeys, options, token);
+    return new KafkaCommitter(context, table, keyColumns, options, token);
   }
 }

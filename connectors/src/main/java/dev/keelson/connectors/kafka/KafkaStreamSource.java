@@ -4,24 +4,18 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
 import dev.keelson.connectors.kafka.read.KafkaStreamReader;
 import dev.keelson.connectors.kafka.read.TopicReader;
-import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /** A topic as an unbounded table. A partition is named {@code topic-index}. */
-record KafkaStreamSource(
-    KafkaTable table,
-    List<Field> columns,
-    OffsetSelector start,
-    Duration discoveryInterval,
-    DataLossPolicy dataLossPolicy)
+record KafkaStreamSource(KafkaTable table, List<Field> columns, StreamScanOptions options)
     implements TableSource.Unbounded {
   @Override
   public List<Field> getColumns() {
@@ -37,7 +31,7 @@ record KafkaStreamSource(
   public Map<String, ByteString> resolveStartPositions() {
     return KafkaStreamReader.encodePositions(
         table.readLayout().topicId(),
-        start.resolveOffsets(table),
+        options.start().resolveOffsets(table),
         OffsetSelector.selectHighWatermark().resolveOffsets(table));
   }
 
@@ -50,11 +44,7 @@ record KafkaStreamSource(
       MalformedRecordHandler handler) {
     TopicReader reader =
         new TopicReader(
-            table,
-            Arrays.stream(columnIndexes).mapToObj(columns::get).toList(),
-            handler,
-            discoveryInterval,
-            dataLossPolicy);
+            table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList(), handler, options);
     try {
       return new KafkaStreamReader(
           table, reader, index -> index % readerCount == readerIndex, positions);

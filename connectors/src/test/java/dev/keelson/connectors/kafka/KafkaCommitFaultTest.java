@@ -192,6 +192,28 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
         ErrorCode.INVALID_OPTION, () -> writeWithKeyPartitionCount(2), "has written the topic, 1");
   }
 
+  /** Compaction would keep such a record after the sink's tombstone for its row has expired. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"id\": 3}", "3"})
+  void refusesATopicThatHasARowUnderAnotherRecordKey(String key) throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    configureTopic(Map.of("cleanup.policy", "compact"));
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, key, "{\"id\": 3}")).get();
+    }
+
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> committer.verifyCommit(stageCommit(1, false, 0)),
+          "offset 0",
+          "{\"id\":3}",
+          "sink.key-partition-count");
+    }
+    writeWithKeyPartitionCount(2);
+    assertThat(readRecords()).hasSize(21);
+  }
+
   private void writeWithKeyPartitionCount(int count) {
     tables.writeRows(
         table.toBuilder().putOptions("sink.key-partition-count", Integer.toString(count)).build(),

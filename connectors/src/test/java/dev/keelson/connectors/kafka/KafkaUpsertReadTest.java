@@ -11,6 +11,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
@@ -213,7 +214,9 @@ class KafkaUpsertReadTest {
       value = {
         "{\"id\":1} | same primary key",
         "{\"cents\":1} | id is NULL or missing",
-        "{\"id\":\"x\"} | offset 0"
+        "{\"id\":\"x\"} | offset 0",
+        "null | offset 0",
+        "'' | offset 0"
       })
   void failsAtARecordThatIsNoOrderedUpsert(String value, String expectedMessage) throws Exception {
     createTopic("delete");
@@ -222,6 +225,47 @@ class KafkaUpsertReadTest {
 
     assertFailure(
         ErrorCode.MALFORMED_INPUT, () -> tables.readRows(declareWithKey()), expectedMessage);
+  }
+
+  @Test
+  void refusesAnUpsertThatWouldEraseItsOmittedColumns() {
+    SinkDefinition sink =
+        SinkDefinition.newBuilder().setTable(declareWithKey()).addOmittedColumns(1).build();
+
+    assertFailure(
+        ErrorCode.UNSUPPORTED,
+        () -> new KafkaConnector().validateSubmittedSink(sink),
+        "omits column cents");
+  }
+
+  @Test
+  void keepsARowThatHasMovedToAnotherRecordKeyBeforeTheTombstone() throws Exception {
+    createTopic("delete");
+    sendRecord(0, "{\"depot\":1,\"id\":1}", formatRow(1, 10));
+    sendRecord(0, "{\"depot\":2,\"id\":1}", formatRow(1, 11));
+    sendRecord(0, "{\"depot\":1,\"id\":1}", null);
+    sendRecord(0, "2", formatRow(2, 20));
+    sendRecord(0, "{\"id\":2}", null);
+
+    assertThat(tables.readRows(declareWithKey())).containsExactly(List.of(1L, 11L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "compact | {\"depot\": \"K\\u00f6ln\", \"id\": 1}",
+        "delete | {\"id\":1,\"depot\":\"Köln\"}"
+      })
+  void matchesATombstoneWithAnotherSpellingOfItsJsonKey(String policy, String tombstoneKey)
+      throws Exception {
+    createTopic(policy);
+    sendRecord(0, "{\"depot\":\"Köln\",\"id\":1}", formatRow(1, 10));
+    sendRecord(0, tombstoneKey, null);
+
+    assertThat(tables.readRows(declareWithKey())).isEmpty();
+    assertFailure(
+        ErrorCode.MALFORMED_INPUT, () -> tables.readRows(declareTable().build()), "tombstone");
   }
 
   @Test

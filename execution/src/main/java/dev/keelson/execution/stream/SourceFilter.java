@@ -223,14 +223,6 @@ public final class SourceFilter implements MalformedRecordHandler {
     addDeadLetter("malformed", new RecordLocation(partition, offset), record, reason);
   }
 
-  @Override
-  public void handleDeletion(String partition, long offset, String reason, String advice) {
-    if (deadLetterIndex == NO_NODE) {
-      throw createRecordError("malformed", new RecordLocation(partition, offset), reason, advice);
-    }
-    handleRecord(partition, offset, new byte[0], reason);
-  }
-
   private KeelsonException createRecordError(
       String kind, @Nullable RecordLocation location, String reason, String advice) {
     return new KeelsonException(

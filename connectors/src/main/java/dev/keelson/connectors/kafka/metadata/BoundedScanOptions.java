@@ -16,6 +16,7 @@ public record BoundedScanOptions(
     Duration transactionTimeout,
     boolean allowsPartialTransaction,
     boolean skipsTombstones) {
+  public static final String ON_TOMBSTONE = "scan.on-tombstone";
   public static final String TRANSACTION_TIMEOUT = "scan.bounded.transaction-timeout";
   public static final String ON_PARTIAL_TRANSACTION = "scan.bounded.on-partial-transaction";
 
@@ -35,6 +36,11 @@ public record BoundedScanOptions(
             : DEFAULT_TRANSACTION_TIMEOUT,
         !endsAtLatestOffset
             || options.getChoice(ON_PARTIAL_TRANSACTION, "warn", "fail").equals("warn"),
-        !hasPrimaryKey && options.getChoice("scan.on-tombstone", "fail", "skip").equals("skip"));
+        parseTombstoneOption(options, hasPrimaryKey));
+  }
+
+  /** Returns whether a bounded or an unbounded read keeps the rows that tombstones delete. */
+  public static boolean parseTombstoneOption(TableOptions options, boolean hasPrimaryKey) {
+    return !hasPrimaryKey && options.getChoice(ON_TOMBSTONE, "fail", "skip").equals("skip");
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
@@ -59,6 +60,7 @@ public final class KafkaCommitter implements SinkCommitter {
   private final ConnectorContext context;
   private final SinkOptions options;
   private final KafkaTable table;
+  private final List<Field> keyColumns;
   private final boolean hasKeys;
   private final FencingToken token;
   private final String epochGroup;
@@ -80,12 +82,13 @@ public final class KafkaCommitter implements SinkCommitter {
   public KafkaCommitter(
       ConnectorContext context,
       KafkaTable table,
-      boolean hasKeys,
+      List<Field> keyColumns,
       SinkOptions options,
       FencingToken token) {
     this.options = options;
     this.context = context;
-    this.hasKeys = hasKeys;
+    this.keyColumns = keyColumns;
+    hasKeys = !keyColumns.isEmpty();
     this.table = table;
     this.token = token;
     epochGroup = getGroupName("epoch-" + token.clusterId());
@@ -272,7 +275,12 @@ public final class KafkaCommitter implements SinkCommitter {
 
   private KeyPartitionCount locateKeyPartitionCount(TopicSession current) {
     return new KeyPartitionCount(
-        table, getAdmin(), current.getFiles(), getGroupName("keys"), options.keyPartitionCount());
+        table,
+        getAdmin(),
+        current.getFiles(),
+        getGroupName("keys"),
+        keyColumns,
+        options.keyPartitionCount());
   }
 
   /**

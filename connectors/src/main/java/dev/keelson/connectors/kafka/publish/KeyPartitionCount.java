@@ -1,6 +1,7 @@
 package dev.keelson.connectors.kafka.publish;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
@@ -30,6 +31,7 @@ record KeyPartitionCount(
     Admin admin,
     TopicFiles files,
     String group,
+    List<Field> keyColumns,
     Optional<Integer> declaredCount) {
   int pinCount(TopicLayout layout) {
     int partitionCount = layout.partitions().size();
@@ -71,7 +73,15 @@ record KeyPartitionCount(
   private int findCountOfAllKeys(TopicLayout layout) {
     BitSet counts = new BitSet();
     counts.set(1, layout.partitions().size() + 1);
-    if (layout.partitions().size() > 1) {
+    if (table.mayBeCompacted()) {
+      RecordKeyCheck recordKeys = new RecordKeyCheck(table, keyColumns);
+      scanTopic(
+          layout,
+          record -> {
+            removeOtherCounts(record, counts);
+            recordKeys.acceptRecord(record);
+          });
+    } else if (layout.partitions().size() > 1) {
       scanTopic(layout, record -> removeOtherCounts(record, counts));
     }
     return counts.length() - 1;

@@ -3,6 +3,7 @@ package dev.keelson.connectors.kafka.read;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.formats.io.BufferPool;
+import java.util.Arrays;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** A mutable view of one record, whose key and value are ranges of an array. */
@@ -21,6 +22,15 @@ public final class RawRecord {
 
   public int getPartition() {
     return partition;
+  }
+
+  public long getOffset() {
+    return offset;
+  }
+
+  /** Returns a copy of the value, which is empty if the record has none. */
+  public byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
   }
 
   /** Returns a copy of the key, which is empty if the record has none. */

@@ -31,7 +31,8 @@ final class TombstoneCheck implements RecordConsumer {
   @Override
   public void acceptRecord(RawRecord record) {
     if (record.isTombstone()) {
-      tombstonesByKey.put(record.copyKey(), new Tombstone(record.partition, record.offset));
+      tombstonesByKey.put(
+          RecordKeys.normalizeKey(record), new Tombstone(record.partition, record.offset));
       bufferBytes += record.keyLength + ENTRY_OVERHEAD_BYTES;
       if (bufferBytes >= MAX_BUFFER_BYTES) {
         checkTombstones();
@@ -50,7 +51,7 @@ final class TombstoneCheck implements RecordConsumer {
   }
 
   private void checkRecord(RawRecord record) {
-    for (Tombstone tombstone : tombstonesByKey.get(record.copyKey())) {
+    for (Tombstone tombstone : tombstonesByKey.get(RecordKeys.normalizeKey(record))) {
       // Records of different partitions have no order, so either may be the earlier one.
       if (tombstone.partition() != record.partition || tombstone.offset() > record.offset) {
         throw ValueDecoder.createRecordError(

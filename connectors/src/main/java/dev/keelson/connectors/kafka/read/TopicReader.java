@@ -6,10 +6,11 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
 import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
-import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
@@ -48,7 +49,7 @@ public final class TopicReader implements AutoCloseable {
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
-  private final DataLossPolicy dataLossPolicy;
+  private final StreamScanOptions options;
 
   private int polledRecordCount;
 
@@ -56,17 +57,16 @@ public final class TopicReader implements AutoCloseable {
       KafkaTable table,
       List<Field> columns,
       MalformedRecordHandler handler,
-      Duration discoveryInterval,
-      DataLossPolicy dataLossPolicy) {
+      StreamScanOptions options) {
     this.table = table;
     this.decoder = new JsonEventDecoder(columns, handler);
     this.handler = handler;
-    this.dataLossPolicy = dataLossPolicy;
-    this.fetcher = new PartitionFetcher(table, discoveryInterval, this::handleLoss);
+    this.options = options;
+    this.fetcher = new PartitionFetcher(table, options.discoveryInterval(), this::handleLoss);
   }
 
   private void handleLoss(PartitionCursor cursor, ErrorCode code, String reason) {
-    dataLossPolicy.checkCanSkip(code, reason);
+    options.dataLossPolicy().checkCanSkip(code, reason);
     handler.handleLostInput(cursor.getName(), cursor.getNextOffset(), reason);
     if (code == ErrorCode.INPUT_CHANGED
         && cursor.getPartition().partition() >= getTopicPartitionCount()) {
@@ -260,15 +260,15 @@ public final class TopicReader implements AutoCloseable {
       }
       // The handler gets the malformed records in the order of their offsets.
       values.finishRecords();
-      if (record.hasKey()) {
-        handler.handleDeletion(
+      if (record.isTombstone() && !options.skipsTombstones()) {
+        throw ValueDecoder.createRecordError(
+            table,
             partition,
             record.offset,
-            NO_VALUE,
-            "A stream job reads each record as a new row and cannot apply a tombstone. To read the topic as upserts and deletions, declare its PRIMARY KEY and set 'scan.bounded.mode'");
-      } else {
-        handler.handleRecord(partition, record.offset, new byte[0], NO_VALUE);
+            "a stream job reads each record as a new row and cannot apply this tombstone. To read the topic as upserts and deletions, declare its PRIMARY KEY and set 'scan.bounded.mode'. If the results may keep the deleted rows, resume the job with the table option '%s' = 'skip'"
+                .formatted(BoundedScanOptions.ON_TOMBSTONE));
       }
+      handler.handleRecord(partition, record.offset, new byte[0], NO_VALUE);
     }
 
     @Override

@@ -25,8 +25,10 @@ import java.util.stream.IntStream;
  * Finds the latest record of each primary key that no tombstone deletes.
  *
  * <p>A row's primary key is in the record's value, but a tombstone has only a record key, which may
- * have any encoding. A first sort by record key therefore turns each tombstone into deletions of
- * the primary keys that were written under it. A second sort by primary key finds the last changes.
+ * have any encoding. A first sort by record key therefore turns each record that precedes a
+ * tombstone into a deletion of its primary key. The deletion keeps the record's position, so it
+ * spares a row that has since moved to another record key. A second sort by primary key finds the
+ * last changes.
  */
 final class UpsertResolver {
   private final KafkaTable table;
@@ -72,8 +74,8 @@ final class UpsertResolver {
       decodePrimaryKey(change, record.bytes, record.valueStart, record.valueLength);
     } else if (record.hasKey()) {
       changesByRecordKey.addChange(change);
-      // Another producer may spell the same JSON key differently.
-      if (record.keyLength > 0 && record.bytes[record.keyStart] == '{') {
+      // A key with exactly the key columns names a row, whichever record key that was written with.
+      if (RecordKeys.countMembers(record) == keyColumns.size()) {
         decodePrimaryKey(change, record.bytes, record.keyStart, record.keyLength);
       }
     }
@@ -84,8 +86,9 @@ final class UpsertResolver {
     if (!hasTombstones || !record.hasKey()) {
       return ByteString.EMPTY;
     }
-    byte[] terminatedKey = new byte[record.keyLength + 1];
-    System.arraycopy(record.bytes, record.keyStart, terminatedKey, 0, record.keyLength);
+    ByteString key = RecordKeys.normalizeKey(record);
+    byte[] terminatedKey = new byte[key.size() + 1];
+    key.copyTo(terminatedKey, 0);
     return ByteString.copyFrom(terminatedKey);
   }
 
@@ -114,8 +117,9 @@ final class UpsertResolver {
       Optional<Field> nullColumn = findNullColumn(keys, rowIndex);
       if (nullColumn.isEmpty()) {
         ByteString primaryKey = primaryKeys.encodeKey(keys, rowIndex);
-        changesByPrimaryKey.addChange(change.withKeys(primaryKey, ByteString.EMPTY));
-        if (!change.isDeletion() && !change.key().isEmpty()) {
+        if (change.isDeletion() || change.key().isEmpty()) {
+          changesByPrimaryKey.addChange(change.withKeys(primaryKey, ByteString.EMPTY));
+        } else {
           changesByRecordKey.addChange(change.withKeys(change.key(), primaryKey));
         }
       } else if (!change.isDeletion()) {
@@ -156,9 +160,15 @@ final class UpsertResolver {
         KeyChange change = changes.next();
         if (change.isDeletion()) {
           nextTombstone = change;
-        } else if (nextTombstone != null) {
+        } else {
           changesByPrimaryKey.addChange(
-              nextTombstone.withKeys(change.primaryKey(), ByteString.EMPTY));
+              new KeyChange(
+                  change.primaryKey(),
+                  change.position(),
+                  change.partition(),
+                  change.offset(),
+                  nextTombstone != null,
+                  ByteString.EMPTY));
         }
         if (change.partition() != latest.partition()) {
           inOtherPartition = change;
