@@ -24,7 +24,9 @@ The commit also searches the files that stay for the written primary keys (N4). 
 
 ## Cost
 
-Of the 66 queries that the earlier tests expected to pass, 56 now need `keep`. Of those that they expected to fail, one now passes: it writes only a `COUNT(*)` of the table, with a literal partition.
+Of the 66 queries that the earlier tests expected to pass, 56 now need `keep`. All that they expected to fail still fail.
+With column lineage alone, one had passed: it writes only a `COUNT(*)` of the table, with a literal partition. An independent test showed that such a query can keep
+erased rows, so the lineage now follows rows as well as values.
 
 ## Replaced tests
 
@@ -34,3 +36,5 @@ Of the 66 queries that the earlier tests expected to pass, 56 now need `keep`. O
 | `OverwriteGenerator`, and the tests of which computed values count as a copy | `OverwriteModelTest`, whose model predicts the rows and each refusal, also for primary keys |
 | Two conditions with subqueries in `DeltaWritersTest.erasesFilteredRowsOfSelectedPartitions` | `keepsPartitionsThatSubqueryOmitsOnlyWithOption` expects the refusal, and then the same rows with `keep`. |
 | The scripts of followup-5, overwrites-1, overwrites-2 and retest-6, which expect success without `keep` | `OverwriteTest.leavesScannedPartitionUnwrittenOnlyWithOption`, which also has the query of overwrites-6 |
+
+An independent comparison found that three cases had been lost: the NULL partition, a view with 300 references, and literal partition values that need a cast. `OverwriteTest` has them again.

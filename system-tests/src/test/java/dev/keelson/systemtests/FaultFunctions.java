@@ -12,14 +12,14 @@ import java.util.spi.ToolProvider;
  * Builds a JAR of the functions in {@code functions/Faults.java}, which no node has on its class
  * path.
  */
-final class FaultFunctions {
+public final class FaultFunctions {
   private FaultFunctions() {}
 
   /**
    * Returns the statements that declare {@code barrier(value, directory)}, {@code delay} and {@code
    * poison}.
    */
-  static String buildDeclarations(Path directory) throws IOException {
+  public static String buildDeclarations(Path directory) throws IOException {
     return """
         ADD JAR '%s';
         CREATE FUNCTION barrier AS 'example.Faults$Barrier';

@@ -3,6 +3,7 @@ package dev.keelson.planner.analysis;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.planner.binder.HiddenNames;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.optimizer.SinkOrdering;
 import dev.keelson.planner.script.ExpressionText;
@@ -21,7 +22,7 @@ import java.util.Optional;
  */
 record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name, Table table) {
   /** The name under which a composed query reads its input. */
-  private static final String INPUT_NAME = "$input";
+  private static final String INPUT_NAME = HiddenNames.createName("input");
 
   /** Throws unless {@code name} refers to a table that can be corrected. */
   static CorrectedTable resolveTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name) {
@@ -50,10 +51,16 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
 
   /** Removes the stored rows for which {@code condition} is true, and returns them. */
   View removeRows(Token alias, Optional<ExpressionText> condition, WritePlanner writes) {
-    QueryBuilder query = selectColumns(Nodes.concatenate(RowIds.COLUMNS, table.getColumns()));
+    List<Field> rowIds =
+        Lists.transform(
+            RowIds.COLUMNS, id -> new Field(HiddenNames.createName(id.name()), id.type()));
+    QueryBuilder query = selectColumns(Nodes.concatenate(rowIds, table.getColumns()));
     addFromClause(query, alias);
     condition.ifPresent(text -> query.addSyntax("WHERE").addExpression(text));
-    View rows = compileQuery(query, table.addRowIds());
+    View rows =
+        compileQuery(
+            query,
+            new View(Nodes.concatenate(table.getColumns(), rowIds), table.addRowIds().getNode()));
     int idCount = RowIds.COLUMNS.size();
     int columnCount = rows.columns().size();
     writes.addRemoval(

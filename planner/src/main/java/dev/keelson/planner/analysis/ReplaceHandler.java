@@ -2,6 +2,8 @@ package dev.keelson.planner.analysis;
 
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.ExpressionText;
@@ -15,6 +17,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Replaces the rows of a table that satisfy a condition by rows that must satisfy it too. */
 record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
@@ -47,8 +50,27 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             .addExpression(statement.condition())
             .addSyntax("IS TRUE")
             .buildExpression();
-    writes.requireCondition(target.appendColumns(newRows, name, List.of(isTrue)).node());
+    LogicalNode checkedRows = target.appendColumns(newRows, name, List.of(isTrue)).node();
+    validateDeterminism(name, checkedRows, newRows.node());
+    writes.requireCondition(checkedRows);
     target.recordWrite(writes);
+  }
+
+  /**
+   * The condition that {@code checkedRows} adds to {@code newRows} is also evaluated for each
+   * stored row, so a random one would remove rows that the query does not replace.
+   */
+  private void validateDeterminism(Token name, LogicalNode checkedRows, LogicalNode newRows) {
+    Set<LogicalNode> queryNodes = Set.copyOf(new LogicalPlan(List.of(newRows)).listNodes());
+    if (new LogicalPlan(List.of(checkedRows))
+        .listNodes().stream()
+            .filter(node -> !queryNodes.contains(node))
+            .anyMatch(analysis.getScope().getRandomCalls()::isRandom)) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "The REPLACE WHERE condition or the PARTITION clause of %s calls a nondeterministic function. If a Java function is deterministic, add DETERMINISTIC to its CREATE FUNCTION"
+              .formatted(name.value()));
+    }
   }
 
   /** Returns the columns that the query supplies, followed by those of the PARTITION clause. */

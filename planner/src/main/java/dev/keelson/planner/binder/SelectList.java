@@ -230,6 +230,9 @@ final class SelectList {
   private static List<Column> referenceColumns(List<Column> columns, SqlIdentifier star) {
     List<Column> references = new ArrayList<>();
     for (Column column : columns) {
+      if (HiddenNames.isHidden(column.name())) {
+        continue;
+      }
       SqlIdentifier name = new SqlIdentifier(column.name(), star.getParserPosition());
       references.add(
           new Column(column.name(), ColumnReference.attachIdentifier(column.value(), name)));

@@ -14,6 +14,10 @@ import java.util.function.Supplier;
 public final class TokenCursor {
   private static final List<String> QUERY_KEYWORDS = List.of("SELECT", "WITH", "VALUES", "TABLE");
 
+  /** The keywords that can continue a query in parentheses. */
+  private static final List<String> QUERY_SUFFIX_KEYWORDS =
+      List.of("ORDER", "LIMIT", "OFFSET", "FETCH", "UNION", "INTERSECT", "EXCEPT", "MINUS");
+
   private final List<Token> tokens;
   private final boolean validatesVariables;
   private int index;
@@ -153,6 +157,15 @@ public final class TokenCursor {
     int lastIndex = index;
     int depth = 0;
     while (!isAtStatementEnd() && (depth > 0 || !isAtEnd.test(tokens.get(lastIndex)))) {
+      // In the parentheses that QueryBuilder adds, the clauses of a query would form a subquery.
+      if (index == startIndex && isAtQueryKeyword()) {
+        throw createSyntaxError("an expression, or a subquery in parentheses");
+      }
+      if (depth == 0
+          && tokens.get(lastIndex).matches(")")
+          && QUERY_SUFFIX_KEYWORDS.stream().anyMatch(this::isAt)) {
+        throw createSyntaxError("an operator or the end of the expression");
+      }
       if (isAt("(") || isAt("[")) {
         depth++;
       } else if ((isAt(")") || isAt("]")) && --depth < 0) {

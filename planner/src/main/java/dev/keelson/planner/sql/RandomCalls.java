@@ -37,7 +37,7 @@ public final class RandomCalls {
         && isRandomClass(aggregate.getClassName());
   }
 
-  boolean isRandom(LogicalNode node) {
+  public boolean isRandom(LogicalNode node) {
     return Domain.listExpressions(node).stream().anyMatch(this::isRandom)
         || !listRandomClassNames(node).isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.planner.write;
 
+import dev.keelson.planner.expression.Simplifier;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -81,10 +82,21 @@ record ColumnSource(LogicalNode node, int column) {
       source = source.listOperands().getFirst();
     }
     PlanNode operator = source.node.getOperator();
-    return operator.hasProject()
-        ? Optional.of(operator.getProject().getProjections(source.column))
-            .filter(Expression::hasLiteral)
-        : Optional.empty();
+    if (!operator.hasProject()) {
+      return Optional.empty();
+    }
+    Expression value = operator.getProject().getProjections(source.column);
+    List<ColumnSource> operands = source.listOperands();
+    if (operands.size() != 1) {
+      return Optional.of(Simplifier.simplifyExpression(value)).filter(Expression::hasLiteral);
+    }
+    // The cast of a literal to the type of the sink's column is in a later node.
+    return operands
+        .getFirst()
+        .findLiteral()
+        .map(literal -> Expressions.substituteColumns(value, _ -> literal))
+        .map(Simplifier::simplifyExpression)
+        .filter(Expression::hasLiteral);
   }
 
   /** Returns whether each value of this column is a value of its only operand. */

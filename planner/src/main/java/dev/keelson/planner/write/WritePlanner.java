@@ -223,7 +223,10 @@ public final class WritePlanner {
             .setTable(storedTable)
             .setPreservesKeys(true)
             .build();
-    String identity = name.reportErrors(() -> connectors.createSink(definition).getTableIdentity());
+    TableSink sink = name.reportErrors(() -> connectors.createSink(definition));
+    // The names are already the stored ones, but this also refuses a table that cannot be written.
+    var _ = name.reportErrors(() -> sink.resolveColumnNames(storedTable));
+    String identity = name.reportErrors(sink::getTableIdentity);
     if (sinks.get(identity) instanceof Sink earlier) {
       throw createSecondWriteError(name, earlier, identity);
     }

@@ -91,6 +91,10 @@ class CorrectionTest {
           CREATE TABLE u (id INT) WITH ('connector' = 'jdbc'); UPDATE u SET id = 1 | does not support DELETE
           CREATE TABLE s (id INT) WITH ('connector' = 'filesystem', 'path' = 's', 'format' = 'json', 'source.monitor-interval' = '1 s'); DELETE FROM t WHERE id IN (SELECT id FROM s) | A stream job cannot remove rows
           UPDATE t SET id = 1, ID = 2 | more than one value
+          UPDATE t SET id = (SELECT 9) LIMIT 1 | Found LIMIT
+          UPDATE t SET id = SELECT MAX(id) FROM t WHERE day = 1 | a subquery in parentheses
+          DELETE FROM t WHERE (SELECT TRUE) FETCH FIRST 1 ROW ONLY | Found FETCH
+          INSERT OVERWRITE t PARTITION (day = 1 + RAND_INTEGER(2)) SELECT 7, 'x' WHERE FALSE | nondeterministic
           UPDATE t SET id = SUM(id) | not being grouped
           UPDATE t SET absent = 1 | Column absent is unknown
           UPDATE t SET id = 1.5 | 1.5
@@ -138,6 +142,37 @@ class CorrectionTest {
     tables.runScript("CREATE TABLE t" + OPTIONS + script);
 
     assertThat(readTable()).isEqualTo("1,a,1 2,b,1 7,null,2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"$row_position\" = 0",
+        "t.\"$row_file\" IS NOT NULL",
+        "id IN (SELECT id FROM \"$input\")"
+      })
+  void hidesRowIdsFromScript(String condition) {
+    assertThatThrownBy(() -> tables.runScript(TABLE + "DELETE FROM t WHERE " + condition))
+        .hasMessageContaining("not found");
+  }
+
+  @Test
+  void omitsRowIdsFromStarOfTarget() {
+    tables.runScript(
+        TABLE + "DELETE FROM t WHERE EXISTS (SELECT 1 FROM (SELECT t.*) c (i, e, d) WHERE i > 1)");
+
+    assertThat(readTable()).isEqualTo("1,a,1");
+  }
+
+  @Test
+  void correctsColumnWithNameOfRowId() {
+    String table =
+        "CREATE TABLE u (id INT, \"$row_position\" BIGINT) WITH ('connector' = 'delta', 'path' = 'u');";
+    tables.runScript(table + "INSERT INTO u VALUES (1, 1), (2, 0)");
+
+    tables.runScript(table + "UPDATE u SET id = 7 WHERE \"$row_position\" = 0");
+
+    assertThat(tables.readRows(table + "SELECT * FROM u")).containsExactly("1,1", "7,0");
   }
 
   @Test

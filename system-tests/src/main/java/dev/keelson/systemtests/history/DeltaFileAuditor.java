@@ -46,7 +46,9 @@ final class DeltaFileAuditor {
     // A removal is seen some time after its commit, so only half of the retention is certain.
     Set<String> requiredUris =
         Sets.union(liveUris, selectRemovals(time -> time > micros - retentionMicros / 2));
-    Set<String> expiredUris = selectRemovals(time -> time < cleanupMicros - retentionMicros);
+    // A correction that reverses a compaction adds removed files again.
+    Set<String> expiredUris =
+        Sets.difference(selectRemovals(time -> time < cleanupMicros - retentionMicros), liveUris);
     return new DeltaAudit(
         table,
         removalMicrosByUri.size(),

@@ -93,20 +93,28 @@ sealed interface Event {
   record ExpectedError(long startMicros, String jobId, ErrorCode code) implements Event {}
 
   /**
-   * An append to the ledger, or a rewrite of all its rows, whose outcome is known.
+   * A write to the ledger whose outcome is known.
    *
-   * @param number is positive, and unique among appends and rewrites
+   * @param number is unique. It is positive, except that a deletion has the negated number of the
+   *     append whose row it deletes.
    * @param isExternal whether the {@link ExternalDeltaWriter} made it instead of a job
    * @param state {@code SUCCEEDED}, {@code CANCELLED}, or {@code FAILED} after a conflict
    */
   record LedgerWrite(
-      long startMicros,
-      long endMicros,
-      long number,
-      boolean isRewrite,
-      boolean isExternal,
-      JobState state)
-      implements Event {}
+      long startMicros, long endMicros, long number, Kind kind, boolean isExternal, JobState state)
+      implements Event {
+    enum Kind {
+      APPEND,
+      /** An overwrite with {@link LedgerRow#applyRewrite} of each row. */
+      REWRITE,
+      /** Has the effect of {@link #REWRITE}. */
+      UPDATE,
+      /** Has the effect of {@link #REWRITE}. */
+      REPLACE_WHERE,
+      /** Removes the row of one append that has {@link LedgerRow#DELETABLE_ID}. */
+      DELETE
+    }
+  }
 
   /** What the status of an ended job says about one of its tables. */
   record CommitOutcome(

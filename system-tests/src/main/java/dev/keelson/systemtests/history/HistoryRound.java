@@ -133,7 +133,8 @@ final class HistoryRound {
         users.startClient("query of " + content, JOB_INTERVAL, _ -> jobs.queryTables(content));
       }
       startStreamClients(users);
-      startLedgerClients(users, externalWriter);
+      LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+      startLedgerClients(users, ledger, externalWriter);
       for (SinkReader reader : readers) {
         if (hasStaleWriter && workload.listBatchTables().contains(reader.table)) {
           users.startClient(
@@ -147,6 +148,7 @@ final class HistoryRound {
             random -> injectFault(nemesis, random));
       }
       users.startClient("resolution client", JOB_INTERVAL, resolutions::runJob);
+      users.startClient("correction client", JOB_INTERVAL.multipliedBy(2), ledger::runCorrection);
       Thread.sleep(duration);
     }
   }
@@ -175,8 +177,8 @@ final class HistoryRound {
     }
   }
 
-  private void startLedgerClients(ClientGroup users, ExternalDeltaWriter externalWriter) {
-    LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+  private void startLedgerClients(
+      ClientGroup users, LedgerClients ledger, ExternalDeltaWriter externalWriter) {
     for (int index = 0; index < LEDGER_CLIENT_COUNT; index++) {
       users.startClient("ledger client " + index, JOB_INTERVAL.multipliedBy(2), ledger::runJob);
     }

@@ -54,9 +54,7 @@ final class HistorySummary {
             write ->
                 "%s%s %s"
                     .formatted(
-                        write.isExternal() ? "external " : "",
-                        write.isRewrite() ? "rewrite" : "append",
-                        write.state())));
+                        write.isExternal() ? "external " : "", write.kind(), write.state())));
     lines.put(
         "ledger versions that remove files",
         countByKey(history.listEvents(FileRemoval.class).stream(), FileRemoval::operation));

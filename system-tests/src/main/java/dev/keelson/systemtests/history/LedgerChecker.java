@@ -6,6 +6,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.FileRemoval;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.LedgerWrite.Kind;
 import dev.keelson.systemtests.history.Event.TableRead;
 import dev.keelson.systemtests.history.Violation.Promise;
 import java.util.ArrayList;
@@ -24,9 +25,9 @@ import java.util.stream.Stream;
 /**
  * Checks that the versions of the ledger are those of a serial order of its writers.
  *
- * <p>Each version must add the rows of one append, apply one rewrite, or change nothing. A rewrite
- * may skip the latest appends, which then follow it in the serial order, but none that was visible
- * before it started.
+ * <p>Each version must add the rows of one append, apply one rewrite or deletion, or change
+ * nothing. A rewrite may skip the latest appends, which then follow it in the serial order, but
+ * none that was visible before it started.
  */
 final class LedgerChecker {
   private final History history;
@@ -66,9 +67,13 @@ final class LedgerChecker {
     return result;
   }
 
+  /** The stream job's compaction can fail an overwrite, but never a correction. */
   private boolean hasPossibleConflict(LedgerWrite write) {
-    return write.isRewrite()
+    return write.kind() != Kind.APPEND
         && history.listEvents(FileRemoval.class).stream()
+            .filter(
+                removal ->
+                    write.kind() == Kind.REWRITE || !removal.operation().equals("Keelson OPTIMIZE"))
             .anyMatch(
                 removal ->
                     removal.startMicros() <= write.endMicros()
@@ -81,10 +86,7 @@ final class LedgerChecker {
     if (rows.size() < read.rows().size()) {
       violations.addViolation(Promise.SERIALIZABLE_COMMITS, read, "has duplicate rows");
     }
-    checkEmpty(
-        read,
-        "lost rows",
-        previousRows.values().stream().filter(row -> !rows.containsKey(row.getKey())));
+    checkDeletion(read, rows);
     checkAppend(
         read,
         rows.values().stream().filter(row -> !previousRows.containsKey(row.getKey())).toList());
@@ -105,6 +107,21 @@ final class LedgerChecker {
         _ -> true,
         violations);
     previousRows = rows;
+  }
+
+  private void checkDeletion(TableRead read, Map<LedgerRow.Key, LedgerRow> rows) {
+    List<LedgerRow> removedRows =
+        previousRows.values().stream().filter(row -> !rows.containsKey(row.getKey())).toList();
+    if (removedRows.size() == 1
+        && removedRows.getFirst().id() == LedgerRow.DELETABLE_ID
+        && writesByNumber.get(-removedRows.getFirst().appendNumber())
+            instanceof LedgerWrite deletion
+        && deletion.startMicros() <= read.endMicros()
+        && previousRows.entrySet().containsAll(rows.entrySet())) {
+      checkWrite(read, deletion.number());
+    } else {
+      checkEmpty(read, "lost rows", removedRows.stream());
+    }
   }
 
   private void checkAppend(TableRead read, List<LedgerRow> addedRows) {

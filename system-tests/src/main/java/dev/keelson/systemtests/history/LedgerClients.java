@@ -3,11 +3,14 @@ package dev.keelson.systemtests.history;
 import dev.keelson.api.client.JobState;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.LedgerWrite.Kind;
 import dev.keelson.systemtests.history.Event.Submission;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The writers of the ledger besides its stream job. Each method is one step of one client. */
@@ -16,6 +19,9 @@ final class LedgerClients {
   private final RecordingClient client;
   private final Workload workload;
   private final AtomicLong lastNumber = new AtomicLong();
+
+  /** The numbers of the successful appends for which no deletion was submitted. */
+  private final Queue<Long> deletableNumbers = new ConcurrentLinkedQueue<>();
 
   LedgerClients(History history, RecordingClient client, Workload workload) {
     this.history = history;
@@ -26,14 +32,41 @@ final class LedgerClients {
   /** Runs an append or a rewrite, and sometimes cancels it. */
   void runJob(Random random) throws InterruptedException {
     long number = lastNumber.incrementAndGet();
-    boolean isRewrite = random.nextInt(3) > 0;
-    String statement =
-        isRewrite
-            ? createRewriteStatement(number, random)
-            : "INSERT INTO ledger " + LedgerRow.createAppendQuery(number);
+    if (random.nextInt(3) > 0) {
+      runStatement(number, Kind.REWRITE, createRewriteStatement(number, random), random);
+    } else {
+      runStatement(
+          number, Kind.APPEND, "INSERT INTO ledger " + LedgerRow.createAppendQuery(number), random);
+    }
+  }
+
+  /** Runs a correction, and sometimes cancels it. */
+  void runCorrection(Random random) throws InterruptedException {
+    if (random.nextBoolean() && deletableNumbers.poll() instanceof Long appendNumber) {
+      String statement =
+          "DELETE FROM ledger WHERE append_number = %d AND id = %d"
+              .formatted(appendNumber, LedgerRow.DELETABLE_ID);
+      runStatement(-appendNumber, Kind.DELETE, statement, random);
+      return;
+    }
+    long number = lastNumber.incrementAndGet();
+    if (random.nextBoolean()) {
+      String statement =
+          "UPDATE ledger SET rewrite_count = rewrite_count + 1, rewrite_number = " + number;
+      runStatement(number, Kind.UPDATE, statement, random);
+    } else {
+      String statement =
+          "INSERT INTO ledger REPLACE WHERE rewrite_count >= 0 "
+              + LedgerRow.createRewriteQuery(number, "ledger");
+      runStatement(number, Kind.REPLACE_WHERE, statement, random);
+    }
+  }
+
+  private void runStatement(long number, Kind kind, String statement, Random random)
+      throws InterruptedException {
     long startMicros = history.getTimeMicros();
     String jobId = client.submitJob(workload.createLedgerRequest(statement), Submission.LEDGER);
-    if (isRewrite) {
+    if (kind != Kind.APPEND) {
       client.expectError(jobId, ErrorCode.SINK_CONFLICT);
     }
     if (random.nextInt(10) == 0) {
@@ -42,8 +75,8 @@ final class LedgerClients {
     }
     JobState state = client.waitForEnd(jobId).state();
     if (state != null) {
-      history.addEvent(
-          new LedgerWrite(startMicros, history.getTimeMicros(), number, isRewrite, false, state));
+      recordWrite(
+          new LedgerWrite(startMicros, history.getTimeMicros(), number, kind, false, state));
     }
   }
 
@@ -62,14 +95,21 @@ final class LedgerClients {
     boolean isRewrite = choice == 2;
     boolean isCommitted =
         isRewrite ? writer.tryRewriteRows(number, paths) : writer.tryAppendRows(number);
-    history.addEvent(
+    recordWrite(
         new LedgerWrite(
             startMicros,
             history.getTimeMicros(),
             number,
-            isRewrite,
+            isRewrite ? Kind.REWRITE : Kind.APPEND,
             true,
             isCommitted ? JobState.SUCCEEDED : JobState.FAILED));
+  }
+
+  private void recordWrite(LedgerWrite write) {
+    history.addEvent(write);
+    if (write.kind() == Kind.APPEND && write.state() == JobState.SUCCEEDED) {
+      deletableNumbers.add(write.number());
+    }
   }
 
   private String createRewriteStatement(long number, Random random) {

@@ -14,6 +14,7 @@ record LedgerRow(long appendNumber, long id, long rewriteCount, long rewriteNumb
   static final List<String> COLUMNS =
       List.of("append_number", "id", "rewrite_count", "rewrite_number");
   static final long STREAM_NUMBER = 0;
+  static final long DELETABLE_ID = 2;
 
   record Key(long appendNumber, long id) {}
 

@@ -34,6 +34,7 @@ final class HistoryCheckTest {
             "through Keelson",
             "epoch STALE_EPOCH",
             "attempt STALE_EPOCH",
-            "Keelson REWRITE");
+            "Keelson REWRITE",
+            "Keelson ROW_CHANGES");
   }
 }

@@ -6,6 +6,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.FileRemoval;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
+import dev.keelson.systemtests.history.Event.LedgerWrite.Kind;
 import dev.keelson.systemtests.history.Event.TableRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ final class LedgerCheckerTest {
 
   @BeforeEach
   void appendFirstRows() {
-    addWrite(0, 1, false, JobState.SUCCEEDED);
+    addWrite(0, 1, Kind.APPEND, JobState.SUCCEEDED);
     addVersion(5, new AppendedRows(1, 0, 0));
   }
 
@@ -48,8 +49,8 @@ final class LedgerCheckerTest {
 
   @Test
   void rejectsLostUpdate() {
-    addWrite(20, 2, true, JobState.SUCCEEDED);
-    addWrite(20, 3, true, JobState.SUCCEEDED);
+    addWrite(20, 2, Kind.REWRITE, JobState.SUCCEEDED);
+    addWrite(20, 3, Kind.REWRITE, JobState.SUCCEEDED);
     addVersion(22, new AppendedRows(1, 1, 2));
     addVersion(24, new AppendedRows(1, 1, 3));
 
@@ -58,7 +59,7 @@ final class LedgerCheckerTest {
 
   @Test
   void rejectsRepeatedRewrite() {
-    addWrite(20, 2, true, JobState.SUCCEEDED);
+    addWrite(20, 2, Kind.REWRITE, JobState.SUCCEEDED);
     addVersion(22, new AppendedRows(1, 1, 2));
     addVersion(24, new AppendedRows(1, 2, 2));
 
@@ -74,7 +75,7 @@ final class LedgerCheckerTest {
 
   @Test
   void rejectsCancelledWriteThatIsVisible() {
-    addWrite(20, 2, true, JobState.CANCELLED);
+    addWrite(20, 2, Kind.REWRITE, JobState.CANCELLED);
     addVersion(22, new AppendedRows(1, 1, 2));
 
     assertViolation("did not succeed");
@@ -82,7 +83,7 @@ final class LedgerCheckerTest {
 
   @Test
   void rejectsSuccessfulWriteWithoutEffect() {
-    addWrite(20, 2, true, JobState.SUCCEEDED);
+    addWrite(20, 2, Kind.REWRITE, JobState.SUCCEEDED);
     addVersion(40, new AppendedRows(1, 0, 0));
 
     assertViolation("lacks a write");
@@ -90,7 +91,7 @@ final class LedgerCheckerTest {
 
   @Test
   void acceptsConflictOnlyWithConcurrentRemoval() {
-    addWrite(20, 2, true, JobState.FAILED);
+    addWrite(20, 2, Kind.REWRITE, JobState.FAILED);
     history.addEvent(new FileRemoval(10, 11, "OPTIMIZE"));
     assertViolation("no conflicting writer");
 
@@ -98,15 +99,60 @@ final class LedgerCheckerTest {
     assertThat(new LedgerChecker(history).findViolations()).isEmpty();
   }
 
+  @Test
+  void acceptsDeletionButNotReturnOfItsRow() {
+    addWrite(20, -1, Kind.DELETE, JobState.SUCCEEDED);
+    addVersionAfterDeletion(22);
+    assertThat(new LedgerChecker(history).findViolations()).isEmpty();
+
+    addVersion(40, new AppendedRows(1, 0, 0));
+    assertViolation("gained rows");
+  }
+
+  @Test
+  void rejectsDeletionWithoutEffect() {
+    addWrite(20, -1, Kind.DELETE, JobState.SUCCEEDED);
+    addVersion(40, new AppendedRows(1, 0, 0));
+
+    assertViolation("lacks a write");
+  }
+
+  @Test
+  void rejectsDeletionOfFurtherRow() {
+    addWrite(20, -1, Kind.DELETE, JobState.SUCCEEDED);
+    addVersion(22);
+
+    assertViolation("lost rows");
+  }
+
+  @Test
+  void rejectsCancelledDeletionThatIsVisible() {
+    addWrite(20, -1, Kind.DELETE, JobState.CANCELLED);
+    addVersionAfterDeletion(22);
+
+    assertViolation("did not succeed");
+  }
+
+  @Test
+  void rejectsConflictOfCorrectionWithCompactionOfStream() {
+    addWrite(20, 2, Kind.UPDATE, JobState.FAILED);
+    history.addEvent(new FileRemoval(25, 26, "Keelson OPTIMIZE"));
+
+    assertViolation("no conflicting writer");
+  }
+
+  private void addVersionAfterDeletion(long micros) {
+    addRead(micros, List.of(new LedgerRow(1, 1, 0, 0).toValues()));
+  }
+
   private void addConcurrentAppendAndRewrite(long rewriteStartMicros) {
-    addWrite(20, 2, false, JobState.SUCCEEDED);
-    addWrite(rewriteStartMicros, 3, true, JobState.SUCCEEDED);
+    addWrite(20, 2, Kind.APPEND, JobState.SUCCEEDED);
+    addWrite(rewriteStartMicros, 3, Kind.REWRITE, JobState.SUCCEEDED);
     addVersion(22, new AppendedRows(1, 0, 0), new AppendedRows(2, 0, 0));
   }
 
-  private void addWrite(long startMicros, long number, boolean isRewrite, JobState state) {
-    history.addEvent(
-        new LedgerWrite(startMicros, startMicros + 10, number, isRewrite, false, state));
+  private void addWrite(long startMicros, long number, Kind kind, JobState state) {
+    history.addEvent(new LedgerWrite(startMicros, startMicros + 10, number, kind, false, state));
   }
 
   private void addVersion(long micros, AppendedRows... appends) {
@@ -118,6 +164,10 @@ final class LedgerCheckerTest {
                 .toValues());
       }
     }
+    addRead(micros, rows);
+  }
+
+  private void addRead(long micros, List<List<Long>> rows) {
     history.addEvent(new TableRead(micros, micros + 1, "ledger", Content.LEDGER, "", rows));
   }
 

@@ -130,11 +130,15 @@ public final class DeltaSnapshot {
   }
 
   static boolean isAbsolutePath(String path) {
-    return ABSOLUTE_URI.matcher(path).matches();
+    return path.startsWith("/") || ABSOLUTE_URI.matcher(path).matches();
   }
 
   /** Returns the storage URI of a percent-encoded {@code path} in the log. */
   public static String resolvePath(String tableUri, String path) {
+    if (path.startsWith("/")) {
+      String schemeAndAuthority = tableUri.replaceFirst("(?s)(//[^/]*).*", "$1");
+      return schemeAndAuthority + PartitionPaths.decodePath(path);
+    }
     if (isAbsolutePath(path)) {
       return PartitionPaths.decodePath(path)
           .replaceFirst("^file:/+", "file:///")
