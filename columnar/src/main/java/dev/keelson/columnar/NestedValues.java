@@ -20,7 +20,60 @@ import org.jspecify.annotations.Nullable;
  * unsigned bytes of the encoded keys.
  */
 public final class NestedValues {
+  /** The result of {@link #findComponent} for NULL. */
+  public static final int NULL_COMPONENT = -1;
+
   private NestedValues() {}
+
+  /**
+   * Returns the offset of the value of the component that follows components with {@code
+   * precedingLayouts} from {@code start} on, or {@link #NULL_COMPONENT}.
+   */
+  public static int findComponent(byte[] data, int start, ColumnLayout[] precedingLayouts) {
+    int offset = start;
+    for (ColumnLayout layout : precedingLayouts) {
+      if (data[offset++] != 0) {
+        offset =
+            layout == ColumnLayout.LONG ? offset + Long.BYTES : skipWideValue(data, offset, layout);
+      }
+    }
+    return data[offset] == 0 ? NULL_COMPONENT : offset + 1;
+  }
+
+  private static int skipWideValue(byte[] data, int offset, ColumnLayout layout) {
+    if (layout == ColumnLayout.INT128) {
+      return offset + 2 * Long.BYTES;
+    }
+    ByteReader input = new ByteReader(data, offset, data.length);
+    int length = (int) input.readVarint();
+    return input.getPosition() + length;
+  }
+
+  public static void writeNullComponent(ByteWriter output) {
+    output.writeByte(0);
+  }
+
+  /**
+   * Starts a component with the BYTES layout, whose content the caller writes next. Returns the
+   * argument for {@link #finishBytesComponent}.
+   */
+  public static int startBytesComponent(ByteWriter output) {
+    output.writeByte(1);
+    output.writeByte(0);
+    return output.getSize();
+  }
+
+  public static void finishBytesComponent(int contentStart, ByteWriter output) {
+    int length = output.getSize() - contentStart;
+    if (length <= Byte.MAX_VALUE) {
+      output.getArray()[contentStart - 1] = (byte) length;
+      return;
+    }
+    byte[] content = Arrays.copyOfRange(output.getArray(), contentStart, output.getSize());
+    output.setSize(contentStart - 1);
+    output.writeVarint(length);
+    output.writeBytes(content, 0, length);
+  }
 
   /** Writes row {@code rowIndex} of {@code column} as one component. */
   public static void writeComponent(Column column, int rowIndex, ByteWriter output) {
@@ -44,8 +97,11 @@ public final class NestedValues {
 
   /** Writes {@code value} as a component with the LONG layout. */
   public static void writeLongComponent(long value, ByteWriter output) {
-    output.writeByte(1);
-    output.writeLong(value);
+    byte[] target = output.reserve(1 + Long.BYTES);
+    int position = output.getSize();
+    target[position] = 1;
+    LittleEndian.setLong(target, position + 1, value);
+    output.setSize(position + 1 + Long.BYTES);
   }
 
   /** Writes {@code data[offset..offset + length)} as a component with the BYTES layout. */

@@ -9,7 +9,8 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.examples.galvor.ScanEvents;
-import dev.keelson.formats.json.JsonEventDecoder;
+import dev.keelson.formats.event.EventDecoder;
+import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -176,8 +177,8 @@ public final class ConnectorBenchmark {
   }
 
   private static long decodeEvents(byte[] bytes, int[] lengths) {
-    JsonEventDecoder.Chunk chunk =
-        new JsonEventDecoder(EVENT_COLUMNS, ConnectorBenchmark::rejectEvent)
+    EventDecoder.Chunk chunk =
+        new EventDecoder(new JsonDecoder(EVENT_COLUMNS), ConnectorBenchmark::rejectEvent)
             .startChunk(bytes, "memory", _ -> {});
     int start = 0;
     for (int length : lengths) {

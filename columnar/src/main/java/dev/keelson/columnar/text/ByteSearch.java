@@ -39,6 +39,14 @@ public final class ByteSearch {
     return (word - LOW_BITS * bound) & ~word & HIGH_BITS;
   }
 
+  /** Matches double quotes, backslashes, control characters and non-ASCII bytes. */
+  public static long matchJsonSpecial(long word) {
+    // Flipping bit 1 exchanges the quote with the space, which makes it adjacent to the control
+    // characters. A non-ASCII byte keeps its high bit in at least one of the two differences.
+    return (((word ^ (LOW_BITS * 2)) - LOW_BITS * '!') | ((word ^ (LOW_BITS * '\\')) - LOW_BITS))
+        & HIGH_BITS;
+  }
+
   public static long matchNonAscii(long word) {
     return word & HIGH_BITS;
   }

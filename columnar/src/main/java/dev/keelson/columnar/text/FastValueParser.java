@@ -33,6 +33,7 @@ public final class FastValueParser {
   private static final long YEAR_MONTH = createPattern("0000-00-");
   private static final long MONTH_DAY = createPattern("00-00-00");
   private static final long TIME = createPattern("00:00:00");
+  private static final long HOUR_MINUTE_MASK = (1L << (Byte.SIZE * "00:00".length())) - 1;
   private static final int FIRST_YEAR = 1900;
   private static final int YEAR_COUNT = 300;
   private static final long[] MONTH_START_DAYS = createMonthStartDays();
@@ -55,40 +56,15 @@ public final class FastValueParser {
   }
 
   public static long parseInteger(byte[] bytes, int start, int end) {
+    int length = end - start;
+    long value = length > 0 && length <= Long.BYTES ? parseWord(bytes, start, length) : FAILED;
+    return value == FAILED ? parseSignedInteger(bytes, start, end) : value;
+  }
+
+  private static long parseSignedInteger(byte[] bytes, int start, int end) {
     boolean isNegative = bytes[start] == '-';
     long magnitude = parseDigits(bytes, isNegative ? start + 1 : start, end);
     return isNegative ? -magnitude : magnitude; // FAILED is its own negation.
-  }
-
-  /** Applies {@link #parseValue} to each text {@code bytes[starts[i]..ends[i])}. */
-  public static void parseValues(
-      DataType type, byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
-    switch (type.kind()) {
-      case TINYINT, SMALLINT, INTEGER, BIGINT -> parseIntegers(bytes, starts, ends, count, values);
-      case TIMESTAMP, TIMESTAMP_TZ -> parseTimestamps(bytes, starts, ends, count, values);
-      default -> {
-        for (int index = 0; index < count; index++) {
-          values[index] = parseValue(type, bytes, starts[index], ends[index]);
-        }
-      }
-    }
-  }
-
-  private static void parseIntegers(
-      byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
-    for (int index = 0; index < count; index++) {
-      int length = ends[index] - starts[index];
-      long value =
-          length > 0 && length <= Long.BYTES ? parseWord(bytes, starts[index], length) : FAILED;
-      values[index] = value == FAILED ? parseInteger(bytes, starts[index], ends[index]) : value;
-    }
-  }
-
-  private static void parseTimestamps(
-      byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
-    for (int index = 0; index < count; index++) {
-      values[index] = parseTimestamp(bytes, starts[index], ends[index]);
-    }
   }
 
   /** Returns the unscaled value, if the text has at most {@code scale} fractional digits. */
@@ -136,21 +112,39 @@ public final class FastValueParser {
   }
 
   public static long parseTimestamp(byte[] bytes, int start, int end) {
-    if (end - start < TIMESTAMP_LENGTH
-        || (bytes[start + DATE_LENGTH] != ' ' && bytes[start + DATE_LENGTH] != 'T')) {
-      return FAILED;
-    }
+    long micros = parseSeconds(bytes, start, end);
+    long minuteMicros = micros == FAILED ? FAILED : parseMinute(bytes, start);
+    return minuteMicros == FAILED ? FAILED : minuteMicros + micros;
+  }
+
+  /** Parses the first 16 bytes of a timestamp, which end with its minute. */
+  public static long parseMinute(byte[] bytes, int start) {
     long day = parseDate(bytes, start, start + DATE_LENGTH);
-    long time = parsePairs(LittleEndian.getLong(bytes, start + DATE_LENGTH + 1), TIME);
+    long word = LittleEndian.getLong(bytes, start + DATE_LENGTH + 1);
+    long time = parsePairs((word & HOUR_MINUTE_MASK) | (TIME & ~HOUR_MINUTE_MASK), TIME);
     long hour = time & 0xFF;
     long minute = (time >>> 24) & 0xFF;
+    byte separator = bytes[start + DATE_LENGTH];
+    if (day == FAILED
+        || time < 0
+        || hour > 23
+        || minute > 59
+        || (separator != ' ' && separator != 'T')) {
+      return FAILED;
+    }
+    return day * MICROS_PER_DAY + (3600 * hour + 60 * minute) * MICROS_PER_SECOND;
+  }
+
+  /** Returns the microseconds by which a timestamp follows its {@link #parseMinute minute}. */
+  public static long parseSeconds(byte[] bytes, int start, int end) {
+    if (end - start < TIMESTAMP_LENGTH) {
+      return FAILED;
+    }
+    long time = parsePairs(LittleEndian.getLong(bytes, start + DATE_LENGTH + 1), TIME);
     long second = (time >>> 48) & 0xFF;
     long micros =
         parseFraction(bytes, start + TIMESTAMP_LENGTH, bytes[end - 1] == 'Z' ? end - 1 : end);
-    if (day == FAILED || (time | micros) < 0 || hour > 23 || minute > 59 || second > 59) {
-      return FAILED;
-    }
-    return day * MICROS_PER_DAY + (3600 * hour + 60 * minute + second) * MICROS_PER_SECOND + micros;
+    return (time | micros) < 0 || second > 59 ? FAILED : second * MICROS_PER_SECOND + micros;
   }
 
   /**

@@ -48,6 +48,11 @@ public final class JsonScanner {
     return skipWhitespace(bytes, symbolOffset + 1);
   }
 
+  /** Skips the comma between two elements or members, and the whitespace around it. */
+  public static int skipSeparator(byte[] bytes, int offset) {
+    return skipSymbol(bytes, offset, ',', "a comma or a closing bracket");
+  }
+
   public static int skipValue(byte[] bytes, int offset, int depth) {
     return skipValue(bytes, offset, depth, false);
   }
@@ -70,6 +75,9 @@ public final class JsonScanner {
 
   /** Returns {@code start} if no such number is there. */
   public static int skipNonFiniteNumber(byte[] bytes, int start) {
+    if (bytes[start] != 'N' && bytes[start] != 'I' && bytes[start + 1] != 'I') {
+      return start;
+    }
     for (byte[] number : NON_FINITE_NUMBERS) {
       if (bytes[start] == number[0]
           && Arrays.equals(bytes, start, start + number.length, number, 0, number.length)) {
@@ -82,12 +90,7 @@ public final class JsonScanner {
   /** Returns the offset of the first quote, backslash, control character or non-ASCII byte. */
   public static int skipPlainText(byte[] bytes, int offset) {
     for (; ; offset += Long.BYTES) {
-      long word = LittleEndian.getLong(bytes, offset);
-      long matches =
-          ByteSearch.matchEqual(word, '"')
-              | ByteSearch.matchEqual(word, '\\')
-              | ByteSearch.matchBelow(word, ' ')
-              | ByteSearch.matchNonAscii(word);
+      long matches = ByteSearch.matchJsonSpecial(LittleEndian.getLong(bytes, offset));
       if (matches != 0) {
         return offset + ByteSearch.getFirstIndex(matches);
       }
@@ -190,7 +193,7 @@ public final class JsonScanner {
     int offset = skipWhitespace(bytes, start + 1);
     for (boolean isFirst = true; bytes[offset] != closer; isFirst = false) {
       if (!isFirst) {
-        offset = skipSymbol(bytes, offset, ',', "a comma or a closing bracket");
+        offset = skipSeparator(bytes, offset);
       }
       if (closer == '}') {
         offset = skipSymbol(bytes, skipString(bytes, offset), ':', "a colon");

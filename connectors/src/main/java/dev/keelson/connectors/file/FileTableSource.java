@@ -463,7 +463,8 @@ public final class FileTableSource implements TableSource.Bounded {
         batch -> output.addBatch(addConstants(batch, constants)),
         output.retainsBatches(),
         filters,
-        output.droppedRowListener());
+        output.droppedRowListener(),
+        output.unreadFields());
   }
 
   private static RowBatch addConstants(RowBatch batch, List<Optional<Column>> constants) {

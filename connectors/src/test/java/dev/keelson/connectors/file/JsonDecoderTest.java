@@ -17,8 +17,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
+import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.json.JsonDecoder;
-import dev.keelson.formats.json.JsonEventDecoder;
 import dev.keelson.spi.read.RecordLocation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -179,8 +179,9 @@ class JsonDecoderTest {
     List<String> expectedErrors = new ArrayList<>();
     List<String> rows = new ArrayList<>();
     List<String> errors = new ArrayList<>();
-    JsonEventDecoder decoder =
-        new JsonEventDecoder(columns, (_, offset, _, reason) -> errors.add(offset + reason));
+    EventDecoder decoder =
+        new EventDecoder(
+            new JsonDecoder(columns), (_, offset, _, reason) -> errors.add(offset + reason));
     BatchConsumer output =
         batch -> {
           List<List<Object>> values = ColumnValues.getRows(TestTables.getTypes(columns), batch);
@@ -211,7 +212,7 @@ class JsonDecoderTest {
       byte[] bytes = Arrays.copyOf(text.toByteArray(), text.getSize() + random.nextInt(100));
       Arrays.fill(bytes, text.getSize(), bytes.length, (byte) '1');
       String partition = "partition-" + chunkIndex;
-      JsonEventDecoder.Chunk chunk = decoder.startChunk(bytes, partition, output);
+      EventDecoder.Chunk chunk = decoder.startChunk(bytes, partition, output);
       for (int[] range : ranges) {
         chunk.addRecord(range[0], range[1], ++offset);
         try {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -169,7 +170,8 @@ class ParquetFilterTest {
             },
             true,
             List.of(createFilter(0, number -> number % 10 == 3)),
-            droppedRowCount::addAndGet);
+            droppedRowCount::addAndGet,
+            Set.of());
 
     source
         .listSplits(columnIndexes, List.of())
@@ -266,7 +268,8 @@ class ParquetFilterTest {
                 : batch -> rows.addAll(ColumnValues.getRows(types, batch)),
             retainsBatches,
             List.of(filters),
-            droppedRowCount::addAndGet);
+            droppedRowCount::addAndGet,
+            Set.of());
     for (Split split : source.listSplits(columnIndexes, List.of())) {
       source.readSplit(split.descriptor(), columnIndexes, consumer);
     }

@@ -418,7 +418,9 @@ public final class FragmentRunner implements AutoCloseable {
             context.checkCancellation();
             outputRowCount += droppedRowCount;
             endScanIfUnneeded();
-          });
+          },
+          UnreadFields.findFields(
+              fragment, index, plan.getScan().getTable(), plan.getScan().getColumnsList()));
     }
 
     /**

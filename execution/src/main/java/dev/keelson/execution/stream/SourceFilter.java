@@ -10,19 +10,23 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.fragment.UnreadFields;
 import dev.keelson.execution.stream.watermark.WatermarkTracker;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.RowOrigins;
+import dev.keelson.spi.read.ScanConsumer;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,7 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final StreamFragment fragment;
   private final int sourceIndex;
   private final int deadLetterIndex;
+  private final Set<FieldPath> unreadFields;
   private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
 
   private final WatermarkTracker watermarks;
@@ -73,6 +78,12 @@ public final class SourceFilter implements MalformedRecordHandler {
     this.watermarks = new WatermarkTracker(source, InstantSource.system(), System::nanoTime);
     this.sourceIndex = sourceIndex;
     this.deadLetterIndex = deadLetterIndex;
+    // The dead letter of a late event has all its fields.
+    this.unreadFields =
+        source.hasTimeColumn() && deadLetterIndex != NO_NODE
+            ? Set.of()
+            : UnreadFields.findFields(
+                plan, sourceIndex, source.getTable(), source.getColumnsList());
   }
 
   /** Returns the filter for the source node of {@code plan}, if it has one. */
@@ -102,6 +113,11 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   public WatermarkTracker getWatermarkTracker() {
     return watermarks;
+  }
+
+  /** Returns the consumer of a reader's rows. */
+  public ScanConsumer createConsumer(RowOrigins origins) {
+    return ScanConsumer.createUnfiltered(batch -> addBatch(batch, origins), unreadFields);
   }
 
   public void addBatch(RowBatch batch, RowOrigins origins) {

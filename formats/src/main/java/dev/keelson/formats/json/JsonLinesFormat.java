@@ -13,10 +13,13 @@ import dev.keelson.formats.FileRange;
 import dev.keelson.formats.FileRead;
 import dev.keelson.formats.FormatWriter;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.formats.text.TextInput;
+import dev.keelson.formats.text.TextValues;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
@@ -95,6 +98,7 @@ public final class JsonLinesFormat implements FileFormat {
     return output -> {
       FileRead read = remainingReads.next();
       JsonDecoder decoder = new JsonDecoder(read.columns());
+      decoder.setUnreadFields(ScanConsumer.getUnreadFields(output));
       readRange(read, decoder, output);
       if (read.start() == 0 && decoder.hasOnlyUnmatchedRecords()) {
         refuseEnvelope(read.file(), read.columns());
@@ -134,12 +138,16 @@ public final class JsonLinesFormat implements FileFormat {
       }
       // A byte order mark belongs to the first line, and so to the first range.
       long limit = start == 0 ? Math.max(read.end(), input.getPosition() + 1) : read.end();
-      files.readRecords(
-          file,
-          input::getPosition,
-          decoder.getBatch(),
-          output,
-          () -> input.getPosition() < limit && decodeLine(input, decoder));
+      EventDecoder lines =
+          new EventDecoder(
+              decoder,
+              (_, position, _, reason) -> {
+                throw files.addLocation(file, position, TextValues.createRecordError(reason));
+              });
+      while (input.getPosition() < limit && bufferLine(file, input)) {
+        decodeBufferedLines(input, limit, lines.startChunk(input.getBuffer(), file.uri(), output));
+      }
+      lines.flushRows(output);
     }
   }
 
@@ -177,16 +185,32 @@ public final class JsonLinesFormat implements FileFormat {
     return files.createWriter(output, new byte[0], new JsonEncoder(columns));
   }
 
-  /** Returns false at the end of the file. */
-  private static boolean decodeLine(TextInput input, JsonDecoder decoder) {
-    if (!input.hasBytes()) {
-      return false;
+  /** Reads the next line into the buffer. Returns false at the end of the file. */
+  private boolean bufferLine(ObjectMetadata file, TextInput input) {
+    try {
+      boolean hasLine = input.hasBytes();
+      if (hasLine) {
+        var _ = input.findLineEnd();
+      }
+      return hasLine;
+    } catch (KeelsonException e) {
+      throw files.addLocation(file, input.getPosition(), e);
     }
-    int end = input.findLineEnd();
-    if (!ByteSearch.isBlank(input.getBuffer(), input.getOffset(), end)) {
-      decoder.decodeRecord(input.getBuffer(), input.getOffset(), end);
+  }
+
+  /** Decodes the line of {@link #bufferLine}, and the complete ones that start before a limit. */
+  private static void decodeBufferedLines(TextInput input, long limit, EventDecoder.Chunk chunk) {
+    byte[] bytes = input.getBuffer();
+    for (boolean isFirst = true; input.getPosition() < limit; isFirst = false) {
+      int end = ByteSearch.findByte(bytes, input.getOffset(), input.getLimit(), (byte) '\n');
+      if (end == input.getLimit() && !isFirst) {
+        break;
+      }
+      if (!ByteSearch.isBlank(bytes, input.getOffset(), end)) {
+        chunk.addRecord(input.getOffset(), end, input.getPosition());
+      }
+      input.setOffset(Math.min(end + 1, input.getLimit()));
     }
-    input.setOffset(Math.min(end + 1, input.getLimit()));
-    return true;
+    chunk.decodeRecords();
   }
 }

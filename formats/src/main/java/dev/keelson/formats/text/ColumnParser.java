@@ -1,9 +1,7 @@
 package dev.keelson.formats.text;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.NumberInput;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
@@ -13,14 +11,11 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.Int128Column;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.Utf8Validator;
-import dev.keelson.formats.IntegerTypes;
-import dev.keelson.formats.RoundingWarnings;
 import dev.keelson.formats.io.BufferPool;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -35,20 +30,19 @@ public final class ColumnParser {
   private final Field column;
   private final DataType type;
   private final ColumnLayout layout;
-  private final int integerBitWidth;
+  private final ValueParser parser;
   private final boolean[] nulls = new boolean[RowBatch.TARGET_ROW_COUNT];
   private final long[] lowWords;
   private final long[] highWords;
   private final int[] offsets;
   private final ByteWriter data = new ByteWriter(0);
   private boolean mayHaveNulls;
-  private boolean hasReportedRounding;
 
   ColumnParser(Field column) {
     this.column = column;
     type = column.type();
     layout = type.getLayout();
-    integerBitWidth = IntegerTypes.getBitWidth(type);
+    parser = new ValueParser(column.name(), type);
     lowWords = layout == ColumnLayout.BYTES ? NO_LONGS : new long[nulls.length];
     highWords = layout == ColumnLayout.INT128 ? new long[nulls.length] : NO_LONGS;
     offsets = new int[layout == ColumnLayout.BYTES ? nulls.length + 1 : 0];
@@ -74,9 +68,8 @@ public final class ColumnParser {
       return;
     }
     if (!Utf8Validator.isWellFormed(bytes, start, end)) {
-      throw addColumnName(
-          TextValues.createRecordError(
-              "the text is not valid UTF-8; set 'encoding', such as 'windows-1252'"));
+      throw TextValues.createColumnError(
+          column.name(), "the text is not valid UTF-8; set 'encoding', such as 'windows-1252'");
     }
     setParsedText(rowIndex, new String(bytes, start, end - start, UTF_8));
   }
@@ -90,35 +83,14 @@ public final class ColumnParser {
       }
       return isValid;
     }
-    long value = parseFast(bytes, start, end);
+    long value = parser.parseCommonText(bytes, start, end);
     if (value != FastValueParser.FAILED) {
       setLong(rowIndex, value);
     }
     return value != FastValueParser.FAILED;
   }
 
-  /**
-   * Stores the value of each text {@code bytes[starts[i]..ends[i])} in {@code values[i]}, or {@link
-   * FastValueParser#FAILED} unless it has the usual spelling.
-   */
-  public void parseCommonTexts(byte[] bytes, int[] starts, int[] ends, int count, long[] values) {
-    FastValueParser.parseValues(type, bytes, starts, ends, count, values);
-    if (integerBitWidth > 0 && integerBitWidth < Long.SIZE) {
-      for (int index = 0; index < count; index++) {
-        if (!IntegerTypes.fitsBitWidth(values[index], integerBitWidth)) {
-          values[index] = FastValueParser.FAILED;
-        }
-      }
-    } else if (type.kind() == TypeKind.DOUBLE) {
-      for (int index = 0; index < count; index++) {
-        if (values[index] == FastValueParser.FAILED && starts[index] < ends[index]) {
-          values[index] = parseLongDouble(bytes, starts[index], ends[index]);
-        }
-      }
-    }
-  }
-
-  /** Sets {@code count} rows from {@code rowIndex} on to results of {@link #parseCommonTexts}. */
+  /** Sets {@code count} rows from {@code rowIndex} on to 64-bit values. */
   public void setLongs(int rowIndex, long[] values, int offset, int count) {
     System.arraycopy(values, offset, lowWords, rowIndex, count);
     Arrays.fill(nulls, rowIndex, rowIndex + count, false);
@@ -133,23 +105,37 @@ public final class ColumnParser {
    * Sets a row to an object of {@link ColumnValues}. An error of {@code value} names the column.
    */
   public void setObject(int rowIndex, Supplier<Object> value) {
-    try {
-      Object object = value.get();
-      switch (ColumnValues.createConstant(type, object, 1)) {
-        case LongColumn longs -> setLong(rowIndex, longs.getLong(0));
-        case Int128Column decimals -> {
-          setLong(rowIndex, decimals.getLowWords()[0]);
-          highWords[rowIndex] = decimals.getHighWords()[0];
-        }
-        case BytesColumn strings ->
-            setBytes(rowIndex, strings.getData(), strings.getStart(0), strings.getEnd(0));
+    setValue(rowIndex, parser.encodeObject(value));
+  }
+
+  /** Sets a row to the first row of {@code value}, which is not NULL. */
+  public void setValue(int rowIndex, Column value) {
+    switch (value) {
+      case LongColumn longs -> setLong(rowIndex, longs.getLong(0));
+      case Int128Column decimals -> {
+        setLong(rowIndex, decimals.getLowWords()[0]);
+        highWords[rowIndex] = decimals.getHighWords()[0];
       }
-      if (!hasReportedRounding) {
-        hasReportedRounding = RoundingWarnings.reportIfRounded(column.name(), type, object);
-      }
-    } catch (KeelsonException e) {
-      throw addColumnName(e);
+      case BytesColumn strings ->
+          setBytes(rowIndex, strings.getData(), strings.getStart(0), strings.getEnd(0));
     }
+  }
+
+  /** Sets a row to {@code bytes[start..end)}, which the caller has validated. */
+  public void setBytes(int rowIndex, byte[] bytes, int start, int end) {
+    startBytes(rowIndex).writeBytes(bytes, start, end - start);
+    finishBytes(rowIndex);
+  }
+
+  /** Returns the writer to which the caller appends a row's bytes before {@link #finishBytes}. */
+  public ByteWriter startBytes(int rowIndex) {
+    data.setSize(offsets[rowIndex]);
+    return data;
+  }
+
+  public void finishBytes(int rowIndex) {
+    offsets[rowIndex + 1] = data.getSize();
+    nulls[rowIndex] = false;
   }
 
   Column buildColumn(int rowCount) {
@@ -173,32 +159,6 @@ public final class ColumnParser {
     };
   }
 
-  private long parseFast(byte[] bytes, int start, int end) {
-    if (integerBitWidth > 0) {
-      long value = FastValueParser.parseInteger(bytes, start, end);
-      return IntegerTypes.fitsBitWidth(value, integerBitWidth) ? value : FastValueParser.FAILED;
-    }
-    long value = FastValueParser.parseValue(type, bytes, start, end);
-    return value == FastValueParser.FAILED && type.kind() == TypeKind.DOUBLE
-        ? parseLongDouble(bytes, start, end)
-        : value;
-  }
-
-  /** Parses plain or scientific notation with any digit count. This allocates a string. */
-  static long parseLongDouble(byte[] bytes, int start, int end) {
-    for (int offset = start; offset < end; offset++) {
-      if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
-        return FastValueParser.FAILED;
-      }
-    }
-    try {
-      double value = NumberInput.parseDouble(new String(bytes, start, end - start, US_ASCII), true);
-      return Double.isInfinite(value) ? FastValueParser.FAILED : LongColumn.encodeDouble(value);
-    } catch (NumberFormatException e) {
-      return FastValueParser.FAILED;
-    }
-  }
-
   private void setParsedText(int rowIndex, String text) {
     setObject(rowIndex, () -> TextValues.parseValue(type, text));
   }
@@ -209,17 +169,5 @@ public final class ColumnParser {
     if (layout == ColumnLayout.INT128) {
       highWords[rowIndex] = value >> (Long.SIZE - 1);
     }
-  }
-
-  private void setBytes(int rowIndex, byte[] bytes, int start, int end) {
-    data.setSize(offsets[rowIndex]);
-    data.writeBytes(bytes, start, end - start);
-    offsets[rowIndex + 1] = data.getSize();
-    nulls[rowIndex] = false;
-  }
-
-  private KeelsonException addColumnName(KeelsonException failure) {
-    return TextValues.createRecordError(
-        "column %s: %s".formatted(column.name(), failure.getMessage()));
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextValues {
   private static final Pattern FLOATING_POINT =
       Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
+  private static final Pattern THREE_FRACTION_DIGITS = Pattern.compile(".*\\.\\d{3}");
   private static final int MAX_SCALAR_LENGTH = 2000;
 
   private TextValues() {}
@@ -52,7 +53,8 @@ public final class TextValues {
       }
       // JSON has one number type, so producers write integers as 1e6 or 5.0. In "1.000", the point
       // could be a thousands separator.
-      if (IntegerTypes.getBitWidth(type) > 0 && !stripped.matches(".*\\.\\d{3}")) {
+      if (IntegerTypes.getBitWidth(type) > 0
+          && !THREE_FRACTION_DIGITS.matcher(stripped).matches()) {
         return new BigDecimal(stripped).longValueExact();
       }
       if (type.kind() == TypeKind.DATE && stripped.indexOf(':') >= 0) {
@@ -104,6 +106,10 @@ public final class TextValues {
   /** Returns an error that the reader prefixes with the record's location. */
   public static KeelsonException createRecordError(String reason) {
     return new KeelsonException(ErrorCode.MALFORMED_INPUT, reason);
+  }
+
+  public static KeelsonException createColumnError(String columnName, @Nullable String reason) {
+    return createRecordError("column %s: %s".formatted(columnName, reason));
   }
 
   public static KeelsonException createValueError(DataType type, String text) {

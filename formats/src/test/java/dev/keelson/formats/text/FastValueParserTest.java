@@ -23,7 +23,7 @@ class FastValueParserTest {
         createCase(DataType.BIGINT, "-12345678901234567", FastValueParser::parseInteger),
         createCase(DataType.BIGINT, "105", FastValueParser::parseInteger),
         createCase(DataType.DOUBLE, "-12345678.9012345", FastValueParser::parseDouble),
-        createCase(DataType.DOUBLE, "1.2345678901234567890e-30", ColumnParser::parseLongDouble),
+        createCase(DataType.DOUBLE, "1.2345678901234567890e-30", ValueParser::parseLongDouble),
         createCase(DataType.DOUBLE, "-0.0", FastValueParser::parseDouble),
         createCase(
             DataType.ofDecimal(6, 3),

@@ -311,7 +311,8 @@ final class TaskExecution implements AttemptBody {
               firstRow[0] = endRow[0];
               endRow[0] += droppedRowCount;
               consumer.droppedRowListener().accept(droppedRowCount);
-            }));
+            },
+            consumer.unreadFields()));
   }
 
   private String getJobId() {

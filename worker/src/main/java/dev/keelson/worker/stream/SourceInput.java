@@ -126,7 +126,7 @@ final class SourceInput implements TaskInput {
       Thread.sleep(POLL_TIMEOUT);
       return Optional.empty();
     }
-    int polledCount = reader.pollRecords(POLL_TIMEOUT, batch -> filter.addBatch(batch, reader));
+    int polledCount = reader.pollRecords(POLL_TIMEOUT, filter.createConsumer(reader));
     recordCount += polledCount;
     if (polledCount == 0 && hasPolledRecords) {
       // The reader may be at the end of its input only until the next poll.

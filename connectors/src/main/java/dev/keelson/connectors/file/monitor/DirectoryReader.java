@@ -8,14 +8,16 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.io.BufferPool;
-import dev.keelson.formats.json.JsonEventDecoder;
+import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.RecordLocation;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,7 +43,7 @@ final class DirectoryReader implements StreamReader {
   private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final ScannerThread scanner;
   private final MalformedRecordHandler handler;
-  private final JsonEventDecoder decoder;
+  private final EventDecoder decoder;
 
   /** Whether the emitted rows are all those of the last scan. */
   private boolean hasFinishedScan;
@@ -61,7 +63,7 @@ final class DirectoryReader implements StreamReader {
 
     this.scanner = scanner;
     this.handler = handler;
-    this.decoder = new JsonEventDecoder(columns, handler);
+    this.decoder = new EventDecoder(new JsonDecoder(columns), handler);
   }
 
   @Override
@@ -153,11 +155,13 @@ final class DirectoryReader implements StreamReader {
     BatchConsumer rows =
         partitionValues.isEmpty()
             ? output
-            : batch -> output.addBatch(setPartitionColumns(batch, partitionValues));
+            : ScanConsumer.createUnfiltered(
+                batch -> output.addBatch(setPartitionColumns(batch, partitionValues)),
+                ScanConsumer.getUnreadFields(output));
     String uri = directoryUri + "/" + name;
     long chunkOffset = chunk.position().getOffset() - chunk.length();
     int recordCount = 0;
-    JsonEventDecoder.Chunk records = decoder.startChunk(chunk.bytes(), uri, rows);
+    EventDecoder.Chunk records = decoder.startChunk(chunk.bytes(), uri, rows);
     for (int start = 0, end; start < chunk.length(); start = end + 1) {
       end = ByteSearch.findByte(chunk.bytes(), start, chunk.length(), (byte) '\n');
       if (!ByteSearch.isBlank(chunk.bytes(), start, end)) {

@@ -9,7 +9,8 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
-import dev.keelson.formats.json.JsonEventDecoder;
+import dev.keelson.formats.event.EventDecoder;
+import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
@@ -45,7 +46,7 @@ public final class TopicReader implements AutoCloseable {
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
   private final BatchDecompressor decompressor = new BatchDecompressor();
-  private final JsonEventDecoder decoder;
+  private final EventDecoder decoder;
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
@@ -59,7 +60,7 @@ public final class TopicReader implements AutoCloseable {
       MalformedRecordHandler handler,
       StreamScanOptions options) {
     this.table = table;
-    this.decoder = new JsonEventDecoder(columns, handler);
+    this.decoder = new EventDecoder(new JsonDecoder(columns), handler);
     this.handler = handler;
     this.options = options;
     this.fetcher = new PartitionFetcher(table, options.discoveryInterval(), this::handleLoss);

@@ -5,7 +5,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.formats.json.JsonEventDecoder;
+import dev.keelson.formats.event.EventDecoder;
+import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import java.util.List;
@@ -14,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the values of records as rows. A record without a value yields no row. */
 final class ValueDecoder implements RecordConsumer {
-  private final JsonEventDecoder decoder;
+  private final EventDecoder decoder;
   private final IntFunction<String> partitionNames;
   private final BatchConsumer output;
-  private JsonEventDecoder.@Nullable Chunk chunk;
+  private EventDecoder.@Nullable Chunk chunk;
 
-  ValueDecoder(JsonEventDecoder decoder, IntFunction<String> partitionNames, BatchConsumer output) {
+  ValueDecoder(EventDecoder decoder, IntFunction<String> partitionNames, BatchConsumer output) {
     this.decoder = decoder;
     this.partitionNames = partitionNames;
     this.output = output;
@@ -33,7 +34,7 @@ final class ValueDecoder implements RecordConsumer {
           throw createRecordError(table, partition, offset, reason);
         };
     return new ValueDecoder(
-        new JsonEventDecoder(columns, handler), table::getPartitionName, output);
+        new EventDecoder(new JsonDecoder(columns), handler), table::getPartitionName, output);
   }
 
   static KeelsonException createRecordError(

@@ -7,6 +7,7 @@ import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.TypeKind;
@@ -30,7 +31,7 @@ public final class NestedFunctions {
               NestedKernels.toRowWriter(NestedFunctions::writeArguments));
       case MAP ->
           RowKernels.writeBytesWithNulls(NestedKernels.toRowWriter(NestedFunctions::writeMap));
-      case FIELD -> NestedKernels.readNested(call, "Ri", NestedFunctions::writeField);
+      case FIELD -> bindField(call);
       case ITEM, ELEMENT_AT ->
           call.getKind(0) == TypeKind.MAP
               ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
@@ -94,15 +95,12 @@ public final class NestedFunctions {
     entries.writeMap(output);
   }
 
-  private static void writeField(
-      NestedColumn nested, Column[] arguments, int row, ColumnBuilder output) {
-    // In a dictionary, the entry that NULL rows refer to has no fields.
-    if (nested.getLength(row) == 0) {
-      output.appendNull();
-    } else {
-      output.appendRow(
-          nested.getField((int) RowKernels.getLong(arguments[1], row)), nested.getStart(row));
+  private static Kernel bindField(CallSignature call) {
+    call.checkArguments("Ri");
+    if (!(call.findConstant(1) instanceof LongColumn fieldIndex)) {
+      throw call.createUnsupportedError();
     }
+    return new FieldKernel(call.getType(0), (int) fieldIndex.getLong(0));
   }
 
   /** Indexes start at 1, and a negative one counts from the end. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.Lists;
+import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
@@ -25,22 +26,36 @@ import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Converts JSON arrays and objects to the Java objects of ARRAY, MAP and ROW values. */
-final class NestedJson {
+/** Decodes records with Jackson and the general value parser, one Java object per value. */
+final class JacksonOracle {
   private final JsonParser parser;
   private final byte[] bytes;
   private final int start;
 
-  private NestedJson(JsonParser parser, byte[] bytes, int start) {
+  private JacksonOracle(JsonParser parser, byte[] bytes, int start) {
     this.parser = parser;
     this.bytes = bytes;
     this.start = start;
   }
 
-  static Object parseValue(DataType type, byte[] bytes, int start, int end) {
+  /** Returns the values of {@code columns}, or throws if {@code record} is malformed. */
+  static List<@Nullable Object> parseRecord(List<Field> columns, byte[] record) throws IOException {
+    try (JsonParser parser = JsonDocumentReader.FACTORY.createParser(record)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new IOException("The record is no object");
+      }
+      List<@Nullable Object> values = new JacksonOracle(parser, record, 0).readRow(columns, true);
+      if (parser.nextToken() != null) {
+        throw new IOException("Text follows the object");
+      }
+      return values;
+    }
+  }
+
+  private static @Nullable Object parseValue(DataType type, byte[] bytes, int start, int end) {
     try (JsonParser parser = JsonDocumentReader.FACTORY.createParser(bytes, start, end - start)) {
       parser.nextToken();
-      return requireNonNull(new NestedJson(parser, bytes, start).readValue(type));
+      return new JacksonOracle(parser, bytes, start).readValue(type);
     } catch (IOException e) {
       throw TextValues.createValueError(type, new String(bytes, start, end - start, UTF_8));
     }
@@ -60,9 +75,13 @@ final class NestedJson {
         throw TextValues.createRecordError(
             "unquoted %s is valid only for REAL and DOUBLE".formatted(text));
       }
-      return token.isNumeric()
-          ? TextValues.parseJsonNumber(type, text)
-          : TextValues.parseValue(type, text);
+      Object value =
+          token.isNumeric()
+              ? TextValues.parseJsonNumber(type, text)
+              : TextValues.parseValue(type, text);
+      // The range is checked even if a repeated member replaces the value.
+      var _ = ColumnValues.createConstant(type, value, 1);
+      return value;
     }
     if (token != (type.kind() == TypeKind.ARRAY ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
       throw TextValues.createValueError(type, readText());
@@ -70,7 +89,7 @@ final class NestedJson {
     return switch (type.kind()) {
       case ARRAY -> readArray(type.fields().getFirst().type());
       case MAP -> readMap(type.fields().getFirst().type(), type.fields().getLast().type());
-      default -> readRow(type.fields());
+      default -> readRow(type.fields(), false);
     };
   }
 
@@ -113,7 +132,7 @@ final class NestedJson {
   }
 
   /** A member in another letter case counts only for a field that no member names exactly. */
-  private List<@Nullable Object> readRow(List<Field> fields) throws IOException {
+  private List<@Nullable Object> readRow(List<Field> fields, boolean isRecord) throws IOException {
     List<String> fieldNames = Lists.transform(fields, Field::name);
     List<@Nullable Object> values = Arrays.asList(new Object[fields.size()]);
     BitSet exactFields = new BitSet();
@@ -124,7 +143,8 @@ final class NestedJson {
       if (index >= 0) {
         exactFields.set(index);
         values.set(index, readValue(fields.get(index).type()));
-      } else if (parser.currentToken() != JsonToken.VALUE_NULL
+
+      } else if ((isRecord || parser.currentToken() != JsonToken.VALUE_NULL)
           && SchemaUnion.hasOtherSpelling(fieldNames, name)) {
         inexactMembers.put(name, readSource());
       } else {

@@ -1,0 +1,60 @@
+package dev.keelson.formats.json;
+
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.NestedValues;
+import dev.keelson.formats.RecordGroup;
+import dev.keelson.spi.read.FieldPath;
+import java.util.Set;
+
+/** ROW values. All fields of one object have the same slot. */
+final class RowNode extends NestedNode {
+  private final ObjectScanner scanner;
+  private final boolean[] isFieldUnread;
+
+  RowNode(String columnName, DataType type, int depth) {
+    super(columnName, type, depth);
+    scanner = ObjectScanner.createForRows(columnName, type.fields(), depth + 1);
+    isFieldUnread = new boolean[type.fields().size()];
+  }
+
+  /** Makes those of {@code unreadFields} NULL that are inside this node, which has {@code path}. */
+  void setUnreadFields(FieldPath path, Set<FieldPath> unreadFields) {
+    for (int index = 0; index < isFieldUnread.length; index++) {
+      isFieldUnread[index] = unreadFields.contains(path.appendIndex(index));
+      if (scanner.getField(index) instanceof RowNode row) {
+        row.setUnreadFields(path.appendIndex(index), unreadFields);
+      }
+    }
+  }
+
+  @Override
+  int scanComponents(byte[] bytes, int start, int slot) {
+    int fieldSlot = scanner.addSlot();
+    tokens[slot] = Tokens.createDelimited(fieldSlot, fieldSlot + 1);
+    return scanner.scanObject(bytes, start, fieldSlot);
+  }
+
+  @Override
+  void convertValues(RecordGroup records, int slotCount) {
+    scanner.convertValues(records);
+  }
+
+  @Override
+  void writeComponents(byte[] bytes, long token, ByteWriter output) {
+    int fieldSlot = Tokens.getStart(token);
+    for (int index = 0; index < isFieldUnread.length; index++) {
+      if (isFieldUnread[index]) {
+        NestedValues.writeNullComponent(output);
+      } else {
+        scanner.getField(index).writeComponent(bytes, fieldSlot, output);
+      }
+    }
+  }
+
+  @Override
+  void clearSlots(int slotCount) {
+    super.clearSlots(slotCount);
+    scanner.clearSlots();
+  }
+}

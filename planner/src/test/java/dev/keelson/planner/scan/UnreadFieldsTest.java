@@ -1,0 +1,77 @@
+package dev.keelson.planner.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.execution.fragment.UnreadFields;
+import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.read.FieldPath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A scan of JSON may omit only those fields of a ROW that cannot affect the result. */
+final class UnreadFieldsTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT e.r.n FROM e                                 | [[1]]                | [[1], [2]]
+          SELECT e.r.i.y FROM e WHERE e.r.n = 1               | [[y]]                | [[1], [2, 0]]
+          SELECT e.r.i, e.r.i.x + 1 FROM e                    | [[[2.50, y], 3.50]]  | [[0], [1]]
+          SELECT e.r.s FROM e WHERE r IS NOT NULL             | [[s]]                | []
+          SELECT DISTINCT r FROM e WHERE e.r.n = 1            | [[[1, s, [2.50, y]]]] | []
+          SELECT e.r.s FROM e UNION ALL SELECT e.r.i.y FROM e | [[s], [y]]           | [[0], [2, 0]]
+          """)
+  void omitsOnlyUnreadFields(String query, String expectedRows, String expectedPaths)
+      throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("e")).resolve("1.json"),
+        "{\"r\":{\"n\":1,\"s\":\"s\",\"i\":{\"x\":2.5,\"y\":\"y\"}}}\n");
+    String table =
+        """
+        CREATE TABLE e (r ROW<n INT, s STRING, i ROW<x DECIMAL(30, 2), y STRING>>)
+        WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'e'%s);
+        """;
+    String batchScript = table.formatted("") + query;
+    List<FieldDescriptor> columns =
+        LocalJobRunner.planScript(batchScript, Map.of(), directory).getResults(0).getColumnsList();
+    String sinkColumns =
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                index -> "c" + index + " " + TypeCodec.decodeType(columns.get(index).getType()))
+            .collect(Collectors.joining(", "));
+    String streamScript =
+        table.formatted(", 'source.monitor-interval' = '1 s'")
+            + "CREATE TABLE sink (%s) WITH ('connector' = 'delta', 'path' = 'sink'); INSERT INTO sink %s"
+                .formatted(sinkColumns, query);
+
+    List<List<Object>> rows = LocalJobRunner.runScript(batchScript, directory).results().get(0);
+    Fragment fragment =
+        LocalJobRunner.planScript(streamScript, Map.of(), directory)
+            .getStream()
+            .getStages(0)
+            .getFragment();
+    SourceNode source = fragment.getNodes(0).getStream().getSource();
+    Set<FieldPath> paths =
+        UnreadFields.findFields(fragment, 0, source.getTable(), source.getColumnsList());
+
+    assertThat(rows.stream().map(Object::toString).sorted().toList()).hasToString(expectedRows);
+    assertThat(paths.stream().map(path -> path.fieldIndexes().toString()).sorted().toList())
+        .hasToString(expectedPaths);
+  }
+}
