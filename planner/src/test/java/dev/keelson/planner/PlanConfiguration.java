@@ -35,7 +35,7 @@ public enum PlanConfiguration {
   }
 
   /** Returns whether each task fails once, and map outputs are recomputed while they are read. */
-  boolean injectsFailures() {
+  public boolean injectsFailures() {
     return this == BROADCAST_JOINS || this == SKEW_SPLITS || this == LOW_MEMORY;
   }
 

@@ -1,16 +1,14 @@
 package dev.keelson.planner.analysis;
 
-import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.planner.binder.HiddenNames;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.optimizer.SinkOrdering;
 import dev.keelson.planner.script.ExpressionText;
-import dev.keelson.planner.script.QueryBuilder;
 import dev.keelson.planner.script.Token;
-import dev.keelson.planner.sql.Relation;
-import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.sql.AliasedRows.Alias;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.RowIds;
@@ -21,8 +19,6 @@ import java.util.Optional;
  * The target of a correction. It composes and compiles the queries that select the target's rows.
  */
 record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name, Table table) {
-  /** The name under which a composed query reads its input. */
-  private static final String INPUT_NAME = HiddenNames.createName("input");
 
   /** Throws unless {@code name} refers to a table that can be corrected. */
   static CorrectedTable resolveTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name) {
@@ -49,38 +45,55 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     return definition.build();
   }
 
-  /** Removes the stored rows for which {@code condition} is true, and returns them. */
-  View removeRows(Token alias, Optional<ExpressionText> condition, WritePlanner writes) {
-    List<Field> rowIds =
-        Lists.transform(
-            RowIds.COLUMNS, id -> new Field(HiddenNames.createName(id.name()), id.type()));
-    QueryBuilder query = selectColumns(Nodes.concatenate(rowIds, table.getColumns()));
-    addFromClause(query, alias);
-    condition.ifPresent(text -> query.addSyntax("WHERE").addExpression(text));
-    View rows =
-        compileQuery(
-            query,
-            new View(Nodes.concatenate(table.getColumns(), rowIds), table.addRowIds().getNode()));
-    int idCount = RowIds.COLUMNS.size();
-    int columnCount = rows.columns().size();
-    writes.addRemoval(
-        name, table.getStoredDefinition(), rows.node().selectColumns(Nodes.listRange(0, idCount)));
-    return new View(
-        rows.columns().subList(idCount, columnCount),
-        rows.node().selectColumns(Nodes.listRange(idCount, columnCount)));
+  /**
+   * Returns the stored rows for which {@code condition} is true, followed by their {@link RowIds}.
+   */
+  LogicalNode selectRows(Token alias, Optional<ExpressionText> condition) {
+    return getExpressions()
+        .filterRows(
+            table.addRowIds().getNode(),
+            new Alias(alias.getTableName(), table.getColumns(), 0),
+            condition);
+  }
+
+  /**
+   * Returns the {@link RowIds} of {@code rows}, which start with the columns of {@link
+   * #selectRows}.
+   */
+  LogicalNode selectRowIds(LogicalNode rows) {
+    int columnCount = table.getColumns().size();
+    return rows.selectColumns(Nodes.listRange(columnCount, columnCount + RowIds.COLUMNS.size()));
+  }
+
+  /** Removes the stored rows for which {@code condition} is true. */
+  void removeRows(Token alias, Optional<ExpressionText> condition, WritePlanner writes) {
+    removeRows(selectRowIds(selectRows(alias, condition)), writes);
+  }
+
+  void removeRows(LogicalNode rowIds, WritePlanner writes) {
+    writes.addRemoval(name, table.getStoredDefinition(), rowIds);
+  }
+
+  /**
+   * Appends the column that tells a sink whether a row is the old or new version of an updated row.
+   */
+  static LogicalNode addUpdateFlag(LogicalNode rows, boolean isUpdate) {
+    return rows.addProject(
+        Nodes.concatenate(
+            rows.getColumns(), List.of(isUpdate ? Expressions.TRUE : Expressions.FALSE)));
   }
 
   /**
    * Returns {@code rows} with a further column for each of {@code values}, which can read the
-   * others.
+   * leading columns as {@code visibleColumns}.
    */
-  View appendColumns(View rows, Token alias, List<ExpressionText> values) {
-    QueryBuilder query = selectColumns(rows.columns());
-    values.forEach(value -> query.addSyntax(",").addExpression(value));
-    addFromClause(query, alias);
-    View extended = compileQuery(query, rows);
-    if (SinkOrdering.hasUnlimitedOrder(rows.node())
-        && !SinkOrdering.hasUnlimitedOrder(extended.node())) {
+  LogicalNode appendColumns(
+      LogicalNode rows, List<Field> visibleColumns, Token alias, List<ExpressionText> values) {
+    LogicalNode extended =
+        getExpressions()
+            .appendColumns(
+                rows, List.of(new Alias(alias.getTableName(), visibleColumns, 0)), values);
+    if (SinkOrdering.hasUnlimitedOrder(rows) && !SinkOrdering.hasUnlimitedOrder(extended)) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
           "With a subquery in REPLACE WHERE or PARTITION, the write to %s cannot keep the order of its rows; remove the ORDER BY"
@@ -96,20 +109,7 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     }
   }
 
-  private QueryBuilder selectColumns(List<Field> columns) {
-    return new QueryBuilder(name)
-        .addSyntax("SELECT")
-        .addIdentifiers(Lists.transform(columns, Field::name));
-  }
-
-  private static void addFromClause(QueryBuilder query, Token alias) {
-    query.addSyntax("FROM").addIdentifier(INPUT_NAME).addSyntax("AS").addIdentifier(alias.value());
-  }
-
-  private View compileQuery(QueryBuilder query, Relation input) {
-    return analysis
-        .getScope()
-        .compileWithRelation(
-            INPUT_NAME, input, () -> queries.compileOutput(name, query.buildQuery(), name.value()));
+  RowExpressions getExpressions() {
+    return new RowExpressions(analysis.getScope(), queries, name);
   }
 }

@@ -19,7 +19,7 @@ record CreateViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     }
     // A resumed job of an earlier release keeps the meaning that its script had.
     boolean updatesDependentViews =
-        scope.findRelation(name.value()).isPresent()
+        scope.findLocalRelation(name.value()).isPresent()
             && !(analysis.getRequest().resumesUnchangedScript()
                 && scope.getSqlVersion() == SqlVersions.INITIAL);
     scope.putView(

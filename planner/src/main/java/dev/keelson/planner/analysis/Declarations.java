@@ -16,7 +16,7 @@ final class Declarations {
 
   /** Returns whether a statement that creates a table or view takes effect. */
   static boolean acceptRelationName(ScriptScope scope, Token name, ConflictPolicy policy) {
-    return acceptName(name, policy, scope.findRelation(name.value()).isPresent());
+    return acceptName(name, policy, scope.findLocalRelation(name.value()).isPresent());
   }
 
   /**

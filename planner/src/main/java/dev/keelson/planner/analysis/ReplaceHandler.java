@@ -33,12 +33,12 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
       columnNames = listColumnNames(statement, definition, query);
       // A partition value must not be able to name a column of the query.
       query =
-          target.appendColumns(
-              query.renameColumns(
-                  Lists.transform(
-                      Nodes.listRange(0, query.columns().size()), index -> "$column" + index)),
-              name,
-              Lists.transform(statement.partitionValues(), Correction.Assignment::value));
+          View.createUnnamed(
+              target.appendColumns(
+                  query.node(),
+                  List.of(),
+                  name,
+                  Lists.transform(statement.partitionValues(), Correction.Assignment::value)));
     }
 
     if (target.table().isStored()) {
@@ -50,7 +50,8 @@ record ReplaceHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             .addExpression(statement.condition())
             .addSyntax("IS TRUE")
             .buildExpression();
-    LogicalNode checkedRows = target.appendColumns(newRows, name, List.of(isTrue)).node();
+    LogicalNode checkedRows =
+        target.appendColumns(newRows.node(), newRows.columns(), name, List.of(isTrue));
     validateDeterminism(name, checkedRows, newRows.node());
     writes.requireCondition(checkedRows);
     target.recordWrite(writes);

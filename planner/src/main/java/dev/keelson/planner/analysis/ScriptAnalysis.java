@@ -2,6 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.ScriptScope;
@@ -79,12 +80,16 @@ public final class ScriptAnalysis {
 
   /** Returns the declared table that {@code name} now refers to. */
   public Optional<Table> findTable(String name) {
+    return findTable(TableName.createUnqualified(name));
+  }
+
+  private Optional<Table> findTable(TableName name) {
     return scope.findRelation(name).filter(Table.class::isInstance).map(Table.class::cast);
   }
 
   /** Returns the target of a statement that changes a table. */
   Table getTable(Token name) {
-    return findTable(name.value())
+    return name.reportErrors(() -> findTable(name.getTableName()))
         .orElseThrow(
             () ->
                 name.createError(

@@ -8,6 +8,7 @@ import dev.keelson.planner.script.CreateParser;
 import dev.keelson.planner.script.ExplainParser;
 import dev.keelson.planner.script.FamilyParser;
 import dev.keelson.planner.script.InsertParser;
+import dev.keelson.planner.script.MergeParser;
 import dev.keelson.planner.script.SelectParser;
 import dev.keelson.planner.script.SettingParser;
 import dev.keelson.planner.script.Statement;
@@ -39,6 +40,8 @@ public final class StatementRegistry {
         .addHandler(Correction.Delete.class, DeleteHandler::new)
         .addHandler(Correction.Update.class, UpdateHandler::new)
         .addHandler(Correction.Replace.class, ReplaceHandler::new);
+    addFamily((cursor, _) -> new MergeParser(cursor))
+        .addHandler(Correction.Merge.class, MergeHandler::new);
     addFamily((cursor, _) -> new CreateParser(cursor))
         .addHandler(
             Statement.CreateTable.class, context -> new CreateTableHandler(context.analysis()))

@@ -188,7 +188,7 @@ public final class Table implements Relation {
     if (!Connectors.hasCapability(definition, TableCapability.REMOVES_ROWS)) {
       throw statement.createError(
           ErrorCode.UNSUPPORTED,
-          "Table %s has the connector '%s', which does not support DELETE, UPDATE, TRUNCATE, REPLACE WHERE or a PARTITION clause"
+          "Table %s has the connector '%s', which does not support DELETE, UPDATE, MERGE, TRUNCATE, REPLACE WHERE or a PARTITION clause"
               .formatted(name.value(), Connectors.getConnectorName(definition)));
     }
     if (isReplaced) {

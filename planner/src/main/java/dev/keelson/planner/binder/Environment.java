@@ -1,6 +1,7 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Field;
+import dev.keelson.planner.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlOperatorTable;
@@ -8,7 +9,10 @@ import org.apache.calcite.sql.SqlOperatorTable;
 /** What the binder needs from the script that contains a query. */
 public interface Environment {
   /** Returns the columns of the table or view {@code name}. */
-  Optional<List<Field>> findColumns(String name);
+  Optional<List<Field>> findColumns(TableName name);
+
+  /** Returns, for each of {@link #findColumns}, the full name of the table that can qualify it. */
+  List<TableName> listQualifiers(TableName name);
 
   SqlOperatorTable getOperators();
 

@@ -1,7 +1,9 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.relational.BoundRelation;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
   FromItem bindItem(SqlNode item) {
     return switch (item) {
       case SqlJoin join -> new JoinBinder(this, join).bindJoin();
-      case SqlIdentifier name -> FromItem.createTable(name, bindTable(name));
+      case SqlIdentifier name -> bindNameWithoutAlias(name);
       case SqlCall alias when alias.getKind() == SqlKind.AS -> bindAlias(alias);
       default -> FromItem.createTable(null, bindTable(item));
     };
@@ -89,17 +91,41 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     return new PivotBinder(bindItem(input), context);
   }
 
+  private FromItem bindNameWithoutAlias(SqlIdentifier identifier) {
+    BoundQuery query = bindName(identifier);
+    if (findCommonTable(identifier).isPresent()) {
+      return FromItem.createTable(identifier, query);
+    }
+    List<TableName> qualifiers = context.environment().listQualifiers(parseTableName(identifier));
+    return new FromItem(
+        query.relation(),
+        Namespace.createTables(qualifiers, query.columns(), identifier.getParserPosition()),
+        0);
+  }
+
+  private Optional<CommonTable> findCommonTable(SqlIdentifier identifier) {
+    return identifier.isSimple()
+        ? context.findCommonTable(identifier.getSimple())
+        : Optional.empty();
+  }
+
+  private static TableName parseTableName(SqlIdentifier identifier) {
+    try {
+      return TableName.parseParts(identifier.names);
+    } catch (KeelsonException e) {
+      throw new BindException(identifier, String.valueOf(e.getMessage()));
+    }
+  }
+
   private BoundQuery bindName(SqlIdentifier identifier) {
-    Optional<String> name =
-        Optional.of(identifier.names.getFirst()).filter(_ -> identifier.isSimple());
-    return name.flatMap(context::findCommonTable)
+    return findCommonTable(identifier)
         .map(table -> table.bindReference().apply(context))
-        .or(() -> name.flatMap(this::findScan))
+        .or(() -> findScan(parseTableName(identifier)))
         .orElseThrow(
             () -> new BindException(identifier, "Table '%s' not found".formatted(identifier)));
   }
 
-  private Optional<BoundQuery> findScan(String name) {
+  private Optional<BoundQuery> findScan(TableName name) {
     return context
         .environment()
         .findColumns(name)

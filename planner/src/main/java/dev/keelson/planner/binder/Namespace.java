@@ -1,13 +1,18 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.RexNodes;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +25,31 @@ import org.jspecify.annotations.Nullable;
 record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
   static final Namespace EMPTY = new Namespace(List.of(), List.of(), 0);
 
-  record Table(SqlIdentifier name, List<Column> columns) {}
+  record Table(SqlIdentifier name, List<Column> columns) {
+    /** Returns whether the table's name ends with the parts of {@code qualifier}. */
+    boolean matchesQualifier(List<String> qualifier) {
+      int offset = name.names.size() - qualifier.size();
+      return offset >= 0
+          && IntStream.range(0, qualifier.size())
+              .allMatch(
+                  index -> name.names.get(offset + index).equalsIgnoreCase(qualifier.get(index)));
+    }
+  }
+
+  /** Each of {@code columns} belongs to the table at the same index of {@code qualifiers}. */
+  static Namespace createTables(
+      List<TableName> qualifiers, List<Column> columns, SqlParserPos position) {
+    Map<TableName, Table> tablesByName = new LinkedHashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      tablesByName
+          .computeIfAbsent(
+              qualifiers.get(index),
+              name -> new Table(new SqlIdentifier(name.listParts(), position), new ArrayList<>()))
+          .columns()
+          .add(columns.get(index));
+    }
+    return new Namespace(columns, List.copyOf(tablesByName.values()), columns.size());
+  }
 
   static Namespace createTable(@Nullable SqlIdentifier name, List<Column> columns) {
     return new Namespace(
@@ -33,17 +62,27 @@ record Namespace(List<Column> columns, List<Table> tables, int fieldCount) {
         .toList();
   }
 
-  Optional<Table> findTable(String name) {
-    return tables.stream()
-        .filter(table -> table.name().getSimple().equalsIgnoreCase(name))
-        .findFirst();
+  /** Returns the table that the first {@code partCount} parts of {@code name} refer to. */
+  Optional<Table> findTable(SqlIdentifier name, int partCount) {
+    List<String> qualifier = name.names.subList(0, partCount);
+    List<Table> matches =
+        tables.stream().filter(table -> table.matchesQualifier(qualifier)).toList();
+    if (matches.size() > 1) {
+      throw new BindException(
+          name, "Table '%s' is ambiguous".formatted(String.join(".", qualifier)));
+    }
+    return matches.stream().findFirst();
   }
 
   /** Returns the namespace of a join, whose right fields follow the fields of this namespace. */
   Namespace appendNamespace(Namespace right) {
     List<Table> allTables = new ArrayList<>(tables);
     for (Table table : right.tables) {
-      if (findTable(table.name().getSimple()).isPresent()) {
+      if (tables.stream()
+          .anyMatch(
+              left ->
+                  left.matchesQualifier(table.name().names)
+                      || table.matchesQualifier(left.name().names))) {
         throw new BindException(
             table.name(),
             "FROM has two tables named '%s'; give one an alias".formatted(table.name()));

@@ -61,6 +61,7 @@ record Scope(
    */
   RexNode resolveName(SqlIdentifier name) {
     return Stream.of(Lookup.values())
+        .filter(lookup -> lookup.qualifierLength < name.names.size())
         .flatMap(lookup -> findValue(name, lookup).stream())
         .findFirst()
         .orElseThrow(() -> Column.createNotFoundError(name));
@@ -68,17 +69,28 @@ record Scope(
 
   /** The meanings of a name, in the order in which each is tried on all enclosing scopes. */
   private enum Lookup {
-    QUALIFIED_COLUMN,
-    COLUMN,
-    COLUMN_OR_ALIAS
+    CATALOG_QUALIFIED_COLUMN(3),
+    SCHEMA_QUALIFIED_COLUMN(2),
+    QUALIFIED_COLUMN(1),
+    COLUMN(0),
+    COLUMN_OR_ALIAS(0);
+
+    /** The number of leading parts that name a table. */
+    final int qualifierLength;
+
+    Lookup(int qualifierLength) {
+      this.qualifierLength = qualifierLength;
+    }
   }
 
   private Optional<RexNode> findValue(SqlIdentifier name, Lookup lookup) {
-    boolean isQualified = lookup == Lookup.QUALIFIED_COLUMN;
+    boolean isQualified = lookup.qualifierLength > 0;
     Optional<Column> column =
-        isQualified ? findQualifiedColumn(name) : findColumn(name.getComponent(0), lookup);
+        isQualified
+            ? findQualifiedColumn(name, lookup.qualifierLength)
+            : findColumn(name.getComponent(0), lookup);
     if (column.isEmpty()) {
-      if (isQualified && namespace.findTable(name.names.getFirst()).isPresent()) {
+      if (isQualified && namespace.findTable(name, lookup.qualifierLength).isPresent()) {
         // A table hides an outer table with its name, also for the columns that it lacks.
         return Optional.empty();
       }
@@ -87,17 +99,16 @@ record Scope(
           .map(context.parameters()::addParameter);
     }
     RexNode value = ColumnReference.attachIdentifier(column.get().value(), name);
-    for (int index = isQualified ? 2 : 1; index < name.names.size(); index++) {
+    for (int index = lookup.qualifierLength + 1; index < name.names.size(); index++) {
       value = ScalarConverter.selectField(value, name.getComponent(index));
     }
     return Optional.of(value);
   }
 
-  private Optional<Column> findQualifiedColumn(SqlIdentifier name) {
+  private Optional<Column> findQualifiedColumn(SqlIdentifier name, int qualifierLength) {
     return namespace
-        .findTable(name.names.getFirst())
-        .filter(_ -> name.names.size() > 1)
-        .flatMap(table -> Column.findColumn(table.columns(), name.getComponent(1)));
+        .findTable(name, qualifierLength)
+        .flatMap(table -> Column.findColumn(table.columns(), name.getComponent(qualifierLength)));
   }
 
   private Optional<Column> findColumn(SqlIdentifier name, Lookup lookup) {

@@ -49,6 +49,10 @@ final class SelectBinder {
     this.outputs =
         tagOutputs(selectList.getOutputs(), Grouping.hasGroupingSets(listGroupElements()));
     this.values = new ArrayList<>(Column.listValues(outputs));
+    if (outputs.stream().map(Column::name).anyMatch(HiddenNames::isHidden)) {
+      values.forEach(
+          value -> ExpressionBinder.requireScalar(value, "an expression on a changed row"));
+    }
   }
 
   private List<SqlNode> listGroupElements() {

@@ -192,8 +192,7 @@ final class SelectList {
       return referenceColumns(scope.namespace().columns(), star);
     }
     SqlIdentifier prefix = star.skipLast(1);
-    Optional<List<Column>> tableColumns =
-        prefix.isSimple() ? findTableColumns(scope, star) : Optional.empty();
+    Optional<List<Column>> tableColumns = findTableColumns(scope, star);
     if (tableColumns.isPresent()) {
       return tableColumns.get();
     }
@@ -211,7 +210,7 @@ final class SelectList {
   }
 
   private static Optional<List<Column>> findTableColumns(Scope scope, SqlIdentifier star) {
-    Optional<Namespace.Table> table = scope.namespace().findTable(star.names.getFirst());
+    Optional<Namespace.Table> table = scope.namespace().findTable(star, star.names.size() - 1);
     Scope outerScope = scope.context().outerScope();
     if (table.isPresent() || outerScope == null) {
       return table.map(found -> referenceColumns(found.columns(), star));

@@ -1,5 +1,6 @@
 package dev.keelson.planner.relational;
 
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,7 +22,7 @@ public sealed interface BoundRelation {
   }
 
   /** A table or a view of the script. */
-  record Scan(String name) implements BoundRelation {}
+  record Scan(TableName name) implements BoundRelation {}
 
   record Values(List<RelDataType> types, List<List<RexNode>> rows) implements BoundRelation {}
 

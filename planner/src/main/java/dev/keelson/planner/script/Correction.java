@@ -28,4 +28,18 @@ public sealed interface Correction extends Statement.Executable {
       ExpressionText condition,
       QueryText query)
       implements Correction {}
+
+  /**
+   * {@code MERGE INTO subject [AS alias] USING source [AS sourceAlias [(sourceColumnNames)]] ON
+   * condition clauses}.
+   */
+  record Merge(
+      Token subject,
+      Token alias,
+      QueryText source,
+      Optional<Token> sourceAlias,
+      List<Token> sourceColumnNames,
+      ExpressionText condition,
+      List<MergeClause> clauses)
+      implements Correction {}
 }

@@ -18,7 +18,7 @@ public record CorrectionParser(TokenCursor cursor) implements FamilyParser {
   public Optional<Statement> parseStatement() {
     if (cursor.accept("DELETE")) {
       cursor.expect("FROM");
-      Token table = cursor.readIdentifier();
+      Token table = cursor.readTableName();
       if (cursor.isAtStatementEnd()) {
         return Optional.of(new Correction.Delete(table, table, Optional.empty()));
       }
@@ -30,26 +30,26 @@ public record CorrectionParser(TokenCursor cursor) implements FamilyParser {
       return Optional.of(new Correction.Delete(table, alias, parseCondition()));
     }
     if (cursor.accept("UPDATE")) {
-      Token table = cursor.readIdentifier();
+      Token table = cursor.readTableName();
       Token alias = parseAlias(table, "SET");
       cursor.expect("SET");
       return Optional.of(
-          new Correction.Update(table, alias, parseAssignments("WHERE"), parseCondition()));
+          new Correction.Update(table, alias, parseAssignments(alias, "WHERE"), parseCondition()));
     }
     if (cursor.accept("TRUNCATE")) {
       cursor.expect("TABLE");
-      Token table = cursor.readIdentifier();
+      Token table = cursor.readTableName();
       return Optional.of(new Correction.Delete(table, table, Optional.empty()));
     }
     return Optional.empty();
   }
 
   /** Parses assignments to different columns, up to {@code terminator} or the statement's end. */
-  List<Correction.Assignment> parseAssignments(String terminator) {
+  List<Correction.Assignment> parseAssignments(Token alias, String terminator) {
     List<Correction.Assignment> assignments = new ArrayList<>();
     Set<String> columnNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     do {
-      Token column = cursor.readIdentifier();
+      Token column = parseTargetColumn(alias);
       if (!columnNames.add(column.value())) {
         throw column.createError(
             ErrorCode.INVALID_SQL, "Column %s has more than one value".formatted(column.value()));
@@ -62,7 +62,15 @@ public record CorrectionParser(TokenCursor cursor) implements FamilyParser {
     return assignments;
   }
 
-  private Token parseAlias(Token table, String nextKeyword) {
+  /** Parses {@code [alias.]column}. */
+  Token parseTargetColumn(Token alias) {
+    Token name = cursor.readIdentifier();
+    return name.value().equalsIgnoreCase(alias.getTableName().simpleName()) && cursor.accept(".")
+        ? cursor.readIdentifier()
+        : name;
+  }
+
+  Token parseAlias(Token table, String nextKeyword) {
     return cursor.accept("AS") || !cursor.isAt(nextKeyword) ? cursor.readIdentifier() : table;
   }
 

@@ -27,6 +27,6 @@ public record ExplainParser(TokenCursor cursor, Supplier<Statement> statementPar
     }
     throw start.createError(
         ErrorCode.SYNTAX_ERROR,
-        "EXPLAIN expects a query, INSERT, DELETE, UPDATE or CREATE TABLE AS");
+        "EXPLAIN expects a query, INSERT, DELETE, UPDATE, MERGE or CREATE TABLE AS");
   }
 }

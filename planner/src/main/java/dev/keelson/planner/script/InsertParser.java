@@ -22,9 +22,10 @@ public record InsertParser(TokenCursor cursor) implements FamilyParser {
     } else {
       cursor.expect("INTO");
     }
-    Token table = cursor.readIdentifier();
+    Token table = cursor.readTableName();
     if (isOverwrite && cursor.accept("PARTITION", "(")) {
-      List<Correction.Assignment> values = new CorrectionParser(cursor).parseAssignments(")");
+      List<Correction.Assignment> values =
+          new CorrectionParser(cursor).parseAssignments(table, ")");
       cursor.expect(")");
       return new Correction.Replace(
           table,

@@ -24,7 +24,7 @@ public final class QueryBuilder {
     return addSyntax(Lexer.addQuotes(name, "\""));
   }
 
-  QueryBuilder addToken(Token token) {
+  public QueryBuilder addToken(Token token) {
     tokens.add(token);
     return addSpace();
   }

@@ -4,7 +4,9 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.ErrorCode.Category;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.catalog.TableName;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * A lexical element of a script.
@@ -18,6 +20,8 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
     /** A keyword, an unquoted identifier or a run of digits. */
     WORD,
     QUOTED_IDENTIFIER,
+    /** Identifiers that are joined by dots. Only {@link TokenCursor#readTableName} creates one. */
+    QUALIFIED_NAME,
     STRING,
     SYMBOL,
     /** White space or a comment. */
@@ -28,6 +32,31 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
   /** Returns whether this is the keyword or symbol {@code text}. */
   public boolean matches(String text) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equalsIgnoreCase(text);
+  }
+
+  /** Returns the name that {@link TokenCursor#readTableName} has read as this token. */
+  public TableName getTableName() {
+    return kind == Kind.QUALIFIED_NAME
+        ? TableName.parseParts(
+            Lexeme.listLexemes(sqlText).stream()
+                .filter(part -> part.kind() == Kind.QUOTED_IDENTIFIER)
+                .map(Lexeme::getValue)
+                .toList())
+        : TableName.createUnqualified(value);
+  }
+
+  /** Returns a token for {@code name} at the position of this one. */
+  public Token withTableName(TableName name) {
+    String text =
+        name.listParts().stream()
+            .map(part -> Lexer.addQuotes(part, "\""))
+            .collect(Collectors.joining("."));
+    return new Token(
+        name.isQualified() ? Kind.QUALIFIED_NAME : Kind.QUOTED_IDENTIFIER,
+        name.toString(),
+        text,
+        line,
+        column);
   }
 
   public SqlException createError(ErrorCode errorCode, String reason) {

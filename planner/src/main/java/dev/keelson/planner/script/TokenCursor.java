@@ -3,6 +3,7 @@ package dev.keelson.planner.script;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.Token.Kind;
 import dev.keelson.spi.TableOptions;
 import java.util.ArrayList;
@@ -91,6 +92,23 @@ public final class TokenCursor {
     return readToken();
   }
 
+  /** Reads {@code [[keelson.]schema.]table} as one token; see {@link Token#getTableName}. */
+  Token readTableName() {
+    Token start = peekToken();
+    List<String> parts = readNameParts();
+    return parts.size() == 1
+        ? start
+        : start.withTableName(start.reportErrors(() -> TableName.parseParts(parts)));
+  }
+
+  private List<String> readNameParts() {
+    List<String> parts = new ArrayList<>();
+    do {
+      parts.add(readIdentifier().value());
+    } while (accept("."));
+    return parts;
+  }
+
   Token readString() {
     if (peekToken().kind() != Kind.STRING) {
       throw createSyntaxError("a string in single quotes");
@@ -148,15 +166,30 @@ public final class TokenCursor {
     return new QueryText(tokens.subList(startIndex, index));
   }
 
+  /** Consumes a query in parentheses. */
+  QueryText readSubquery() {
+    int startIndex = index;
+    expect("(");
+    for (int depth = 1; depth > 0; readQueryToken()) {
+      if (isAtStatementEnd()) {
+        throw createSyntaxError("a closing parenthesis");
+      }
+      depth += isAt("(") ? 1 : isAt(")") ? -1 : 0;
+    }
+    return new QueryText(tokens.subList(startIndex, index));
+  }
+
   /**
-   * Consumes an expression. It ends with the statement, or outside parentheses and brackets where
-   * {@code isAtEnd} holds, which gets the last consumed token.
+   * Consumes an expression. It ends with the statement, or outside parentheses, brackets and CASE
+   * where {@code isAtEnd} holds, which gets the last consumed token.
    */
   ExpressionText readExpression(Predicate<Token> isAtEnd) {
     int startIndex = index;
     int lastIndex = index;
     int depth = 0;
-    while (!isAtStatementEnd() && (depth > 0 || !isAtEnd.test(tokens.get(lastIndex)))) {
+    int caseDepth = 0;
+    while (!isAtStatementEnd()
+        && (depth > 0 || caseDepth > 0 || !isAtEnd.test(tokens.get(lastIndex)))) {
       // In the parentheses that QueryBuilder adds, the clauses of a query would form a subquery.
       if (index == startIndex && isAtQueryKeyword()) {
         throw createSyntaxError("an expression, or a subquery in parentheses");
@@ -170,6 +203,8 @@ public final class TokenCursor {
         depth++;
       } else if ((isAt(")") || isAt("]")) && --depth < 0) {
         throw createSyntaxError("an operator or the end of the expression");
+      } else if (depth == 0 && !tokens.get(lastIndex).matches(".")) {
+        caseDepth = Math.max(0, caseDepth + (isAt("CASE") ? 1 : isAt("END") ? -1 : 0));
       }
       lastIndex = index;
       readQueryToken();

@@ -1,9 +1,12 @@
 package dev.keelson.planner.sql;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.protocol.TypeCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,6 +27,20 @@ public interface Relation {
     @Override
     public LogicalNode getNode() {
       return node;
+    }
+
+    /** Creates a view whose columns are only assigned by position. */
+    public static View createUnnamed(LogicalNode node) {
+      return new View(
+          TypeCodec.decodeTypes(node.getTypes()).stream().map(type -> new Field("", type)).toList(),
+          node);
+    }
+
+    public static View createEmpty(List<Field> columns) {
+      return new View(
+          columns,
+          Nodes.createValues(
+              TypeCodec.encodeTypes(Lists.transform(columns, Field::type)), List.of()));
     }
 
     public View renameColumns(List<String> names) {

@@ -5,6 +5,7 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.binder.Environment;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.PurityAnalysis;
@@ -12,6 +13,7 @@ import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +56,13 @@ public final class ScriptScope implements Environment {
     return readsUnboundedTable.getAsBoolean();
   }
 
-  public Optional<Relation> findRelation(String name) {
+  /** Returns what {@code name} refers to in a statement. */
+  public Optional<Relation> findRelation(TableName name) {
+    return name.isQualified() ? Optional.empty() : findLocalRelation(name.simpleName());
+  }
+
+  /** Returns a relation that exists only in this script. */
+  public Optional<Relation> findLocalRelation(String name) {
     return Optional.ofNullable(relations.get(name));
   }
 
@@ -142,9 +150,17 @@ public final class ScriptScope implements Environment {
   }
 
   @Override
-  public Optional<List<Field>> findColumns(String name) {
-    viewDependencies.recordRead(name);
+  public Optional<List<Field>> findColumns(TableName name) {
+    viewDependencies.recordRead(name.toString());
     return findRelation(name).map(Relation::getColumns);
+  }
+
+  @Override
+  public List<TableName> listQualifiers(TableName name) {
+    Relation relation = findRelation(name).orElseThrow();
+    return relation instanceof AliasedRows rows
+        ? rows.listQualifiers()
+        : Collections.nCopies(relation.getColumns().size(), name);
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class ColumnAssignment {
   }
 
   /** Returns the rows of {@code query} with the order and the types of {@code columns}. */
-  static LogicalNode assignColumns(
+  public static LogicalNode assignColumns(
       Token name, List<Field> columns, List<Token> columnNames, View query) {
     List<String> allNames = columns.stream().map(Field::name).toList();
     List<Integer> targets =
@@ -64,6 +64,25 @@ public final class ColumnAssignment {
               : castToColumn(name, query.node().getColumn(sourceIndex), column));
     }
     return query.node().addProject(values);
+  }
+
+  /**
+   * Returns the new versions of {@code rows}, which start with their old {@code columns}. Each of
+   * {@code columnNames} gets the column at the same index of {@code valueIndexes}.
+   */
+  public static LogicalNode updateColumns(
+      Token name,
+      List<Field> columns,
+      List<Token> columnNames,
+      LogicalNode rows,
+      List<Integer> valueIndexes) {
+    List<String> allNames = columns.stream().map(Field::name).toList();
+    List<Integer> indexes = new ArrayList<>(Nodes.listRange(0, columns.size()));
+    for (int index = 0; index < columnNames.size(); index++) {
+      Token column = columnNames.get(index);
+      indexes.set(findColumn(column, allNames, column.value()), valueIndexes.get(index));
+    }
+    return assignColumns(name, columns, List.of(), View.createUnnamed(rows.selectColumns(indexes)));
   }
 
   private static Expression castToColumn(Token name, Expression value, Field column) {

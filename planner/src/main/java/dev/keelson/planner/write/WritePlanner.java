@@ -32,6 +32,7 @@ import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,20 +46,14 @@ public final class WritePlanner {
     SinkDefinition getDefinition() {
       return node.getOperator().getSink().getSink();
     }
-
-    /**
-     * Before the optimization ends, returns whether the input is that of {@link #requireCondition}.
-     */
-    boolean hasConditionColumn() {
-      return !node.getOperator().getSink().hasRowRemoval()
-          && node.getInput(0).getColumnCount() > getDefinition().getTable().getColumnsCount();
-    }
   }
 
   private final ConnectorRegistry connectors;
   private final Map<String, Sink> sinks = new LinkedHashMap<>();
   private final List<ResultDefinition> results = new ArrayList<>();
   private final List<LogicalNode> roots = new ArrayList<>();
+  private final Set<LogicalNode> rootsWithCondition = new HashSet<>();
+  private final Set<LogicalNode> rootsWithUpdateFlag = new HashSet<>();
 
   public WritePlanner(ConnectorRegistry connectors) {
     this.connectors = connectors;
@@ -200,12 +195,14 @@ public final class WritePlanner {
       mergeDefaultedColumns(operator.getSinkBuilder().getSinkBuilder(), definition);
       earlier.node().setOperator(operator);
       LogicalNode earlierRows = earlier.node().getInput(0);
-      // The condition of an earlier REPLACE WHERE does not apply to these rows.
-      LogicalNode addedRows =
-          earlier.hasConditionColumn()
-              ? rows.addProject(Nodes.concatenate(rows.getColumns(), List.of(Expressions.TRUE)))
-              : rows;
-      earlier.node().setInput(0, Nodes.createUnion(List.of(earlierRows, addedRows)));
+      List<Expression> values = rows.getColumns();
+      if (rootsWithCondition.contains(earlier.node())) {
+        // The condition of an earlier REPLACE WHERE does not apply to these rows.
+        values.add(Expressions.TRUE);
+      } else if (rootsWithUpdateFlag.contains(earlier.node())) {
+        values.add(Expressions.FALSE);
+      }
+      earlier.node().setInput(0, Nodes.createUnion(List.of(earlierRows, rows.addProject(values))));
     } else {
       throw createSecondWriteError(name, earlier, identity);
     }
@@ -247,6 +244,24 @@ public final class WritePlanner {
    */
   public void requireCondition(LogicalNode rows) {
     roots.getLast().setInput(0, rows);
+    rootsWithCondition.add(roots.getLast());
+  }
+
+  /**
+   * Writes the new rows of an UPDATE or a MERGE. The caller ensures that their primary keys differ.
+   *
+   * @param rows have the columns of {@code table}, followed by whether the row replaces a removed
+   *     one
+   */
+  public void addChangedRows(Token name, TableDefinition table, LogicalNode rows) {
+    addSink(
+        name,
+        table,
+        Mode.ROW_CHANGES,
+        List.of(),
+        View.createUnnamed(rows.selectColumns(Nodes.listRange(0, table.getColumnsCount()))));
+    roots.getLast().setInput(0, rows);
+    rootsWithUpdateFlag.add(roots.getLast());
   }
 
   /** Tells that each row of the sink that was added last has the primary key of a removed row. */
@@ -313,7 +328,7 @@ public final class WritePlanner {
    */
   public void applyRequiredConditions() {
     for (Sink sink : sinks.values()) {
-      if (sink.hasConditionColumn()) {
+      if (rootsWithCondition.contains(sink.node())) {
         LogicalNode rows = sink.node().getInput(0);
         List<Expression> columns = rows.getColumns();
         String message =
@@ -334,7 +349,9 @@ public final class WritePlanner {
   public void applyPrimaryKeys() {
     for (Sink sink : sinks.values()) {
       TableDefinition table = sink.getDefinition().getTable();
-      if (table.getPrimaryKeyCount() == 0 || sink.getDefinition().getPreservesKeys()) {
+      if (table.getPrimaryKeyCount() == 0
+          || sink.getDefinition().getPreservesKeys()
+          || rootsWithUpdateFlag.contains(sink.node())) {
         continue;
       }
       LogicalNode rows = sink.node().getInput(0);

@@ -78,6 +78,19 @@ class CorrectionConflictTest {
   }
 
   @Test
+  void failsSecondOfTwoMergesThatInsertOneKey() {
+    String merge =
+        TABLE
+            + "MERGE INTO t USING (VALUES (7, %d)) s (id, day) ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
+    LocalJobRunner.JobResult second = tables.runTasks(merge.formatted(8));
+    tables.runScript(merge.formatted(9));
+
+    assertThatThrownBy(() -> tables.commitJob(second))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SINK_CONFLICT);
+    assertThat(readIds()).containsOnlyOnce(7);
+  }
+
+  @Test
   void letsStreamResumeAfterLogOfDeletionHasExpired() throws IOException {
     appendStreamRow();
     stream.close();

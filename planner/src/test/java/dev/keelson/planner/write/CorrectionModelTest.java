@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class CorrectionModelTest {
   private static final int STATEMENT_COUNT = 14;
+  private static final int MERGE_COUNT = 3;
   private static final String COLUMNS =
       "(id BIGINT, amount INT, email VARCHAR, day DATE, region VARCHAR)";
   private static final String VIEW =
@@ -115,6 +116,9 @@ class CorrectionModelTest {
           default -> overwritePartition();
         }
       }
+      for (int index = 0; index < MERGE_COUNT; index++) {
+        mergeRows();
+      }
       applyScript("TRUNCATE TABLE t", "DELETE FROM t", "TRUE");
     }
   }
@@ -137,6 +141,19 @@ class CorrectionModelTest {
         "CREATE OR REPLACE TABLE added AS %s; DELETE FROM t WHERE %s; INSERT INTO t FROM added"
             .formatted(query, condition),
         condition);
+  }
+
+  private void mergeRows() throws SQLException {
+    String source =
+        "(%s UNION ALL SELECT id, 6 - amount, 'm', day, region FROM t WHERE %s) s"
+            .formatted(generateQuery(), generateCondition(1));
+    MergeGenerator merge = new MergeGenerator(random, source);
+    if (queryModel(merge.getAmbiguousRowQuery()).isEmpty()) {
+      applyScript(merge.getStatement(), merge.getModelScript(), merge.getAffectedRowCondition());
+    } else {
+      assertThatThrownBy(() -> runScript(merge.getStatement()), "%s", merge.getStatement())
+          .hasMessageContaining("Several source rows");
+    }
   }
 
   private void overwritePartition() throws SQLException {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.planner.PlanConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,11 @@ class CorrectionTest {
       textBlock =
           """
           DELETE FROM t | ~~
+          MERGE INTO t USING (VALUES (9, 'x', 1, 0), (9, 'y', 4, 0)) s (DAY, email, id, other) ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT * | 1,x,9 2,b,1 3,null,2 4,y,9
+          MERGE INTO t AS x USING (SELECT 2 AS k) ON id = k WHEN MATCHED AND CASE WHEN k = 2 THEN TRUE END THEN UPDATE SET x.email = CASE k WHEN 2 THEN 'z' END WHEN NOT MATCHED BY SOURCE THEN DELETE; INSERT INTO t VALUES (5, 'e', 5) | 2,z,1 5,e,5
+          MERGE INTO t USING (VALUES 1, 7, 7, NULL) s (id) ON t.id = s.id WHEN NOT MATCHED BY TARGET THEN INSERT (day, id) VALUES (0, id) | 1,a,1 2,b,1 3,null,2 7,null,0 7,null,0 null,null,0
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED AND u.id = 1 THEN DELETE WHEN MATCHED AND 1 / (u.id - 1) = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET day = 8 / (u.id - 1) / (u.id - 2) | 3,null,4
+          EXPLAIN MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE | 1,a,1 2,b,1 3,null,2
           DELETE FROM T AS x WHERE x.email <> 'a' -- comment | 1,a,1 3,null,2
           DELETE FROM t "a b" WHERE EXISTS (SELECT * FROM t WHERE id = "a b".id + 1) | 3,null,2
           TRUNCATE TABLE t; INSERT INTO t (id, day) VALUES (4, 4); INSERT INTO t VALUES (5, 'e', 5) | 4,null,4 5,e,5
@@ -95,12 +102,32 @@ class CorrectionTest {
           UPDATE t SET id = SELECT MAX(id) FROM t WHERE day = 1 | a subquery in parentheses
           DELETE FROM t WHERE (SELECT TRUE) FETCH FIRST 1 ROW ONLY | Found FETCH
           INSERT OVERWRITE t PARTITION (day = 1 + RAND_INTEGER(2)) SELECT 7, 'x' WHERE FALSE | nondeterministic
-          UPDATE t SET id = SUM(id) | not being grouped
+          UPDATE t SET id = SUM(id) | an expression on a changed row
+          UPDATE t SET id = RANK() OVER (ORDER BY id) | an expression on a changed row
           UPDATE t SET absent = 1 | Column absent is unknown
           UPDATE t SET id = 1.5 | 1.5
           UPDATE t SET id = DATE '2027-01-01' | has type INTEGER
           UPDATE t SET id = k FROM (VALUES 1) v (k) | ine 2
-          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE | Found MERGE
+          MERGE INTO t USING t u ON t.id = u.id | expected WHEN
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN INSERT * | expected UPDATE SET or DELETE
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED THEN DELETE | expected INSERT
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED BY SOURCE THEN UPDATE SET * | expected an identifier
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED BY SOURCE THEN UPDATE SET id = u.id | not found
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED AND t.id > 0 THEN INSERT * | not found
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED THEN INSERT (id, ID) VALUES (1, 2) | expected 1
+          MERGE INTO t USING t u ON t.id = u.id WHEN NOT MATCHED THEN INSERT VALUES (1) | expected 3
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED AND id > 1 THEN DELETE | ambiguous
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED AND u.id THEN DELETE | ine 2
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE WHERE t.id = 1 | Found WHERE
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN UPDATE SET id = 1 WHERE t.id = 2 | WHERE
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN UPDATE SET u.id = 1 | expected =
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN UPDATE SET id = 1.5 | 1.5
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE WHEN MATCHED AND u.id = 1 THEN DELETE | unreachable
+          MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN DELETE; SELECT * FROM t | line 2 writes
+          MERGE INTO t USING t ON TRUE WHEN MATCHED THEN DELETE | two tables named
+          MERGE INTO t USING (SELECT 1 AS id) u ON FALSE WHEN NOT MATCHED THEN INSERT * | 0 columns named email
+          MERGE INTO t USING t u ON t.day = u.day WHEN MATCHED THEN DELETE | Several source rows
+          MERGE INTO t USING t u ON t.day = u.day WHEN MATCHED AND u.id = 1 THEN UPDATE SET * | Several source rows
           INSERT INTO t REPLACE WHERE day = 1 VALUES (7, 'x', 1), (8, 'y', 2) | is false or NULL
           INSERT INTO t REPLACE WHERE email = 'a' VALUES (7, NULL, 1) | is false or NULL
           INSERT INTO t REPLACE WHERE id IN (SELECT id FROM t) SELECT * FROM t ORDER BY id | remove the ORDER BY
@@ -154,6 +181,52 @@ class CorrectionTest {
   void hidesRowIdsFromScript(String condition) {
     assertThatThrownBy(() -> tables.runScript(TABLE + "DELETE FROM t WHERE " + condition))
         .hasMessageContaining("not found");
+  }
+
+  @Test
+  void keepsPrimaryKeyUniqueInMerge() {
+    String table =
+        "CREATE TABLE k (id INT PRIMARY KEY, n INT) WITH ('connector' = 'delta', 'path' = 'k');";
+    String merge =
+        table
+            + "MERGE INTO k USING (VALUES %s) s (id, n) ON k.id = s.id WHEN MATCHED THEN UPDATE SET id = s.n WHEN NOT MATCHED THEN INSERT *";
+    tables.runScript(merge.formatted("(1, 0), (2, 0)"));
+
+    for (String rows : List.of("(3, 0), (3, 1)", "(1, 3), (3, 0)", "(1, 2)")) {
+      assertThatThrownBy(() -> tables.runScript(merge.formatted(rows)), rows)
+          .hasMessageContaining("the primary key [id]");
+    }
+    tables.runScript(merge.formatted("(1, 2), (2, 4), (3, 3)"));
+
+    assertThat(tables.readRows(table + "TABLE k")).containsExactly("2,0", "3,3", "4,0");
+  }
+
+  @Test
+  void appliesOneClauseToEachRowDespiteRandomConditions() {
+    String numbers = TABLE + "CREATE TABLE n WITH ('connector' = 'range', 'end' = '500');";
+    for (PlanConfiguration configuration : PlanConfiguration.values()) {
+      if (configuration.injectsFailures()) {
+        continue; // Unlike a scheduler, that runner does not discard the descendants of a random
+        // output.
+      }
+      tables.runScript(numbers + "TRUNCATE TABLE t; INSERT INTO t SELECT id, 'old', 1 FROM n");
+
+      tables.commitJob(
+          LocalJobRunner.runScript(
+              numbers
+                  + """
+        MERGE INTO t USING (SELECT id, RAND() AS r FROM n) s ON t.id = s.id AND RAND() < 0.7
+        WHEN MATCHED AND RAND() < r THEN UPDATE SET email = 'first' WHEN MATCHED THEN UPDATE SET email = 'second'
+        WHEN NOT MATCHED THEN INSERT VALUES (id, 'new', 1) WHEN NOT MATCHED BY SOURCE THEN DELETE""",
+              tables.directory(),
+              configuration,
+              0));
+
+      assertThat(
+              tables.readRows(
+                  TABLE + "SELECT COUNT(*), COUNT(DISTINCT id), COUNT(DISTINCT email) FROM t"))
+          .containsExactly("500,500,3");
+    }
   }
 
   @Test
