@@ -43,6 +43,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -257,6 +258,28 @@ class TextVariantsTest {
   void refusesEnvelope(String text) {
     assertRefusal("UNNEST", "1.json", text, List.of(ID));
     assertThat(readText("1.json", text + "\n{'id':5}", List.of(ID))).endsWith("[5]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'op':'edit','changed':['id']} | false",
+        "{'op':'login','user':{'id':'ann'}} | false",
+        "{'op':'login','user':{'id':7}} | true",
+        "{'op':'edit','changed':['id'],'tags':[]} | true"
+      })
+  void readsFileOfOtherEventsOrNamesTheDeclarationThatDoes(String event, boolean isAmbiguous) {
+    String text = event + "\n" + event;
+    if (isAmbiguous) {
+      assertRefusal("declare one of its own fields", "1.json", text, List.of(ID));
+    } else {
+      assertThat(readText("1.json", text, List.of(ID))).isEqualTo("[[null], [null]]");
+    }
+
+    assertThat(readText("1.json", text, List.of(ID, new Field("op", DataType.VARCHAR))))
+        .matches("\\[\\[null, (edit|login)], \\[null, \\1]]");
   }
 
   @Test

@@ -9,11 +9,13 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.spi.publish.WriteTracker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -548,6 +551,49 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
 
     assertFailure(
         ErrorCode.SINK_CONFLICT, () -> publishCommit(stageCommit(2, true, 0)), "restored");
+  }
+
+  /** A deposed leader shows a committed transaction in the same way as this truncated log. */
+  @Test
+  void lostRecordsDoNotProveThatABatchCommitIsAbsent() throws Exception {
+    table = table.toBuilder().addPrimaryKey("id").build();
+    long id = Long.parseLong(findKeyOfPartition(1).replaceAll("\\D", ""));
+    AtomicInteger absenceReportCount = new AtomicInteger();
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {
+            absenceReportCount.incrementAndGet();
+          }
+
+          @Override
+          public void beginWrite() {
+            throw new KeelsonException(ErrorCode.SERVICE_UNAVAILABLE, topic);
+          }
+        };
+    SinkCommit commit =
+        new SinkCommit(
+            "job",
+            1,
+            false,
+            tables.stageRows(table, Mode.APPEND, "job", List.of(createRow(id))),
+            1,
+            tracker);
+    try (SinkCommitter committer = createCommitter()) {
+      committer.verifyCommit(commit);
+    }
+    assertAttemptFails(commit);
+    assertThat(absenceReportCount.getAndSet(0)).isPositive();
+    second.kill();
+    second.truncateLog(topic, 1);
+    restartSecondBroker();
+
+    try (SinkCommitter committer = createCommitter()) {
+      assertFailure(
+          ErrorCode.SERVICE_UNAVAILABLE, () -> committer.probeCommit(commit), "lacks records");
+    }
+    assertAttemptFails(commit);
+    assertThat(absenceReportCount).hasValue(0);
   }
 
   @Test

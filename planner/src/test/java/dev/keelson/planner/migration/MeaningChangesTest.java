@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MeaningChangesTest {
   private static final String TABLES =
@@ -53,6 +54,21 @@ final class MeaningChangesTest {
 
     assertThat(computeResult(plan, List.of(changeId))).isEqualTo(formerResult);
     assertThat(computeResult(plan, List.of())).isEqualTo(currentResult);
+  }
+
+  /**
+   * The cases of former_results.txt aggregate equal values, between which nothing is interpolated.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"MEDIAN(x)", "PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY x)"})
+  void suppressedChangeSelectsFormerInterpolation(String call) {
+    JobPlan plan =
+        planQuery(
+            "SELECT k, %s FROM events, UNNEST(ARRAY[k * 0.02, k * 0.04]) u(x) GROUP BY k"
+                .formatted(call));
+
+    assertThat(computeResult(plan, List.of("percentiles"))).isEqualTo("0.15000000000000002");
+    assertThat(computeResult(plan, List.of())).isEqualTo("0.15");
   }
 
   private String computeResult(JobPlan plan, List<String> suppressedIds) {

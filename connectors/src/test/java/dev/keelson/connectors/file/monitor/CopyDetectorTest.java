@@ -3,11 +3,13 @@ package dev.keelson.connectors.file.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,52 @@ final class CopyDetectorTest extends ScannerTestBase {
     deleteFile("a.json");
     appendText("b.json", createEvents(2));
     scanPastTimeouts();
+
+    assertEachEventReadOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsCopyWhoseOriginalIsDeletedDuringBackPressure(boolean isCopyKnown) throws IOException {
+    policy = RepeatedTextPolicy.SKIP;
+    String text = createEvents(1000);
+    Path original = writeFile("incoming/1.json", text);
+    scanDirectory();
+    writeFile("processed/1.json", text);
+    if (isCopyKnown) {
+      scanDirectory();
+    }
+    writeFile("incoming/2.json", createEvents(200_000));
+    afterEvent =
+        () -> {
+          nowMillis += 2 * FileAccess.TIMEOUT.toMillis();
+          localStore.deleteObject(ObjectUris.toUri(original));
+        };
+
+    scanPastTimeouts();
+
+    assertEachEventReadOnce();
+  }
+
+  @Test
+  void continuesRestoredDirectoryAfterOneResumeThatSkipsCopies() throws IOException {
+    List<String> texts = List.of(createEvents(1), createEvents(10), createEvents(100));
+    for (int index = 0; index < texts.size(); index++) {
+      writeFile(index + ".json", texts.get(index));
+    }
+    scanDirectory();
+    for (int index = 0; index < texts.size(); index++) {
+      Files.setLastModifiedTime(
+          writeFile(index + ".json", texts.get(index)), FileTime.fromMillis(1000));
+    }
+
+    assertEveryRestartFails("a file that it has replaced", "'skip'");
+    for (RepeatedTextPolicy next : List.of(RepeatedTextPolicy.SKIP, RepeatedTextPolicy.FAIL)) {
+      policy = next;
+      restartScanner();
+      appendText("1.json", createEvents(2));
+      scanPastTimeouts();
+    }
 
     assertEachEventReadOnce();
   }
