@@ -66,6 +66,11 @@ public record GuardedObjectStore(ObjectStore delegate, Consumer<String> guard)
   }
 
   @Override
+  public void visitObjectsInParallel(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    getDelegateFor(directoryUri).visitObjectsInParallel(directoryUri, visitor);
+  }
+
+  @Override
   public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
     getDelegateFor(directoryUri).visitObjects(directoryUri, visitor);
   }

@@ -64,6 +64,15 @@ public interface ObjectStore {
     listObjects(directoryUri).forEach(visitor);
   }
 
+  /**
+   * Like {@link #visitObjects}, with concurrent requests for a large directory. Of the objects that
+   * are created meanwhile, it can return a later one without an earlier one. The caller's thread
+   * runs {@code visitor}.
+   */
+  default void visitObjectsInParallel(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    visitObjects(directoryUri, visitor);
+  }
+
   default void deleteDirectory(String directoryUri, Set<String> retainedUris) {
     deleteDirectory(directoryUri, retainedUris::contains);
   }

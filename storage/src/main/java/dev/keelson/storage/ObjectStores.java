@@ -86,6 +86,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void visitObjectsInParallel(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    selectStore(directoryUri).visitObjectsInParallel(directoryUri, visitor);
+  }
+
+  @Override
   public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
     selectStore(directoryUri).visitObjects(directoryUri, visitor);
   }

@@ -3,6 +3,7 @@ package dev.keelson.storage;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +27,13 @@ final class S3Listing {
   private final S3Location location;
 
   /** It doubles after each timeout, so that a server that is only slow repeats few pages. */
-  private Duration continuationTimeout = Duration.ofSeconds(2);
+  private volatile Duration continuationTimeout = Duration.ofSeconds(2);
+
+  /** The keys that start with {@code prefix} and follow {@code lastKey}. */
+  record Cursor(String prefix, @Nullable String lastKey, @Nullable String token) {}
+
+  /** {@code next} is null for the last page. */
+  record Page(List<S3Object> objects, @Nullable Cursor next) {}
 
   S3Listing(S3Client client, S3Location location) {
     this.client = client;
@@ -35,63 +42,79 @@ final class S3Listing {
 
   /** Passes the objects to {@code visitor}, or only those after {@code startKey}. */
   void visitObjects(@Nullable String startKey, Consumer<ObjectMetadata> visitor) {
-    String lastKey = startKey;
-    String token = null;
-    do {
-      ListObjectsV2Response page = readPage(lastKey, token);
-      for (S3Object object : page.contents()) {
-        lastKey = object.key();
-        if (!lastKey.endsWith("/")) {
-          String uri = new S3Location(location.bucket(), lastKey).getUri();
-          visitor.accept(
-              new ObjectMetadata(
-                  uri,
-                  object.size(),
-                  object.eTag(),
-                  object.lastModified() == null
-                      ? ObjectMetadata.UNKNOWN_TIME
-                      : object.lastModified().toEpochMilli()));
-        }
-      }
-      token = page.nextContinuationToken();
-      if (Boolean.TRUE.equals(page.isTruncated()) && (token == null || token.isEmpty())) {
-        throw new KeelsonException(
-            ErrorCode.SERVICE_UNAVAILABLE,
-            "Cannot list %s: a truncated page has no continuation token"
-                .formatted(location.getUri()));
-      }
-    } while (token != null && !token.isEmpty());
+    for (Cursor cursor = createCursor(startKey); cursor != null; ) {
+      Page page = readPage(cursor);
+      page.objects().forEach(object -> visitObject(object, visitor));
+      cursor = page.next();
+    }
   }
 
-  private ListObjectsV2Response readPage(@Nullable String lastKey, @Nullable String token) {
+  Cursor createCursor(@Nullable String startKey) {
+    return new Cursor(location.getDirectoryPrefix(), startKey, null);
+  }
+
+  /** Skips directory markers. */
+  void visitObject(S3Object object, Consumer<ObjectMetadata> visitor) {
+    if (!object.key().endsWith("/")) {
+      visitor.accept(
+          new ObjectMetadata(
+              new S3Location(location.bucket(), object.key()).getUri(),
+              object.size(),
+              object.eTag(),
+              object.lastModified() == null
+                  ? ObjectMetadata.UNKNOWN_TIME
+                  : object.lastModified().toEpochMilli()));
+    }
+  }
+
+  /** Thread-safe. */
+  Page readPage(Cursor cursor) {
+    ListObjectsV2Response response = requestPage(cursor);
+    String token = response.nextContinuationToken();
+    if (token != null && !token.isEmpty()) {
+      String lastKey =
+          response.contents().isEmpty() ? cursor.lastKey() : response.contents().getLast().key();
+      return new Page(response.contents(), new Cursor(cursor.prefix(), lastKey, token));
+    }
+    if (Boolean.TRUE.equals(response.isTruncated())) {
+      throw new KeelsonException(
+          ErrorCode.SERVICE_UNAVAILABLE,
+          "Cannot list %s: a truncated page has no continuation token"
+              .formatted(location.getUri()));
+    }
+    return new Page(response.contents(), null);
+  }
+
+  private ListObjectsV2Response requestPage(Cursor cursor) {
     return location.executeRequest(
         "list",
         () -> {
-          if (token != null) {
+          if (cursor.token() != null) {
+            Duration timeout = continuationTimeout;
             try {
               return client.listObjectsV2(
-                  createRequest()
-                      .continuationToken(token)
-                      .overrideConfiguration(options -> options.apiCallTimeout(continuationTimeout))
+                  createRequest(cursor)
+                      .continuationToken(cursor.token())
+                      .overrideConfiguration(options -> options.apiCallTimeout(timeout))
                       .build());
             } catch (ApiCallTimeoutException _) {
               LOGGER.warn(
                   "The listing of {} did not continue within {} ms; restarting it after {}",
                   location.getUri(),
-                  continuationTimeout.toMillis(),
-                  lastKey);
-              continuationTimeout = continuationTimeout.multipliedBy(2);
+                  timeout.toMillis(),
+                  cursor.lastKey());
+              continuationTimeout = timeout.multipliedBy(2);
             }
           }
-          return client.listObjectsV2(createRequest().startAfter(lastKey).build());
+          return client.listObjectsV2(createRequest(cursor).startAfter(cursor.lastKey()).build());
         });
   }
 
   /** Without URL encoding, a key with a control character would make the XML response invalid. */
-  private ListObjectsV2Request.Builder createRequest() {
+  private ListObjectsV2Request.Builder createRequest(Cursor cursor) {
     return ListObjectsV2Request.builder()
         .bucket(location.bucket())
-        .prefix(location.getDirectoryPrefix())
+        .prefix(cursor.prefix())
         .encodingType(EncodingType.URL);
   }
 }

@@ -81,6 +81,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void visitObjectsInParallel(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    S3ParallelListing.visitObjects(
+        new S3Listing(client, S3Location.parseUri(directoryUri)), visitor);
+  }
+
+  @Override
   public void visitObjects(String directoryUri, Consumer<ObjectMetadata> visitor) {
     new S3Listing(client, S3Location.parseUri(directoryUri)).visitObjects(null, visitor);
   }

@@ -20,9 +20,19 @@ record ObservedObjectStore(ObjectStore delegate, Consumer<String> readListener)
 
   @Override
   public List<ObjectMetadata> listObjects(String directoryUri) {
+    reportListing(directoryUri);
+    return delegate.listObjects(directoryUri);
+  }
+
+  private void reportListing(String directoryUri) {
     readListener.accept(directoryUri);
     LinkTargets.listTargetUris(directoryUri).forEach(readListener);
-    return delegate.listObjects(directoryUri);
+  }
+
+  @Override
+  public void visitObjectsInParallel(String directoryUri, Consumer<ObjectMetadata> visitor) {
+    reportListing(directoryUri);
+    delegate.visitObjectsInParallel(directoryUri, visitor);
   }
 
   @Override

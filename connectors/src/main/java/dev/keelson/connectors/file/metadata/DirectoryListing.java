@@ -1,7 +1,11 @@
 package dev.keelson.connectors.file.metadata;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -16,9 +20,13 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** The data files at a path, which is one file or a directory tree with Hive-style partitions. */
@@ -38,62 +46,27 @@ public final class DirectoryListing implements FileListing {
   private final List<DataFile> files;
   private final List<String> warnings;
 
-  private record ListedObjects(String directoryUri, List<ObjectMetadata> objects) {
-    /** Returns the objects under {@code uri}, which is any path of the same directory. */
-    List<ObjectMetadata> resolveObjects(String uri) {
-      return uri.equals(directoryUri)
-          ? objects
-          : objects.stream()
-              .map(
-                  object ->
-                      new ObjectMetadata(
-                          uri + "/" + getRelativePath(directoryUri, object),
-                          object.length(),
-                          object.version()))
-              .toList();
-    }
-  }
+  private final Supplier<Map<String, DataType>> partitionTypes =
+      Suppliers.memoize(this::inferPartitionTypes);
 
   public DirectoryListing(
       ObjectStore store, InputVersions versions, String uri, FileFormat format) {
     this.uri = uri;
     this.format = format;
-    List<ObjectMetadata> objects =
-        versions
-            .resolveOnce(
-                ListedObjects.class,
-                ObjectUris.resolveCanonicalUri(uri),
-                () -> new ListedObjects(uri, store.listObjects(uri)))
-            .resolveObjects(uri);
-    if (!objects.isEmpty()) {
-      TableFormats.rejectContainedTables(uri, objects);
-      TableFormats.rejectEnclosingTable(store, uri);
-    }
-    warnings =
-        objects.stream()
-            .filter(
-                object -> isUnfinishedCopy(object) && !isHiddenPath(getRelativePath(uri, object)))
-            .limit(1)
-            .map(
-                object ->
-                    "Files whose names mark an unfinished copy are skipped, such as "
-                        + object.uri())
-            .toList();
+    DirectoryContents contents =
+        versions.resolveOnce(
+            DirectoryContents.class,
+            ObjectUris.resolveCanonicalUri(uri),
+            () -> new DirectoryContents(store, uri));
+    warnings = contents.listWarnings();
     files =
-        objects.isEmpty()
-            ? listSingleFile(store, uri)
-            : new SparkCommitLog(store, uri)
-                .selectCommittedFiles(objects).stream()
-                    // Hadoop tools leave empty objects for buckets without rows and for
-                    // directories.
-                    .filter(object -> object.length() > 0 && isDataFile(uri, object))
-                    .map(object -> checkFileName(store, object))
-                    .map(
-                        object ->
-                            new DataFile(
-                                object,
-                                PartitionPaths.parseDirectories(getRelativePath(uri, object))))
-                    .toList();
+        contents.hasObjects()
+            ? Lists.transform(
+                contents.resolveFiles(uri),
+                object ->
+                    new DataFile(
+                        object, PartitionPaths.parseDirectories(getRelativePath(uri, object))))
+            : listSingleFile(store, uri);
   }
 
   public static boolean isDataFile(String directoryUri, ObjectMetadata object) {
@@ -107,7 +80,7 @@ public final class DirectoryListing implements FileListing {
         .anyMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
   }
 
-  private static boolean isUnfinishedCopy(ObjectMetadata object) {
+  static boolean isUnfinishedCopy(ObjectMetadata object) {
     return UNFINISHED_COPY_SUFFIXES.stream().anyMatch(object.uri()::endsWith);
   }
 
@@ -161,11 +134,14 @@ public final class DirectoryListing implements FileListing {
           "The table at %s needs a column list, because no sampled file has a column"
               .formatted(uri));
     }
-    for (String name : listPartitionColumns()) {
-      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
-        columns.add(new Field(name, inferPartitionType(name)));
-      }
-    }
+    partitionTypes
+        .get()
+        .forEach(
+            (name, type) -> {
+              if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
+                columns.add(new Field(name, type));
+              }
+            });
     return columns;
   }
 
@@ -178,7 +154,7 @@ public final class DirectoryListing implements FileListing {
   @Override
   public void validateColumns(List<Field> columns) {
     List<DataFile> sample = sampleFiles(MAX_SEARCHED_FILE_COUNT).reversed();
-    List<String> partitionColumns = listPartitionColumns();
+    Set<String> partitionColumns = partitionTypes.get().keySet();
     for (Field column : columns) {
       if (!sample.isEmpty()
           && partitionColumns.stream().noneMatch(column.name()::equalsIgnoreCase)
@@ -196,14 +172,6 @@ public final class DirectoryListing implements FileListing {
                     Lists.transform(format.inferColumns(List.of(file)), Field::name)));
       }
     }
-  }
-
-  private List<String> listPartitionColumns() {
-    return files.stream()
-        .flatMap(file -> file.partitionValues().stream())
-        .map(PartitionValue::getColumn)
-        .distinct()
-        .toList();
   }
 
   @Override
@@ -228,16 +196,31 @@ public final class DirectoryListing implements FileListing {
     return file.stream().map(object -> new DataFile(object, List.of())).toList();
   }
 
-  private DataType inferPartitionType(String column) {
-    List<String> texts =
-        files.stream()
-            .flatMap(file -> file.partitionValues().stream())
-            .filter(value -> value.getColumn().equals(column) && value.hasText())
-            .map(PartitionValue::getText)
-            .toList();
-    if (texts.stream().allMatch(CANONICAL_INTEGER.asMatchPredicate())) {
+  private Map<String, DataType> inferPartitionTypes() {
+    SetMultimap<String, DataType> valueTypes = HashMultimap.create();
+    Set<String> names = new LinkedHashSet<>();
+    List<PartitionValue> previousValues = List.of();
+    for (DataFile file : files) {
+      if (!file.partitionValues().equals(previousValues)) {
+        previousValues = file.partitionValues();
+        previousValues.forEach(value -> names.add(value.getColumn()));
+        previousValues.stream()
+            .filter(PartitionValue::hasText)
+            .forEach(value -> valueTypes.put(value.getColumn(), inferValueType(value.getText())));
+      }
+    }
+    return Maps.toMap(
+        names,
+        name ->
+            valueTypes.get(name).size() > 1
+                ? DataType.VARCHAR
+                : valueTypes.get(name).stream().findFirst().orElse(DataType.BIGINT));
+  }
+
+  private static DataType inferValueType(String text) {
+    if (CANONICAL_INTEGER.matcher(text).matches()) {
       return DataType.BIGINT;
     }
-    return texts.stream().allMatch(DATE.asMatchPredicate()) ? DataType.DATE : DataType.VARCHAR;
+    return DATE.matcher(text).matches() ? DataType.DATE : DataType.VARCHAR;
   }
 }

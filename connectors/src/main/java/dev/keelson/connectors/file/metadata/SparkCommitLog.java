@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,10 +43,21 @@ public final class SparkCommitLog {
    * Returns the files of a directory's {@code listing} that are committed, or all if it has no log.
    */
   public List<ObjectMetadata> selectCommittedFiles(List<ObjectMetadata> listing) {
+    return createCommitFilter(listing)
+        .map(filter -> listing.stream().filter(filter).toList())
+        .orElse(listing);
+  }
+
+  boolean isLogFile(ObjectMetadata file) {
+    return file.uri().startsWith(logPrefix);
+  }
+
+  /** Returns a test for committed files if there is a log, whose files {@code listing} includes. */
+  Optional<Predicate<ObjectMetadata>> createCommitFilter(List<ObjectMetadata> listing) {
     TreeMap<Long, ObjectMetadata> logFilesByBatch = new TreeMap<>();
     long firstBatch = 0;
     for (ObjectMetadata file : listing) {
-      if (file.uri().startsWith(logPrefix)) {
+      if (isLogFile(file)) {
         Matcher name = LOG_NAME.matcher(file.uri().substring(logPrefix.length()));
         if (name.matches()) {
           long batch = Long.parseLong(name.group(1));
@@ -55,16 +68,14 @@ public final class SparkCommitLog {
     }
     if (logFilesByBatch.isEmpty()
         && !(ObjectUris.isFileUri(logPrefix) && Files.isDirectory(ObjectUris.toPath(logPrefix)))) {
-      return listing;
+      return Optional.empty();
     }
     Set<ObjectMetadata> logFiles = Set.copyOf(logFilesByBatch.tailMap(firstBatch).values());
     namesByLogFile.keySet().retainAll(logFiles);
     Set<String> committedNames = new HashSet<>();
     logFiles.forEach(
         file -> committedNames.addAll(namesByLogFile.computeIfAbsent(file, this::readFileNames)));
-    return listing.stream()
-        .filter(file -> committedNames.contains(ObjectUris.getFileName(file.uri())))
-        .toList();
+    return Optional.of(file -> committedNames.contains(ObjectUris.getFileName(file.uri())));
   }
 
   /**

@@ -1,0 +1,88 @@
+package dev.keelson.connectors.file.metadata;
+
+import com.google.common.collect.Lists;
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The data files below one directory at one time. */
+final class DirectoryContents {
+  private final String directoryUri;
+  private final List<ObjectMetadata> files;
+  private boolean hasObjects;
+  private Optional<String> unfinishedCopyUri = Optional.empty();
+
+  DirectoryContents(ObjectStore store, String directoryUri) {
+    this.directoryUri = directoryUri;
+    SparkCommitLog sparkLog = new SparkCommitLog(store, directoryUri);
+    List<ObjectMetadata> logFiles = new ArrayList<>();
+    List<ObjectMetadata> allFiles =
+        listDataFiles(
+            store,
+            object -> {
+              if (sparkLog.isLogFile(object)) {
+                logFiles.add(object);
+              }
+              return true;
+            });
+    if (hasObjects) {
+      TableFormats.rejectEnclosingTable(store, directoryUri);
+    }
+    // Only a listing that starts after a commit is sure to have all of its files.
+    files =
+        sparkLog
+            .createCommitFilter(logFiles)
+            .map(filter -> listDataFiles(store, filter))
+            .orElse(allFiles);
+  }
+
+  private List<ObjectMetadata> listDataFiles(ObjectStore store, Predicate<ObjectMetadata> filter) {
+    CompressedObjectList.Builder dataFiles = new CompressedObjectList.Builder(directoryUri);
+    store.visitObjectsInParallel(
+        directoryUri,
+        object -> {
+          hasObjects = true;
+          TableFormats.rejectContainedTables(directoryUri, List.of(object));
+          if (DirectoryListing.isUnfinishedCopy(object)
+              && unfinishedCopyUri.filter(first -> first.compareTo(object.uri()) < 0).isEmpty()
+              && !DirectoryListing.isHiddenPath(
+                  DirectoryListing.getRelativePath(directoryUri, object))) {
+            unfinishedCopyUri = Optional.of(object.uri());
+          }
+          // Hadoop tools leave empty objects for buckets without rows and for directories.
+          if (filter.test(object)
+              && object.length() > 0
+              && DirectoryListing.isDataFile(directoryUri, object)) {
+            dataFiles.addObject(DirectoryListing.checkFileName(store, object));
+          }
+        });
+    return dataFiles.buildList();
+  }
+
+  /** Returns whether the directory has any object, also one that is no data file. */
+  boolean hasObjects() {
+    return hasObjects;
+  }
+
+  List<String> listWarnings() {
+    return unfinishedCopyUri.stream()
+        .map(uri -> "Files whose names mark an unfinished copy are skipped, such as " + uri)
+        .toList();
+  }
+
+  /** Returns a view of the files below {@code uri}, which is any path of the same directory. */
+  List<ObjectMetadata> resolveFiles(String uri) {
+    return uri.equals(directoryUri)
+        ? files
+        : Lists.transform(
+            files,
+            file ->
+                new ObjectMetadata(
+                    uri + "/" + DirectoryListing.getRelativePath(directoryUri, file),
+                    file.length(),
+                    file.version()));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.keelson.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+final class S3ParallelListingTest {
+  private static final int PAGE_SIZE = 20;
+  private static final List<String> KEY_PIECES =
+      List.of(
+          "0",
+          "1",
+          "a",
+          "Z",
+          "/",
+          ".",
+          " ",
+          "-",
+          "~",
+          "é",
+          "\uFFFD",
+          "\uFFFE",
+          "\uD83D\uDE00",
+          "part-000");
+  private static final Comparator<String> UTF8_ORDER =
+      Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
+
+  private static class FakeClient implements S3Client {
+    final NavigableSet<String> keys = new TreeSet<>(UTF8_ORDER);
+    final Set<String> prefixes = ConcurrentHashMap.newKeySet();
+    final AtomicInteger requestCount = new AtomicInteger();
+    final AtomicInteger returnedKeyCount = new AtomicInteger();
+
+    @Override
+    public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+      String lastKey =
+          Objects.requireNonNullElse(
+              request.continuationToken(), Objects.requireNonNullElse(request.startAfter(), ""));
+      List<S3Object> page =
+          keys.tailSet(lastKey, false).stream()
+              .filter(key -> key.startsWith(request.prefix()))
+              .limit(PAGE_SIZE)
+              .map(key -> S3Object.builder().key(key).size(1L).eTag("1").build())
+              .toList();
+      prefixes.add(request.prefix());
+      requestCount.incrementAndGet();
+      returnedKeyCount.addAndGet(page.size());
+      boolean isTruncated = page.size() == PAGE_SIZE;
+      return ListObjectsV2Response.builder()
+          .contents(page)
+          .isTruncated(isTruncated)
+          .nextContinuationToken(isTruncated ? page.getLast().key() : null)
+          .build();
+    }
+
+    @Override
+    public String serviceName() {
+      return SERVICE_NAME;
+    }
+
+    @Override
+    public void close() {}
+
+    List<String> listKeys() {
+      List<String> listedKeys = new ArrayList<>();
+      S3ParallelListing.visitObjects(
+          new S3Listing(this, S3Location.parseUri("s3://bucket/table")),
+          object -> listedKeys.add(object.uri().substring("s3://bucket/".length())));
+      listedKeys.sort(UTF8_ORDER);
+      return listedKeys;
+    }
+  }
+
+  @Test
+  void returnsEachRandomKeyOnce() {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      List<String> pieces = new ArrayList<>(KEY_PIECES);
+      Collections.shuffle(pieces, random);
+      pieces.addFirst("7");
+      int pieceCount = random.nextInt(2, 7);
+      FakeClient client = new FakeClient();
+      for (int index = 0; index < 1500; index++) {
+        client.keys.add(
+            random
+                .ints(random.nextInt(1, 10), 0, pieceCount)
+                .mapToObj(pieces::get)
+                .collect(Collectors.joining("", "table/", "")));
+      }
+      List<String> expected = client.keys.stream().filter(key -> !key.endsWith("/")).toList();
+      client.keys.addAll(List.of("table", "table0/7", "tabl/7"));
+
+      assertThat(client.listKeys()).as("seed %d", seed).isEqualTo(expected);
+      assertThat(client.prefixes).hasSizeGreaterThan(1);
+    }
+  }
+
+  @Test
+  void readsNoKeyOfATypicalTableTwice() {
+    FakeClient client = new FakeClient();
+    IntStream.range(0, 10_000)
+        .forEach(index -> client.keys.add("table/part-%05d.parquet".formatted(index)));
+
+    assertThat(client.listKeys()).hasSize(10_000);
+    assertThat(client.returnedKeyCount).hasValue(10_000);
+    assertThat(client.requestCount).hasValueLessThan(2 * 10_000 / PAGE_SIZE);
+  }
+
+  @Test
+  void failsIfOneRangeFails() {
+    FakeClient client =
+        new FakeClient() {
+          @Override
+          public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+            return request.prefix().equals("table/0")
+                ? ListObjectsV2Response.builder().isTruncated(true).build()
+                : super.listObjectsV2(request);
+          }
+        };
+    IntStream.range(0, 1000).forEach(index -> client.keys.add("table/%03d".formatted(index)));
+
+    assertThatThrownBy(client::listKeys).hasMessageContaining("no continuation token");
+  }
+}
