@@ -17,6 +17,7 @@ import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,12 +52,13 @@ class MasterNodeTest {
       new RaftMember("master-1", NodeAddress.createLoopback(LoopbackPorts.findFreePort()));
   private final HttpClient httpClient = HttpClient.newHttpClient();
   private String encryptionKey = "encryption-key";
+  private Map<String, String> options = OPTIONS;
   private MasterNode node;
   private KeelsonClient client;
 
   @BeforeEach
   void startMaster() throws IOException {
-    node = MasterNode.start(createConfiguration(directory, List.of(member), OPTIONS));
+    node = MasterNode.start(createConfiguration(directory, List.of(member), options));
     client = new KeelsonClient(List.of(createUri("")), "node-token");
     assertThat(client.getCluster().getLeaderId()).isEqualTo("master-1");
   }
@@ -163,6 +166,36 @@ class MasterNodeTest {
         .containsExactly(JobState.CANCELLED, JobState.RUNNING, JobState.QUEUED);
     assertThat(client.getJobLog(jobIds.getFirst()).getLast().message())
         .isEqualTo("Finished as CANCELLED");
+  }
+
+  @Test
+  @Timeout(180)
+  void queuesLargeScansBeyondThePlanBudgetAndRunsSmallJobsBesideThem() throws IOException {
+    stopMaster();
+    options = Map.of();
+    startMaster();
+    Path input = directory.resolve("sparse.json");
+    try (RandomAccessFile file = new RandomAccessFile(input.toFile(), "rw")) {
+      file.setLength(8L << 40);
+    }
+    String script =
+        """
+        SET 'batch.scan.max-task-rows' = '1';
+        CREATE TABLE t (id BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json');
+        SELECT SUM(id) FROM t"""
+            .formatted(input);
+    List<String> jobIds = new ArrayList<>();
+    do {
+      jobIds.add(client.submitJob(SubmitJobRequest.forScript(script)));
+    } while (client.getJob(jobIds.getLast()).state() == JobState.RUNNING);
+
+    assertThat(client.getJob(jobIds.getLast()).waitCauses())
+        .singleElement()
+        .asString()
+        .contains("large plans");
+    assertThat(client.getJob(submitJob()).state()).isEqualTo(JobState.RUNNING);
+    client.cancelJob(jobIds.getFirst());
+    assertThat(client.getJob(jobIds.getLast()).state()).isEqualTo(JobState.RUNNING);
   }
 
   @Test

@@ -8,11 +8,13 @@ import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +53,29 @@ class ObjectStoresTest {
                 ? ObjectUris.toUri(directory)
                 : "s3://" + MinioServer.BUCKET + "/" + UUID.randomUUID())
             + "/a b+%20";
+  }
+
+  @Test
+  void listsSeveralPagesInParallel() {
+    List<String> uris =
+        Stream.concat(
+                IntStream.range(0, 1050).mapToObj("/day=1/part-%05d"::formatted),
+                Stream.of(
+                    "/.crc",
+                    "/day=1/part-1",
+                    "/day=1/é",
+                    "/day=1.a",
+                    "/day=10/a",
+                    "/day=2/a",
+                    "/z"))
+            .map(path -> root + path)
+            .toList();
+    uris.parallelStream().forEach(uri -> store.writeObject(uri, new byte[0]));
+    List<String> listedUris = new ArrayList<>();
+
+    store.visitObjectsInParallel(root, object -> listedUris.add(object.uri()));
+
+    assertThat(listedUris).containsExactlyInAnyOrderElementsOf(uris);
   }
 
   @Test

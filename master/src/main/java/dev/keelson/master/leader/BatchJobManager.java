@@ -22,6 +22,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +46,13 @@ final class BatchJobManager {
   private static final class AdmittedJob {
     final ByteString initialPlannerState;
     ByteString plannerState;
+    final long planBytes;
     int loggedFailureCount;
     // The last figures, for the time between the scheduler's last command and the job's end.
     JobSummary finalSummary = JobSummary.EMPTY;
 
-    AdmittedJob(ByteString initialPlannerState, ByteString plannerState) {
+    AdmittedJob(ByteString initialPlannerState, ByteString plannerState, long planBytes) {
+      this.planBytes = planBytes;
       this.initialPlannerState = initialPlannerState;
       this.plannerState = plannerState;
     }
@@ -65,6 +68,8 @@ final class BatchJobManager {
   private final int maxRunningJobCount;
   private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
   private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
+  private final PlanBudget planBudget;
+  private long admittedPlanBytes;
   private int unreadJobCount;
 
   BatchJobManager(
@@ -80,6 +85,7 @@ final class BatchJobManager {
     this.sessions = machines.sessions();
     this.executor = executor;
     this.commits = commits;
+    this.planBudget = new PlanBudget(context.state(), Runtime.getRuntime().maxMemory());
     this.maxRunningJobCount = maxRunningJobCount;
   }
 
@@ -100,32 +106,49 @@ final class BatchJobManager {
     scheduler.markInheritedJobsStarted();
   }
 
-  /** Jobs are admitted in log order, so a new leader admits those that its predecessor ran. */
   void addJob(String jobId, BatchJob job) {
-    if (admittedJobs.size() + unreadJobCount < maxRunningJobCount) {
-      admitJob(jobId, job);
-    } else {
-      queuedJobs.put(jobId, job);
+    queuedJobs.put(jobId, job);
+    admitQueuedJobs();
+  }
+
+  /**
+   * Admits jobs in log order, so that a new leader admits those that its predecessor ran. Only jobs
+   * with small plans overtake one that waits for the plan budget.
+   */
+  private void admitQueuedJobs() {
+    boolean isBudgetAwaited = false;
+    Iterator<Map.Entry<String, BatchJob>> queue = queuedJobs.entrySet().iterator();
+    while (admittedJobs.size() + unreadJobCount < maxRunningJobCount && queue.hasNext()) {
+      Map.Entry<String, BatchJob> next = queue.next();
+      long planBytes = planBudget.getCountedBytes(next.getKey());
+      if (planBytes == 0
+          || (!isBudgetAwaited && planBudget.fitsBeside(admittedPlanBytes, planBytes))) {
+        admitJob(next.getKey(), next.getValue(), planBytes);
+        queue.remove();
+      } else {
+        isBudgetAwaited = true;
+      }
     }
   }
 
-  private void admitJob(String jobId, BatchJob job) {
+  private void admitJob(String jobId, BatchJob job, long planBytes) {
     ByteString plannerState =
         job.steps().isEmpty()
             ? job.plan().getBatchPlannerState()
             : job.steps().getLast().getPlannerState();
-    admittedJobs.put(jobId, new AdmittedJob(job.plan().getBatchPlannerState(), plannerState));
+    admittedJobs.put(
+        jobId, new AdmittedJob(job.plan().getBatchPlannerState(), plannerState, planBytes));
+    admittedPlanBytes += planBytes;
     scheduler.startJob(jobId, job.plan().getSettings(), job.steps(), job.decisions());
   }
 
   void removeJob(String jobId) {
     queuedJobs.remove(jobId);
-    admittedJobs.remove(jobId);
-    scheduler.removeJob(jobId);
-    while (admittedJobs.size() + unreadJobCount < maxRunningJobCount && !queuedJobs.isEmpty()) {
-      Map.Entry<String, BatchJob> next = queuedJobs.pollFirstEntry();
-      admitJob(next.getKey(), next.getValue());
+    if (admittedJobs.remove(jobId) instanceof AdmittedJob job) {
+      admittedPlanBytes -= job.planBytes;
     }
+    scheduler.removeJob(jobId);
+    admitQueuedJobs();
   }
 
   /** Adds the job's first failed attempts to its log, also those that a retry repairs. */

@@ -10,7 +10,8 @@ import java.util.List;
  * A job that is planned and verified, and not yet in the log. Close it once it is in the log, or
  * once this epoch will never add it.
  *
- * @param steps the first step of a batch job, if the cluster's size is known
+ * @param steps the first step of a batch job, if the cluster's size is known and the job need not
+ *     wait for the plan budget
  * @param resumedCheckpoint empty unless the job resumes another
  * @param reservationReleaser releases the job id, the input pins and the plan budget
  */

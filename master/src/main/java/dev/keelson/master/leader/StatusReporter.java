@@ -121,7 +121,10 @@ public final class StatusReporter {
     }
     if (state == JobState.QUEUED) {
       waitCauses.add(
-          "The cluster runs as many batch jobs as the master option jobs.max-running allows");
+          "The cluster runs as many batch jobs as the master option jobs.max-running allows"
+              + (job.getSubmission().getPlanBytes() > PlanBudget.MAX_EXEMPT_BYTES
+                  ? ", or as many large plans as the leader's --memory allows"
+                  : ""));
     }
     boolean isStream = JobRecords.isStream(job);
     return new JobStatus(

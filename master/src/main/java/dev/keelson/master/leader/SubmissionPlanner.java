@@ -40,6 +40,8 @@ import java.util.UUID;
  * Plans a submission, pins its inputs and verifies its sinks, on the caller's thread. Thread-safe.
  */
 final class SubmissionPlanner {
+  private static final ClusterShape ASSUMED_SHAPE = new ClusterShape(1, 8, 1L << 30);
+
   private final LeaderContext context;
   private final EventLoop loop;
   private final WorkerManager workers;
@@ -109,16 +111,21 @@ final class SubmissionPlanner {
       plan = addRandomSeed(plan);
     }
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
+    // Without a step, the plan of a scan with a manifest would not show its size.
+    boolean needsStep =
+        !plan.hasStream() && (shape.isPresent() || refersToJobDirectory(plan, jobId));
     List<PlanStep> steps =
-        plan.hasStream() || shape.isEmpty()
-            ? List.of()
-            : planning
-                .planNextStep(plan.getBatchPlannerState(), List.of(), shape.get(), requester)
+        needsStep
+            ? planning
+                .planNextStep(
+                    plan.getBatchPlannerState(), List.of(), shape.orElse(ASSUMED_SHAPE), requester)
                 .stream()
-                .toList();
-    long planBytes =
-        plan.getSerializedSize() + steps.stream().mapToLong(PlanStep::getSerializedSize).sum();
-    planBudget.reserveJob(jobId, planBytes);
+                .toList()
+            : List.of();
+    long planBytes = PlanBudget.computePlanBytes(plan, steps);
+    if (!planBudget.reserveJob(jobId, planBytes, !plan.hasStream()) || shape.isEmpty()) {
+      steps = List.of();
+    }
     Submission.Builder submission =
         Submission.newBuilder()
             .setRequestId(request.requestId())

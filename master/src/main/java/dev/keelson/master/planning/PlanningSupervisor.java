@@ -23,8 +23,8 @@ import java.util.function.Supplier;
  *
  * <p>Every planner starts with a start permit, which it holds only briefly, so a small script never
  * waits for a slow one to end. A planner that proves expensive needs one of a few further permits.
- * If none is free, it is stopped, which frees its memory, and runs again when it has one.
- * Thread-safe.
+ * If none is free, it is stopped, which frees its memory, and runs again when it has one. A planner
+ * that exceeds the memory limit beside others runs again with all of these permits. Thread-safe.
  */
 public final class PlanningSupervisor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
@@ -48,6 +48,13 @@ public final class PlanningSupervisor {
     default void handleLargeHeapUse() {}
   }
 
+  /** The successive attempts of a planner, by the permits with which they start. */
+  private enum Tier {
+    FIRST,
+    EXPENSIVE,
+    EXCLUSIVE
+  }
+
   private final PlanningLimits limits;
   private final HeapGauge heap;
   private final Semaphore startPermits = new Semaphore(START_PERMIT_COUNT, true);
@@ -64,15 +71,18 @@ public final class PlanningSupervisor {
   }
 
   /**
-   * Returns the result of {@code planner}, which may be called twice. Blocks.
+   * Returns the result of {@code planner}, which may be called up to three times. Blocks.
    *
    * @throws KeelsonException if the planner exceeds a limit or the requester disconnects
    */
   public <T> T runPlanner(Supplier<T> planner, Requester requester) throws InterruptedException {
-    Optional<T> result = new Supervision<>(planner, requester, startPermits).runAttempt();
-    return result.isPresent()
-        ? result.get()
-        : new Supervision<>(planner, requester, expensivePermits).runAttempt().orElseThrow();
+    for (Tier tier : Tier.values()) {
+      Optional<T> result = new Supervision<>(planner, requester, tier).runAttempt();
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    throw new IllegalStateException("An exclusive planner was stopped without an error");
   }
 
   /** Runs {@link StagePlanner#planNextStep}, and refuses a step that is too large to send. */
@@ -93,21 +103,28 @@ public final class PlanningSupervisor {
     private final Requester requester;
     private final PlanningAttempt<T> attempt;
     private final Set<Semaphore> heldPermits = new HashSet<>();
+    private final Tier tier;
+    private boolean hasSharedHeap;
     private boolean hasReportedHeapUse;
     private boolean hasExceededHeapLimit;
 
-    /** Blocks until it has one of {@code permits}. */
-    Supervision(Supplier<T> planner, Requester requester, Semaphore permits)
-        throws InterruptedException {
+    /** Blocks until it has the permits of {@code tier}. */
+    Supervision(Supplier<T> planner, Requester requester, Tier tier) throws InterruptedException {
       this.requester = requester;
-      while (!permits.tryAcquire(1, TimeUnit.SECONDS)) {
+      this.tier = tier;
+      Semaphore permits = tier == Tier.FIRST ? startPermits : expensivePermits;
+      while (!permits.tryAcquire(getPermitCount(), 1, TimeUnit.SECONDS)) {
         checkConnection();
       }
       heldPermits.add(permits);
       attempt = new PlanningAttempt<>(planner, heap.usedBytes().getAsLong(), heap.maxBytes() / 32);
     }
 
-    /** Returns nothing if the planner is expensive and no permit for that is free. */
+    private int getPermitCount() {
+      return tier == Tier.EXCLUSIVE ? EXPENSIVE_PERMIT_COUNT : 1;
+    }
+
+    /** Returns nothing if the planner must run again in the next tier. */
     Optional<T> runAttempt() throws InterruptedException {
       attempts.add(attempt);
       boolean hasEnded = false;
@@ -120,6 +137,9 @@ public final class PlanningSupervisor {
           checkTime("time", attempt.getElapsedTime(), limits.timeout(), "planning.timeout-millis");
           long allocatedBytes = attempt.getAllocatedBytes();
           checkHeap();
+          if (hasExceededHeapLimit) {
+            return Optional.empty();
+          }
           attempt.recordHeapCheck(allocatedBytes);
           if (!updatePermits()) {
             return Optional.empty();
@@ -150,7 +170,7 @@ public final class PlanningSupervisor {
 
     private void releasePermit(Semaphore permits) {
       if (heldPermits.remove(permits)) {
-        permits.release();
+        permits.release(getPermitCount());
       }
     }
 
@@ -174,8 +194,13 @@ public final class PlanningSupervisor {
       }
     }
 
-    /** When the heap is nearly full, the planners that have allocated most are refused. */
+    /** When the heap is nearly full, the planners that have allocated most are stopped. */
     private void checkHeap() {
+      hasSharedHeap |=
+          attempts.stream()
+              .anyMatch(
+                  other ->
+                      !other.equals(attempt) && other.getAllocatedBytes() > heap.maxBytes() / 32);
       long usedBytes = heap.usedBytes().getAsLong();
       // A planner that started beside garbage can replace it without making the heap grow. Close to
       // exhaustion, all that it has allocated therefore counts.
@@ -187,7 +212,9 @@ public final class PlanningSupervisor {
         hasReportedHeapUse = true;
         requester.handleLargeHeapUse();
       }
-      if (usedBytes > heap.maxBytes() / 4 * 3
+      // The exclusive planner lets the others stop first.
+      boolean awaitsOthers = tier == Tier.EXCLUSIVE && attempts.size() > 1;
+      if (usedBytes > heap.maxBytes() / 8 * (awaitsOthers ? 7 : 6)
           && retainedBytes > heap.maxBytes() / 8
           && attempts.stream()
               .allMatch(
@@ -197,6 +224,9 @@ public final class PlanningSupervisor {
         // Creating the error takes long in a full heap, and the planner must not fill it meanwhile.
         attempt.interruptThread();
         hasExceededHeapLimit = true;
+        if (hasSharedHeap && tier != Tier.EXCLUSIVE) {
+          return;
+        }
         throw new KeelsonException(
             ErrorCode.LIMIT_EXCEEDED,
             "Planning exceeded its memory limit: it holds about %d MiB of the leader's heap of %d MiB. Simplify the script, read fewer files, or give the masters more --memory"

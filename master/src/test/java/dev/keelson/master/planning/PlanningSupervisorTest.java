@@ -7,7 +7,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.keelson.columnar.Cancellation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -136,6 +138,37 @@ final class PlanningSupervisorTest {
                 createSupervisor(LONG_TIME, LONG_TIME)
                     .runPlanner(() -> repeatStep(allocation), requester))
         .hasMessageContaining("memory limit");
+  }
+
+  @Test
+  void runsPlannersInSequenceThatFitTheHeapOnlyAlone() throws InterruptedException {
+    PlanningSupervisor supervisor = createSupervisor(LONG_TIME, LONG_TIME);
+    Supplier<Integer> planner =
+        () -> {
+          List<byte[]> retainedArrays = new ArrayList<>();
+          startedPlannerCount.incrementAndGet();
+          try {
+            while (retainedArrays.size() < 40) {
+              Cancellation.checkInterrupt();
+              if (startedPlannerCount.get() >= 3) {
+                retainedArrays.add(new byte[1 << 20]);
+                usedHeapBytes.addAndGet(1 << 20);
+              }
+              LockSupport.parkNanos(1_000_000);
+            }
+            return retainedArrays.size();
+          } finally {
+            usedHeapBytes.addAndGet(-((long) retainedArrays.size() << 20));
+          }
+        };
+
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      Callable<Integer> client = () -> supervisor.runPlanner(planner, requester);
+      assertThat(clients.invokeAll(Collections.nCopies(3, client)))
+          .extracting(Future::resultNow)
+          .containsOnly(40);
+    }
+    assertThat(startedPlannerCount).hasValueGreaterThan(3);
   }
 
   @Test
