@@ -27,10 +27,10 @@ public final class VectorWarmUp {
 
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** A process that is never idle starts the warm-up after this much further CPU time. */
-  private static final Duration MAX_BUSY_CPU_TIME = Duration.ofSeconds(40);
+  /** An idle process starts the warm-up after this fraction of {@link #breakEvenValueCount}. */
+  private static final double IDLE_START_FRACTION = 0.25;
 
-  private final long minScalarValueCount;
+  private final long breakEvenValueCount;
   private final Supplier<Runnable> sampleCallFactory;
   private final AtomicBoolean hasStarted = new AtomicBoolean();
   private volatile boolean isCompiled;
@@ -41,13 +41,13 @@ public final class VectorWarmUp {
   /**
    * Creates a warm-up that has not started.
    *
-   * @param minScalarValueCount the number of values after which it starts. It costs up to a
-   *     CPU-second, which a process with only small jobs never gets back.
+   * @param breakEvenValueCount the number of values on which the vector loops save as much time as
+   *     the warm-up costs, which is up to a CPU-second. A busy process starts it after that many.
    * @param sampleCallFactory creates a call that takes every branch of the loops, because the first
    *     use of another branch would discard their compiled code
    */
-  public VectorWarmUp(long minScalarValueCount, Supplier<Runnable> sampleCallFactory) {
-    this.minScalarValueCount = minScalarValueCount;
+  public VectorWarmUp(long breakEvenValueCount, Supplier<Runnable> sampleCallFactory) {
+    this.breakEvenValueCount = breakEvenValueCount;
     this.sampleCallFactory = sampleCallFactory;
   }
 
@@ -56,8 +56,9 @@ public final class VectorWarmUp {
     if (isCompiled) {
       return true;
     }
-    if (!hasStarted.get()
-        && (scalarValueCount += valueCount) > minScalarValueCount
+    if (scalarValueCount < breakEvenValueCount
+        && (scalarValueCount += valueCount) > IDLE_START_FRACTION * breakEvenValueCount
+        && !hasStarted.get()
         && !hasStarted.getAndSet(true)) {
       Thread.ofPlatform().daemon().name("vector-warm-up").start(this::runRounds);
     }
@@ -65,16 +66,15 @@ public final class VectorWarmUp {
   }
 
   /** The warm-up would cost a running job more than that job gains, unless it is a long one. */
-  private static void waitUntilIdle() {
-    Duration startCpuTime = getProcessCpuTime();
-    Duration cpuTime = startCpuTime;
+  private void waitUntilIdle() {
+    Duration cpuTime = getProcessCpuTime();
     Duration previousCpuTime;
     do {
       previousCpuTime = cpuTime;
       LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
       cpuTime = getProcessCpuTime();
     } while (cpuTime.minus(previousCpuTime).compareTo(IDLE_POLL_INTERVAL.dividedBy(8)) > 0
-        && cpuTime.minus(startCpuTime).compareTo(MAX_BUSY_CPU_TIME) < 0);
+        && scalarValueCount < breakEvenValueCount);
   }
 
   private static Duration getProcessCpuTime() {

@@ -227,22 +227,22 @@ final class VectorSnappyDecoder {
     for (int index = 0; index < count; index++) {
       int source = sourceOffsets[index];
       if (source < 0) {
+        // Moves 64 bytes. If the source reaches the target, the bytes between them are repeated. In
+        // a
+        // method of its own, this code could be inlined without a type profile, and would allocate.
+        int target = targetOffsets[index];
+        // A literal's distance is negative. The invalid distance 0 fails the range check of
+        // PATTERNS.
+        int period = Math.min((target - source) & Integer.MAX_VALUE, VECTOR_BYTES);
         // An invalid source before the start of the output becomes one after its end.
-        moveLongElement(output, source & Integer.MAX_VALUE, targetOffsets[index]);
+        ByteVector.fromArray(BYTES, PATTERNS, (period - 1) * VECTOR_BYTES)
+            .selectFrom(ByteVector.fromArray(BYTES, output, source & Integer.MAX_VALUE))
+            .intoArray(output, target);
       } else {
         ByteVector.fromArray(ByteVector.SPECIES_128, output, source)
             .intoArray(output, targetOffsets[index]);
       }
     }
     return targetOffsets[count];
-  }
-
-  /** Moves 64 bytes. If the source reaches the target, the bytes between them are repeated. */
-  private static void moveLongElement(byte[] output, int source, int target) {
-    // A literal's distance is negative. The invalid distance 0 fails the range check of PATTERNS.
-    int period = Math.min((target - source) & Integer.MAX_VALUE, VECTOR_BYTES);
-    ByteVector.fromArray(BYTES, PATTERNS, (period - 1) * VECTOR_BYTES)
-        .selectFrom(ByteVector.fromArray(BYTES, output, source))
-        .intoArray(output, target);
   }
 }
