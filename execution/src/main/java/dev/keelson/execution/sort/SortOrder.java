@@ -125,6 +125,12 @@ public final class SortOrder {
     return results;
   }
 
+  /** Returns for each row a long that never decreases in this order. */
+  public long[] computePrefixes(RowBatch batch) {
+    long[] prefixes = findFirstKeys(batch);
+    return prefixes == null ? new long[batch.getRowCount()] : prefixes;
+  }
+
   /**
    * Returns longs that never decrease in the order of a 64-bit first key, or null for another key.
    */

@@ -20,7 +20,7 @@ public final class BodyFragment {
   private final Fragment fragment;
   private final OperatorContext context;
 
-  BodyFragment(ByteString body, OperatorContext context) {
+  public BodyFragment(ByteString body, OperatorContext context) {
     this.fragment = decodeBody(body);
     this.context = context;
   }
@@ -34,7 +34,7 @@ public final class BodyFragment {
   }
 
   /** Starts an evaluation. In a body with one input, that input is node 0. */
-  FragmentRunner createRunner(BatchConsumer output) {
+  public FragmentRunner createRunner(BatchConsumer output) {
     return new FragmentRunner(
         fragment, 0, context, _ -> (_, batch) -> output.addBatch(batch), null);
   }
@@ -50,7 +50,7 @@ public final class BodyFragment {
     }
   }
 
-  List<AggregateCall> listAggregateCalls() {
+  public List<AggregateCall> listAggregateCalls() {
     return fragment.getNodesList().stream()
         .flatMap(node -> node.getAggregate().getCallsList().stream())
         .toList();

@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
@@ -7,12 +9,15 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.execution.stream.change.ChangeEvaluator;
 import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.IncrementalNode;
@@ -30,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It buffers changes and applies those of one input at a time: it reads the stored rows of the
  * changed keys, evaluates the body before and after the change, and emits the difference. A key
- * whose rows exceed memory is read in pieces, and the buffers spill.
+ * whose rows exceed memory is read in pieces, and the buffers spill. A {@link ChangeEvaluator}
+ * replaces the evaluation of the most common bodies.
  *
  * <p>The rows between two barriers may be in no result, so an aggregate that overflows on them must
  * not fail the job. After such an error, the operator holds its input until the barrier.
@@ -66,6 +72,7 @@ final class IncrementalOperator implements Operator {
   private final BodyFragment body;
   private final @Nullable BodyFragment reducer;
   private final @Nullable OverflowRows overflow;
+  private final @Nullable ChangeEvaluator evaluator;
   private final List<DataType> outputTypes;
   private final BatchConsumer output;
   private final OperatorContext context;
@@ -92,7 +99,9 @@ final class IncrementalOperator implements Operator {
   IncrementalOperator(
       OperatorSpecification specification,
       OperatorState state,
+      @Nullable ChangeEvaluator evaluator,
       LongSupplier effectiveWatermarkMicros) {
+    this.evaluator = evaluator;
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.state = state;
     node = specification.node().getStream().getIncremental();
@@ -151,9 +160,18 @@ final class IncrementalOperator implements Operator {
       return;
     }
     Input input = inputs.get(inputIndex);
-    input.addPendingBatch(batch);
-    if (input.pendingRowCount >= input.pendingRowLimit
-        || !reservation.tryResize(getPendingBytes())) {
+    RowBatch rows = evaluator == null ? batch : evaluator.filterInput(batch);
+    if (rows.getRowCount() == 0) {
+      return;
+    }
+    // A few remaining rows must not keep the strings of the whole batch in memory.
+    input.addPendingBatch(
+        rows.getRowCount() < batch.getRowCount() / 4 ? RowBatches.compact(rows) : rows);
+    boolean exceedsMemory = !reservation.tryResize(getPendingBytes());
+    if (exceedsMemory && evaluator != null) {
+      evaluator.clearCaches();
+    }
+    if (exceedsMemory || input.pendingRowCount >= input.pendingRowLimit) {
       applyChanges(input);
     }
   }
@@ -208,7 +226,8 @@ final class IncrementalOperator implements Operator {
   }
 
   private long getPendingBytes() {
-    return inputs.stream().mapToLong(input -> input.pendingBytes).sum();
+    return inputs.stream().mapToLong(input -> input.pendingBytes).sum()
+        + (evaluator == null ? 0 : evaluator.getCacheBytes());
   }
 
   private void emitInitialResult() {
@@ -253,8 +272,7 @@ final class IncrementalOperator implements Operator {
    */
   private long evaluateKeys(Input input, List<RowBatch> insertions, List<RowBatch> deletions) {
     KeySet keys =
-        input.stored.collectKeys(
-            RowSource.ofBatches(insertions).concatenateRows(RowSource.ofBatches(deletions)));
+        input.stored.collectKeys(ImmutableList.copyOf(Iterables.concat(insertions, deletions)));
     return tryEvaluateKeys(input, keys, insertions, deletions)
         .orElseGet(
             () ->
@@ -274,14 +292,26 @@ final class IncrementalOperator implements Operator {
         return OptionalLong.empty();
       }
       Selection changed = selections.get(inputs.indexOf(input));
+      boolean readsChangedInput =
+          !input.definition.getIsLinear() && (evaluator == null || evaluator.readsChangedInput());
       List<Selection> readSelections =
-          selections.stream()
-              .filter(each -> each != changed || !input.definition.getIsLinear())
-              .toList();
+          selections.stream().filter(each -> each != changed || readsChangedInput).toList();
       if (readSelections.stream().anyMatch(Selection::needsSplit)) {
         return OptionalLong.empty();
       }
       long readRowCount = readSelections.stream().mapToLong(Selection::getRowCount).sum();
+      if (evaluator != null) {
+        List<KeyedRows> parts = keys.parts();
+        ChangeEvaluator.Change change =
+            new ChangeEvaluator.Change(
+                inputs.indexOf(input),
+                keys.columns(),
+                parts.subList(0, insertions.size()),
+                parts.subList(insertions.size(), parts.size()));
+        if (evaluator.tryApplyChange(change, selections, this::emitRows)) {
+          return OptionalLong.of(readRowCount);
+        }
+      }
       List<RowSource> rows = new ArrayList<>();
       selections.forEach(
           each -> rows.add(readSelections.contains(each) ? each.readRows() : RowSource.EMPTY));
@@ -425,7 +455,11 @@ final class IncrementalOperator implements Operator {
   }
 
   private void emitRows(RowBatch rows, long weight) {
-    output.addBatch(node.getIsOutputChanging() ? Changes.addWeights(rows, weight) : rows);
+    RowBatches.emitInPieces(
+        rows,
+        piece ->
+            output.addBatch(
+                node.getIsOutputChanging() ? Changes.addWeights(piece, weight) : piece));
   }
 
   @Override

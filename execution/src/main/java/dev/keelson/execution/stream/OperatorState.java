@@ -24,7 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The stores of one stateful operator in one task. */
-final class OperatorState implements AutoCloseable {
+public final class OperatorState implements AutoCloseable {
   private record NamedStore(
       StateSchema schema,
       List<DataType> keyTypes,
@@ -58,19 +58,19 @@ final class OperatorState implements AutoCloseable {
   }
 
   /** Records the event times that the state depends on once it has the rows of {@code batch}. */
-  void recordInputTimes(int inputIndex, RowBatch batch) {
+  public void recordInputTimes(int inputIndex, RowBatch batch) {
     times.addRows(inputIndex, batch);
   }
 
   /**
    * Returns the effective watermark from which no change has {@code value} in the bound's column.
    */
-  static long computeExpiryMicros(TimeBound bound, long value) {
+  public static long computeExpiryMicros(TimeBound bound, long value) {
     return LongMath.saturatedAdd(
         LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
   }
 
-  KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
+  public KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
     return restoreStore(storeName, keyTypes, List.of(), List.of());
   }
 
@@ -98,7 +98,8 @@ final class OperatorState implements AutoCloseable {
     return StoreNames.formatStoreId(node.getOperatorId(), schema.getStoreName());
   }
 
-  private KeyedStateStore restoreStore(
+  /** Opens a store whose values consist of rows of {@code rowTypes}. */
+  public KeyedStateStore restoreStore(
       String storeName,
       List<DataType> keyTypes,
       List<DataType> rowTypes,

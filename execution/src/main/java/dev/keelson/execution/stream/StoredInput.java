@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream;
 
-import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -8,6 +7,7 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.stream.state.KeyGroupRange;
+import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.execution.stream.state.RowLists;
@@ -15,21 +15,28 @@ import dev.keelson.execution.stream.state.StateKeys;
 import dev.keelson.protocol.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
-final class StoredInput {
-  /** A set of distinct keys, in the forms that grouping and the state store need. */
-  record KeySet(GroupTable table, RowBatch columns, StateKeys encoded) {}
+public final class StoredInput {
+  /**
+   * A set of distinct keys, in the forms that grouping and the state store need.
+   *
+   * @param parts the rows that the keys were collected from, if those were in memory
+   */
+  record KeySet(GroupTable table, RowBatch columns, StateKeys encoded, List<KeyedRows> parts) {}
 
   private final List<DataType> types;
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
   private final List<AggregateCall> mergeCalls;
   private final RowListState state;
+  private int previousKeyCount;
 
   /** Opens the input's state. {@code types} do not include the weight. */
   StoredInput(
@@ -58,6 +65,20 @@ final class StoredInput {
     return types;
   }
 
+  /** Returns the keys of {@code batches}, with the key index of each row. */
+  KeySet collectKeys(List<RowBatch> batches) {
+    int rowCount = batches.stream().mapToInt(RowBatch::getRowCount).sum();
+    GroupTable table =
+        new GroupTable(keyTypes, Math.min(rowCount, previousKeyCount + previousKeyCount / 4));
+    List<KeyedRows> parts = new ArrayList<>();
+    for (RowBatch batch : batches) {
+      parts.add(new KeyedRows(batch, new int[batch.getRowCount()]));
+      table.findOrAddGroups(selectKeys(batch), parts.getLast().keyIndexes());
+    }
+    previousKeyCount = table.getGroupCount();
+    return createKeySet(table, parts);
+  }
+
   /** Returns the keys of {@code rows}. Without key columns, that is always the one key. */
   KeySet collectKeys(RowSource rows) {
     return collectKeys(rows, keyColumns);
@@ -74,8 +95,12 @@ final class StoredInput {
   private KeySet createKeySet(RowSource keyRows) {
     GroupTable table = new GroupTable(keyTypes);
     keyRows.emitRows(keys -> table.findOrAddGroups(keys, new int[keys.getRowCount()]));
+    return createKeySet(table, List.of());
+  }
+
+  private static KeySet createKeySet(GroupTable table, List<KeyedRows> parts) {
     RowBatch columns = table.getKeys(0, table.getGroupCount());
-    return new KeySet(table, columns, StateKeys.encodeKeys(columns));
+    return new KeySet(table, columns, StateKeys.encodeKeys(columns), parts);
   }
 
   Selection selectLists(KeySet keys, SpillScope scope) {
@@ -142,7 +167,7 @@ final class StoredInput {
   }
 
   /** The rows of some keys, during one evaluation. */
-  final class Selection {
+  public final class Selection {
     private final KeySet keys;
     private final RowLists lists;
     private final SpillScope scope;
@@ -155,10 +180,51 @@ final class StoredInput {
 
     /** Returns whether there are several keys, and together they have too many rows for memory. */
     boolean needsSplit() {
-      return lists.isLarge(scope.getMaxBufferBytes()) && keys.encoded().getKeyCount() > 1;
+      return isLarge() && keys.encoded().getKeyCount() > 1;
     }
 
-    long getRowCount() {
+    /** Returns whether the rows may not fit in memory. */
+    public boolean isLarge() {
+      return lists.isLarge(scope.getMaxBufferBytes());
+    }
+
+    /** Returns by key the count of its rows, without those that cancel each other. */
+    public long[] countNetRows() {
+      return lists.countNetRows();
+    }
+
+    /** Returns the rows of an append-only input in one batch. */
+    public KeyedRows readKeyedRows() {
+      return removeWeights(lists.readRows(_ -> true));
+    }
+
+    /** Emits the rows of the keys whose indexes satisfy {@code isSelected}. */
+    public void emitKeyedRows(IntPredicate isSelected, Consumer<KeyedRows> output) {
+      if (isLarge()) {
+        readRows(isSelected).emitRows(rows -> output.accept(findKeys(rows)));
+      } else if (!lists.hasRetractions()) {
+        output.accept(removeWeights(lists.readRows(isSelected)));
+      } else {
+        List<RowBatch> batches = readRows(isSelected).collectBatches();
+        if (!batches.isEmpty()) {
+          output.accept(findKeys(RowBatches.concatenate(batches)));
+        }
+      }
+    }
+
+    private static KeyedRows removeWeights(KeyedRows changes) {
+      return new KeyedRows(Changes.removeWeights(changes.rows()), changes.keyIndexes());
+    }
+
+    private KeyedRows findKeys(RowBatch rows) {
+      int[] keyIndexes = new int[rows.getRowCount()];
+      if (keyIndexes.length > 0) {
+        keys.table().findGroups(selectKeys(rows), keyIndexes);
+      }
+      return new KeyedRows(rows, keyIndexes);
+    }
+
+    public long getRowCount() {
       return lists.getRowCount();
     }
 
@@ -174,31 +240,51 @@ final class StoredInput {
 
     /** Unless some rows cancel each other, the result is valid only until the next write. */
     RowSource readRows() {
+      return readRows(_ -> true);
+    }
+
+    private RowSource readRows(IntPredicate isSelected) {
       if (lists.hasRetractions()) {
         ChangeBuffer buffer = new ChangeBuffer(types, scope);
-        lists.emitRows(buffer::addChanges);
+        lists.emitRows(isSelected, buffer::addChanges);
         return buffer.getRows(Changes.INSERTION);
       }
       RowSource rows =
-          output -> lists.emitRows(batch -> output.addBatch(Changes.removeWeights(batch)));
-      return lists.isLarge(scope.getMaxBufferBytes())
-          ? rows
-          : RowSource.ofBatches(rows.collectBatches());
+          output ->
+              lists.emitRows(isSelected, batch -> output.addBatch(Changes.removeWeights(batch)));
+      return isLarge() ? rows : RowSource.ofBatches(rows.collectBatches());
     }
 
     /** Makes {@code rows} the only rows of the keys. */
     void replaceRows(RowSource rows) {
-      ListWriter writer = new ListWriter(true);
-      rows.emitRows(batch -> writer.addBatch(Changes.addWeights(batch, Changes.INSERTION)));
-      writer.writeBatches();
+      BitSet allKeys = new BitSet();
+      allKeys.set(0, keys.encoded().getKeyCount());
+      ListWriter writer = new ListWriter(allKeys);
+      rows.emitRows(batch -> writer.addRows(findKeys(batch), Changes.INSERTION));
+      writer.writeParts();
     }
 
     /** Applies changes without reading the keys' rows, except to drop deleted ones. */
     void appendChanges(RowSource insertions, List<RowBatch> deletions) {
-      ListWriter writer = new ListWriter(false);
-      insertions.emitRows(rows -> writer.addBatch(Changes.addWeights(rows, Changes.INSERTION)));
-      deletions.forEach(rows -> writer.addBatch(Changes.addWeights(rows, Changes.DELETION)));
-      writer.writeBatches();
+      ListWriter writer = new ListWriter(new BitSet());
+      insertions.emitRows(rows -> writer.addRows(findKeys(rows), Changes.INSERTION));
+      finishWrite(writer, deletions.stream().map(this::findKeys).toList());
+    }
+
+    /**
+     * Empties the lists of {@code replacedKeys}, and then applies changes as {@link
+     * #appendChanges}.
+     */
+    public void writeRows(
+        BitSet replacedKeys, List<KeyedRows> insertions, List<KeyedRows> deletions) {
+      ListWriter writer = new ListWriter(replacedKeys);
+      insertions.forEach(rows -> writer.addRows(rows, Changes.INSERTION));
+      finishWrite(writer, deletions);
+    }
+
+    private void finishWrite(ListWriter writer, List<KeyedRows> deletions) {
+      deletions.forEach(rows -> writer.addRows(rows, Changes.DELETION));
+      writer.writeParts();
       int[] redundantIndexes = deletions.isEmpty() ? new int[0] : lists.listRedundantKeys();
       if (redundantIndexes.length > 0) {
         compactRows(keys.columns().gather(redundantIndexes, 0, redundantIndexes.length), scope);
@@ -206,37 +292,30 @@ final class StoredInput {
     }
 
     /** Writes weighted rows in pieces of bounded size. */
-    private final class ListWriter implements BatchConsumer {
-      private final List<RowBatch> batches = new ArrayList<>();
+    private final class ListWriter {
+      private static final int MAX_PIECE_BYTES = 2 * RowBatch.TARGET_BYTE_COUNT;
+
+      private final List<KeyedRows> parts = new ArrayList<>();
       private long byteCount;
-      private boolean replacesLists;
+      private BitSet replacedKeys;
 
-      ListWriter(boolean replacesLists) {
-        this.replacesLists = replacesLists;
+      ListWriter(BitSet replacedKeys) {
+        this.replacedKeys = replacedKeys;
       }
 
-      @Override
-      public void addBatch(RowBatch changes) {
-        if (byteCount > RowBatch.TARGET_BYTE_COUNT) {
-          writeBatches();
+      void addRows(KeyedRows part, long weight) {
+        if (byteCount > MAX_PIECE_BYTES) {
+          writeParts();
         }
-        batches.add(changes);
-        byteCount += BatchSizes.computeCopyBytes(changes);
+        parts.add(new KeyedRows(Changes.addWeights(part.rows(), weight), part.keyIndexes()));
+        byteCount += BatchSizes.computeCopyBytes(parts.getLast().rows());
       }
 
-      void writeBatches() {
-        RowBatch changes =
-            batches.isEmpty()
-                ? RowBatches.createEmpty(Changes.addWeightType(types))
-                : RowBatches.concatenate(batches);
-        int[] keyIndexes = new int[changes.getRowCount()];
-        if (keyIndexes.length > 0) {
-          keys.table().findGroups(selectKeys(changes), keyIndexes);
-        }
-        lists.writeRows(changes, keyIndexes, replacesLists);
-        batches.clear();
+      void writeParts() {
+        lists.writeRows(parts, replacedKeys);
+        parts.clear();
         byteCount = 0;
-        replacesLists = false;
+        replacedKeys = new BitSet();
       }
     }
   }

@@ -10,6 +10,10 @@ import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.bounded.BoundedJoinInput;
+import dev.keelson.execution.stream.change.ChangeEvaluator;
+import dev.keelson.execution.stream.change.FilteredDistinctOperator;
+import dev.keelson.execution.stream.change.SlicedWindowOperator;
+import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
@@ -150,10 +154,15 @@ public final class StreamFragment implements AutoCloseable {
     states.add(state);
     Operator operator =
         switch (node.getKindCase()) {
-          case DISTINCT -> new DistinctOperator(specification, state);
-          case INCREMENTAL ->
-              new IncrementalOperator(specification, state, () -> effectiveWatermarkMicros);
-          case MINI_BATCH -> new MiniBatchOperator(specification);
+          case DISTINCT ->
+              node.getDistinct().getFilterCount() > 0
+                  ? new FilteredDistinctOperator(specification, state)
+                  : new DistinctOperator(specification, state);
+          case INCREMENTAL -> createIncrementalOperator(specification, state);
+          case MINI_BATCH ->
+              settings.getUsesGeneralOperators()
+                  ? new MiniBatchOperator(specification)
+                  : new UpsertOperator(specification, new MiniBatchOperator(specification));
           case FINALIZE ->
               new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
           case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
@@ -162,6 +171,18 @@ public final class StreamFragment implements AutoCloseable {
         };
     state.verifyStoreNames();
     return operator;
+  }
+
+  private Operator createIncrementalOperator(
+      OperatorSpecification specification, OperatorState state) {
+    if (specification.node().getStream().getIncremental().hasSlicedWindows()) {
+      return new SlicedWindowOperator(specification, state, () -> effectiveWatermarkMicros);
+    }
+    ChangeEvaluator evaluator =
+        settings.getUsesGeneralOperators()
+            ? null
+            : ChangeEvaluator.findEvaluator(specification).orElse(null);
+    return new IncrementalOperator(specification, state, evaluator, () -> effectiveWatermarkMicros);
   }
 
   /** Reads the bounded tables that the stream is joined with. Precedes the first batch. */

@@ -20,7 +20,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 
-/** Binds a call of TUMBLE, HOP or SESSION, whose arguments are positional or named. */
+/** Binds a call of TUMBLE, HOP, CUMULATE or SESSION, whose arguments are positional or named. */
 final class TimeWindowBinder {
   private final SqlCall call;
   private final QueryContext context;
@@ -56,6 +56,7 @@ final class TimeWindowBinder {
     return switch (kind) {
       case TUMBLE -> List.of("DATA", "TIMECOL", "SIZE", "OFFSET");
       case HOP -> List.of("DATA", "TIMECOL", "SLIDE", "SIZE", "OFFSET");
+      case CUMULATE -> List.of("DATA", "TIMECOL", "STEP", "SIZE", "OFFSET");
       case SESSION ->
           call.operandCount() > 3
               ? List.of("DATA", "TIMECOL", "KEY", "SIZE")
@@ -84,7 +85,7 @@ final class TimeWindowBinder {
     }
     ExpressionBinder expressions = new ExpressionBinder(context.createScope(Namespace.EMPTY));
     List<RexNode> intervals =
-        Stream.of("SLIDE", "SIZE", "OFFSET")
+        Stream.of("SLIDE", "STEP", "SIZE", "OFFSET")
             .filter(
                 name ->
                     name.equals("OFFSET")

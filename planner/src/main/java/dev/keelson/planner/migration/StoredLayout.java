@@ -23,6 +23,14 @@ public record StoredLayout(
         usesInitialRules || operatorIds.stream().anyMatch(OperatorDigests::hasDigest));
   }
 
+  /**
+   * Returns whether overlapping windows are aggregated from copies of each row, and each filter of
+   * a DISTINCT call has its own store. The releases that did so are those with operator digests.
+   */
+  public boolean aggregatesRowCopies() {
+    return hasOperatorDigests;
+  }
+
   private static boolean hasKind(List<String> operatorIds, String kind) {
     return operatorIds.stream().anyMatch(id -> id.startsWith(kind));
   }

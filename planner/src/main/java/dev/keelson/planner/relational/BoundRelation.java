@@ -74,7 +74,7 @@ public sealed interface BoundRelation {
   record Unnest(List<RexNode> collections, boolean expandsRows, boolean hasOrdinality)
       implements BoundRelation {}
 
-  /** TUMBLE, HOP or SESSION. {@code intervals} are the function's last arguments. */
+  /** TUMBLE, HOP, CUMULATE or SESSION. {@code intervals} are the function's last arguments. */
   record TimeWindows(
       TimeWindowKind kind,
       BoundRelation input,
@@ -88,6 +88,7 @@ public sealed interface BoundRelation {
   enum TimeWindowKind {
     TUMBLE,
     HOP,
+    CUMULATE,
     SESSION
   }
 

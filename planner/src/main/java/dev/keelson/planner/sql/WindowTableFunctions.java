@@ -26,8 +26,8 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 
 /**
- * Translates TUMBLE, HOP and SESSION, which append {@code window_start} and {@code window_end} to
- * the rows of a table. A row whose time is NULL is in no window.
+ * Translates TUMBLE, HOP, CUMULATE and SESSION, which append {@code window_start} and {@code
+ * window_end} to the rows of a table. A row whose time is NULL is in no window.
  */
 final class WindowTableFunctions {
   private static final int MAX_WINDOWS_PER_ROW = 1024;
@@ -57,6 +57,8 @@ final class WindowTableFunctions {
           case TUMBLE ->
               function.assignWindows(function.getDuration(0), function.getDuration(0), 1);
           case HOP -> function.assignWindows(function.getDuration(0), function.getDuration(1), 2);
+          case CUMULATE ->
+              function.assignCumulativeWindows(function.getDuration(0), function.getDuration(1));
           case SESSION -> function.assignSessions(call.keyFields(), function.getDuration(0));
         };
     List<TypeDescriptor> types =
@@ -68,15 +70,52 @@ final class WindowTableFunctions {
             .toList());
   }
 
-  private LogicalNode assignWindows(long slideMicros, long sizeMicros, int offsetIndex) {
+  private long countWindows(long slideMicros, long sizeMicros) {
     long windowCount = Math.ceilDiv(sizeMicros, slideMicros);
     if (windowCount > MAX_WINDOWS_PER_ROW) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
-          "HOP puts each row in %d windows; expected at most %d"
-              .formatted(windowCount, MAX_WINDOWS_PER_ROW));
+          "%s puts each row in %d windows; expected at most %d"
+              .formatted(name, windowCount, MAX_WINDOWS_PER_ROW));
     }
-    long originMicros = intervalsMicros.size() > offsetIndex ? intervalsMicros.get(offsetIndex) : 0;
+    return windowCount;
+  }
+
+  private long getOriginMicros(int offsetIndex) {
+    return intervalsMicros.size() > offsetIndex ? intervalsMicros.get(offsetIndex) : 0;
+  }
+
+  /** The windows of one period have its start, and end after each of its steps. */
+  private LogicalNode assignCumulativeWindows(long stepMicros, long sizeMicros) {
+    if (sizeMicros % stepMicros != 0) {
+      throw createError("a size that is a multiple of its step");
+    }
+    long windowCount = countWindows(stepMicros, sizeMicros);
+    LogicalNode rows =
+        appendColumn(
+            appendColumn(input, TimeShift.roundDown(time, sizeMicros, getOriginMicros(2))),
+            TimeShift.roundDown(time, stepMicros, getOriginMicros(2)));
+    List<Expression> columns = rows.getColumns();
+    // The last column is the start of the row's step, and after the expansion the window's end.
+    Expression lastColumn = columns.removeLast();
+    ExpandNode.Builder expand = ExpandNode.newBuilder();
+    for (long stepCount = 1; stepCount <= windowCount; stepCount++) {
+      expand
+          .addProjectionsBuilder()
+          .addAllProjections(columns)
+          .addProjections(new TimeShift(lastColumn, stepCount * stepMicros).toExpression());
+    }
+    Expression periodEnd = new TimeShift(columns.getLast(), sizeMicros).toExpression();
+    return LogicalNode.create(PlanNode.newBuilder().setExpand(expand), rows.getTypes(), rows)
+        .addFilter(
+            List.of(
+                Expressions.createCall(
+                    BuiltInScalar.LESS_OR_EQUAL, Expressions.BOOLEAN, lastColumn, periodEnd)));
+  }
+
+  private LogicalNode assignWindows(long slideMicros, long sizeMicros, int offsetIndex) {
+    long windowCount = countWindows(slideMicros, sizeMicros);
+    long originMicros = getOriginMicros(offsetIndex);
     LogicalNode rows = appendColumn(input, TimeShift.roundDown(time, slideMicros, originMicros));
     Expression start = rows.getColumn(input.getColumnCount());
     if (windowCount > 1) {

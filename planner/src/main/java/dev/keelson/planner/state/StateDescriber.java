@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.protocol.plan.SlicedWindows;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StateDescription;
@@ -314,13 +315,29 @@ public final class StateDescriber {
   private static String formatLayout(StreamNode node) {
     IncrementalNode incremental = node.getIncremental();
     return "%s %s %s %s"
-        .formatted(
-            node.getKindCase(),
-            incremental.getInputsList().stream()
-                .map(input -> input.getKeyColumnsList() + " " + input.getIsChanging())
-                .toList(),
-            incremental.getIsBodyReducing(),
-            incremental.hasOverflow());
+            .formatted(
+                node.getKindCase(),
+                incremental.getInputsList().stream()
+                    .map(input -> input.getKeyColumnsList() + " " + input.getIsChanging())
+                    .toList(),
+                incremental.getIsBodyReducing(),
+                incremental.hasOverflow())
+        + formatSlicesAndFilters(node);
+  }
+
+  private static String formatSlicesAndFilters(StreamNode node) {
+    if (node.getIncremental().hasSlicedWindows()) {
+      SlicedWindows windows = node.getIncremental().getSlicedWindows();
+      return " slices %s %s %s %s"
+          .formatted(
+              windows.getGroupKeyCount(),
+              windows.getSlideMicros(),
+              windows.getWindowCount(),
+              windows.getHasTimeLimit());
+    }
+    return node.getDistinct().getFilterCount() > 0
+        ? " filters " + node.getDistinct().getFilterCount()
+        : "";
   }
 
   /** The key conditions of a DISTINCT count only for a join that updates its rows, as in EXCEPT. */

@@ -59,7 +59,7 @@ final class AggregatePlanner {
     }
     if (calls.stream().allMatch(AggregateFunctions::isDecomposable)) {
       if (!input.isChanging() && !calls.isEmpty()) {
-        return planAppendOnly(input);
+        return mergeStates(aggregatePartially(input, keyColumns, calls));
       }
       if (calls.stream().allMatch(AggregatePlanner::isInvertible)) {
         return planWeighted(input.addWeight());
@@ -76,9 +76,12 @@ final class AggregatePlanner {
             || !TypeCodec.decodeType(call.getArgumentTypes(0)).isFloatingPoint());
   }
 
-  private StreamRelation planAppendOnly(StreamRelation input) {
-    StreamRelation partials = aggregatePartially(input, keyColumns, calls);
-    List<AggregateCall> mergeCalls = AggregateSteps.listMergeCalls(keyColumns.size(), calls);
+  /** Merges append-only {@code partials}, whose DISTINCT calls have seen each value once. */
+  StreamRelation mergeStates(StreamRelation partials) {
+    List<AggregateCall> mergeCalls =
+        AggregateSteps.listMergeCalls(
+            keyColumns.size(),
+            calls.stream().map(call -> call.toBuilder().clearIsDistinct().build()).toList());
     LogicalNode states = Bodies.createInput(0, partials.getTypes());
     return Bodies.maintainBody(
         operator,

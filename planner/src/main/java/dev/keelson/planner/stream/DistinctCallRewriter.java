@@ -14,7 +14,8 @@ import java.util.Optional;
 /**
  * Rewrites an aggregation with DISTINCT calls into a plain aggregation of a union. Each list of
  * distinct arguments has a branch that removes duplicates, and the other calls share one branch.
- * The state then has one key per distinct value, instead of all rows of a group under one key.
+ * The state then has one key per distinct value, instead of all rows of a group under one key. New
+ * jobs use it only for changing input; see {@link DistinctCallPlanner}.
  */
 final class DistinctCallRewriter {
   /** Whether duplicates are removed, and the input expressions that the branch's calls read. */
@@ -22,15 +23,20 @@ final class DistinctCallRewriter {
 
   private DistinctCallRewriter() {}
 
+  /** Returns whether a call is DISTINCT, and all calls have partial states apart from that. */
+  static boolean hasDecomposableDistinctCalls(AggregateNode aggregate) {
+    return aggregate.getCallsList().stream().anyMatch(AggregateCall::getIsDistinct)
+        && aggregate.getCallsList().stream()
+            .map(call -> call.toBuilder().clearIsDistinct().build())
+            .allMatch(AggregateFunctions::isDecomposable);
+  }
+
   /**
    * Returns a node with the rows of {@code aggregate}, or nothing if the rewrite does not apply.
    */
   static Optional<LogicalNode> rewriteAggregate(LogicalNode aggregate) {
     AggregateNode operator = aggregate.getOperator().getAggregate();
-    if (operator.getCallsList().stream().noneMatch(AggregateCall::getIsDistinct)
-        || !operator.getCallsList().stream()
-            .map(call -> call.toBuilder().clearIsDistinct().build())
-            .allMatch(AggregateFunctions::isDecomposable)) {
+    if (!hasDecomposableDistinctCalls(operator)) {
       return Optional.empty();
     }
     LogicalNode input = aggregate.getInput(0);

@@ -46,17 +46,26 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private final Map<String, LogicalNode> sourceNodes;
   private final boolean usesEffectiveWatermark;
   private final StoredLayout layout;
+
+  /**
+   * The nodes from which a sink with a primary key derives. It shows rows before they are final.
+   */
+  private final Set<LogicalNode> upsertInputs;
+
   private final TimeBounds timeBounds;
   private final OperatorDigests digests;
   private final JoinedTables joinedTables;
   private final Map<String, Integer> operatorCountsByName = new HashMap<>();
   private final Set<String> retainedTableNames = new TreeSet<>();
+  private boolean hasFinalizedRows;
 
   RelationPlanner(
       Sources sources,
       Map<String, LogicalNode> sourceNodes,
       boolean usesEffectiveWatermark,
-      StoredLayout layout) {
+      StoredLayout layout,
+      Set<LogicalNode> upsertInputs) {
+    this.upsertInputs = upsertInputs;
     this.layout = layout;
     this.sources = sources;
     this.sourceNodes = sourceNodes;
@@ -94,6 +103,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
    * them so.
    */
   Optional<StreamRelation> finalizeRows(LogicalNode node) {
+    hasFinalizedRows = true;
     // After the buffer, an expression sees no intermediate row, and a resumed job can correct it.
     return layout.buffersProjectedRows()
         ? bufferRows(node).or(() -> projectFinalRows(node))
@@ -148,6 +158,11 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     ProjectNode project = node.getOperator().getProject();
     return finalizeRows(node.getInput(0))
         .map(input -> input.addProject(Nodes.listConjuncts(project), project.getProjectionsList()));
+  }
+
+  /** Returns whether an operator waits for the effective watermark before it emits a row. */
+  boolean hasFinalizedRows() {
+    return hasFinalizedRows;
   }
 
   Set<String> getRetainedTableNames() {
@@ -228,6 +243,12 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   }
 
   private StreamRelation planAggregate(LogicalNode node) {
+    if (!layout.aggregatesRowCopies()) {
+      Optional<StreamRelation> result = planSlices(node).or(() -> planDistinctCalls(node));
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
     Optional<LogicalNode> rewritten = DistinctCallRewriter.rewriteAggregate(node);
     if (rewritten.isPresent()) {
       node.getKeyConditions().forEach(rewritten.get()::addKeyCondition);
@@ -242,11 +263,47 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     if (sessions.isPresent()) {
       return planSessions(node, sessions.get());
     }
+    return createAggregatePlanner(node).planAggregate(getResult(node.getInput(0)));
+  }
+
+  private AggregatePlanner createAggregatePlanner(LogicalNode node) {
     List<Integer> keyColumns = node.getOperator().getAggregate().getKeyColumnsList();
-    StreamNode.Builder operator =
+    return new AggregatePlanner(
+        node,
         createKeyedOperator(
-            "aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns));
-    return new AggregatePlanner(node, operator).planAggregate(getResult(node.getInput(0)));
+            "aggregate", node, timeBounds.findKeyExpiry(node.getInput(0), keyColumns)));
+  }
+
+  private Optional<StreamRelation> planSlices(LogicalNode node) {
+    return SlicePlanner.matchAggregate(node)
+        .filter(slices -> !getResult(slices.getCopies().expansionInput()).isChanging())
+        .map(slices -> planSlices(node, slices));
+  }
+
+  private StreamRelation planSlices(LogicalNode node, SlicePlanner slices) {
+    StreamRelation firstCopies = getResult(slices.getCopies().firstCopies());
+    Optional<TimeBound> expiry = slices.findSliceExpiry(timeBounds);
+    if (expiry.isEmpty() || upsertInputs.contains(node)) {
+      return createAggregatePlanner(node).mergeStates(slices.planWindowStates(firstCopies));
+    }
+    hasFinalizedRows = true;
+    return slices.planFinalWindows(createOperator("slices", node, expiry), firstCopies);
+  }
+
+  private Optional<StreamRelation> planDistinctCalls(LogicalNode node) {
+    LogicalNode input = node.getInput(0);
+    if (!DistinctCallRewriter.hasDecomposableDistinctCalls(node.getOperator().getAggregate())
+        || getResult(input).isChanging()) {
+      return Optional.empty();
+    }
+    DistinctCallPlanner planner =
+        new DistinctCallPlanner(
+            node,
+            getResult(input),
+            columns ->
+                createOperator("aggregate", node, timeBounds.findKeyExpiry(input, columns))
+                    .setKeyConditions(KeyConditions.getDefaultInstance()));
+    return Optional.of(createAggregatePlanner(node).mergeStates(planner.planStates()));
   }
 
   private StreamRelation planSessions(LogicalNode aggregate, SessionPlanner sessions) {

@@ -28,7 +28,6 @@ final class SinkPlanner {
 
   private final Sources sources;
   private final RelationPlanner relations;
-  private boolean hasFinalizedRows;
 
   SinkPlanner(Sources sources, RelationPlanner relations) {
     this.sources = sources;
@@ -37,7 +36,7 @@ final class SinkPlanner {
 
   /** Returns whether a sink waits for the effective watermark before it gets a row. */
   boolean hasFinalizedRows() {
-    return hasFinalizedRows;
+    return relations.hasFinalizedRows();
   }
 
   Set<String> getRetainedTableNames() {
@@ -74,7 +73,7 @@ final class SinkPlanner {
     if (!relation.isChanging()) {
       return relation.node();
     }
-    hasFinalizedRows = true;
+
     return relations
         .finalizeRows(query)
         .orElseThrow(

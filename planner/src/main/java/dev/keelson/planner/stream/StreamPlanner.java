@@ -12,6 +12,7 @@ import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.DeadLetterNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Plans a job that reads an unbounded table. */
@@ -109,8 +111,17 @@ public final class StreamPlanner {
             deadLetterSink.isPresent(),
             StreamOptions.IDLE_TIMEOUT.getValue(options).orElse(Duration.ZERO),
             StreamOptions.MAX_CLOCK_SKEW.getValue(options));
+    List<LogicalNode> upsertSinks =
+        plan.roots().stream()
+            .filter(
+                root ->
+                    root.getOperator().getSink().getSink().getMode() == SinkDefinition.Mode.UPSERT)
+            .toList();
+    Set<LogicalNode> upsertInputs = Set.copyOf(new LogicalPlan(upsertSinks).listNodes());
     return new SinkPlanner(
-        sources, new RelationPlanner(sources, sourceNodes, retentionMicros.isPresent(), layout));
+        sources,
+        new RelationPlanner(
+            sources, sourceNodes, retentionMicros.isPresent(), layout, upsertInputs));
   }
 
   private OptionalLong findRetentionMicros() {

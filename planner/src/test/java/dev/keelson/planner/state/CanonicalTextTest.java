@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.keelson.protocol.plan.AggregateNode;
+import dev.keelson.protocol.plan.DistinctNode;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.SlicedWindows;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.UnnestNode;
@@ -69,7 +71,11 @@ final class CanonicalTextTest {
     assertFieldNames(IncrementalNode.Input.getDescriptor(), "key_columns is_changing is_linear");
     assertFieldNames(
         IncrementalNode.getDescriptor(),
-        "inputs body reducer is_output_changing row_expiry is_body_reducing list_expiry overflow");
+        "inputs body reducer is_output_changing row_expiry is_body_reducing list_expiry overflow"
+            + " sliced_windows");
+    assertFieldNames(
+        SlicedWindows.getDescriptor(), "group_key_count slide_micros window_count has_time_limit");
+    assertFieldNames(DistinctNode.getDescriptor(), "filter_count");
     assertFieldNames(
         JoinNode.getDescriptor(),
         "type probe_key_columns build_key_columns nulls_match residual_condition output_columns"

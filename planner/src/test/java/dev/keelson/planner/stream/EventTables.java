@@ -3,6 +3,9 @@ package dev.keelson.planner.stream;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.JobPlan;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -11,6 +14,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +69,25 @@ final class EventTables {
     return script
         .append("CREATE TABLE numbers WITH ('connector' = 'range', 'start' = '0', 'end' = '6');\n")
         .toString();
+  }
+
+  /** Plans a job that inserts {@code query} into a table, whose {@code primaryKey} may be null. */
+  JobPlan planStream(String views, String settings, String primaryKey, String query) {
+    String columns =
+        LocalJobRunner.planScript(defineTables(false) + views + query, Map.of(), directory)
+            .getResults(0)
+            .getColumnsList()
+            .stream()
+            .map(column -> column.getName() + " " + TypeCodec.decodeType(column.getType()))
+            .collect(Collectors.joining(", "));
+    String script =
+        "CREATE TABLE sink (%s%s) WITH ('connector' = 'delta', 'path' = 'sink'); INSERT INTO sink %s"
+            .formatted(
+                columns,
+                primaryKey == null ? "" : ", PRIMARY KEY (%s) NOT ENFORCED".formatted(primaryKey),
+                query);
+    return LocalJobRunner.planScript(
+        defineTables(true) + views + settings + script, Map.of(), directory);
   }
 
   /** Appends events, about two per second of event time, with skewed keys and with NULLs. */

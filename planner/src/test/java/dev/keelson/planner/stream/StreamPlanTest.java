@@ -380,6 +380,52 @@ final class StreamPlanTest {
         .containsExactly("session", "aggregate");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"HOP", "CUMULATE"})
+  void stateOfFinalWindowsDoesNotGrowWithWindowsPerRow(String function) throws IOException {
+    String script =
+        APPEND_SINK
+            + "INSERT INTO sink SELECT k, COUNT(*) FROM TABLE(%s(TABLE a, DESCRIPTOR(t), INTERVAL '1' HOUR, INTERVAL '%d' HOUR)) GROUP BY k, id, window_start, window_end";
+
+    assertThat(measureStateBytes(script.formatted(function, 97), 3))
+        .isLessThan(2 * measureStateBytes(script.formatted(function, 2), 3));
+  }
+
+  @Test
+  void emitsNoWindowOfSliceAgainAfterWatermarkReset() {
+    JobPlan plan =
+        planScript(
+            APPEND_SINK
+                + "INSERT INTO sink SELECT k, COUNT(*) * HOUR(window_end) FROM TABLE(HOP(TABLE a, DESCRIPTOR(t), INTERVAL '1' HOUR, INTERVAL '3' HOUR)) GROUP BY k, window_end");
+    try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, random)) {
+      runner.addRows("a", EventTables.createEvent(1, START_TIME));
+      runner.addRows("a", EventTables.createEvent(2, START_TIME.plusHours(1)));
+      runner.takeCheckpoint();
+      runner.takeCheckpoint();
+      assertThat(runner.getCommittedRows(0)).hasToString("[[1, 0]]");
+
+      runner.editCheckpoint(checkpoint -> checkpoint.setEffectiveWatermarkMicros(0));
+      runner.restart(plan);
+      runner.addRows("a", EventTables.createEvent(3, START_TIME.plusDays(1)));
+      runner.takeCheckpoint();
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0))
+          .map(List::toString)
+          .containsExactlyInAnyOrder("[1, 0]", "[1, 1]", "[1, 2]", "[2, 1]", "[2, 2]", "[2, 3]");
+    }
+  }
+
+  @Test
+  void sharesStoreAmongDistinctCallsOfOneArgument() {
+    String query =
+        "SELECT k, COUNT(DISTINCT v) + COUNT(DISTINCT v) FILTER (WHERE id > %d) + SUM(DISTINCT v) FILTER (WHERE d > 0) FROM a GROUP BY k";
+
+    assertThat(listStateDigests(query.formatted(1)))
+        .hasSize(2)
+        .doesNotContainAnyElementsOf(listStateDigests(query.formatted(2)));
+  }
+
   @Test
   void combinesBeforeOnlyExchangeOfGroupedTotals() {
     StreamPlan plan =

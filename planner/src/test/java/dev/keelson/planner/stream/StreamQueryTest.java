@@ -6,15 +6,12 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
-import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.JobPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -113,30 +110,10 @@ final class StreamQueryTest {
     runner.takeCheckpoint();
   }
 
-  private JobPlan planStream(EventTables tables, String primaryKey, String query) {
-    String columns =
-        LocalJobRunner.planScript(tables.defineTables(false) + query, Map.of(), directory)
-            .getResults(0)
-            .getColumnsList()
-            .stream()
-            .map(column -> column.getName() + " " + TypeCodec.decodeType(column.getType()))
-            .collect(Collectors.joining(", "));
-    String script =
-        """
-        SET 'stream.state.retention' = '1 ms';
-        CREATE TABLE sink (%s%s) WITH ('connector' = 'delta', 'path' = 'sink');
-        INSERT INTO sink %s
-        """
-            .formatted(
-                columns,
-                primaryKey == null ? "" : ", PRIMARY KEY (%s) NOT ENFORCED".formatted(primaryKey),
-                query);
+  private static JobPlan planStream(EventTables tables, String primaryKey, String query) {
     boolean readsTime = query.matches("(?s).*\\bt\\b.*");
-    return LocalJobRunner.planScript(
-        tables.defineTables(true)
-            + (readsTime ? script : script.substring(script.indexOf("CREATE"))),
-        Map.of(),
-        directory);
+    return tables.planStream(
+        "", readsTime ? "SET 'stream.state.retention' = '1 ms';" : "", primaryKey, query);
   }
 
   private List<List<Object>> runBatch(EventTables tables, String query) {

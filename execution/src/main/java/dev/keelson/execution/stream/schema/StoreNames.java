@@ -9,6 +9,12 @@ public final class StoreNames {
   /** The rows that a DISTINCT has emitted. */
   public static final String SEEN_ROWS = "seen-rows";
 
+  /** For each row of a DISTINCT with filters, one bit per filter that it has passed. */
+  public static final String PASSED_FILTERS = "passed-filters";
+
+  /** The aggregate states of the slices of windows that are not yet final. */
+  public static final String SLICES = "slices";
+
   /** The count of each row that is not yet final. */
   public static final String ROW_COUNTS = "row-counts";
 

@@ -7,7 +7,6 @@ import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.Int128ColumnBuilder;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
@@ -25,7 +24,7 @@ import java.util.OptionalLong;
  * word followed by its bytes.
  */
 public final class RowCodec {
-  private static final int NULL_TAG = 0xFF;
+  static final int NULL_TAG = 0xFF;
   static final int MAX_WORD_BYTES = 1 + Long.BYTES;
 
   private RowCodec() {}
@@ -42,23 +41,12 @@ public final class RowCodec {
               .toArray(long[][]::new),
           rowCount);
     }
-    ByteWriter output = new ByteWriter(rowCount * columns.length * 6 + MAX_WORD_BYTES);
+    RowWriter writer = new RowWriter(batch);
+    ByteWriter output = new ByteWriter(0);
+    output.reserve(writer.estimateBytes());
     int[] offsets = new int[rowCount + 1];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      for (Column column : columns) {
-        if (column.isNull(rowIndex)) {
-          output.writeByte(NULL_TAG);
-        } else if (column instanceof LongColumn longs) {
-          writeWord(longs.getLong(rowIndex), output);
-        } else if (column instanceof BytesColumn strings) {
-          writeWord(strings.getLength(rowIndex), output);
-          output.writeBytes(
-              strings.getData(), strings.getStart(rowIndex), strings.getLength(rowIndex));
-        } else {
-          writeWord(((Int128Column) column).getHighWords()[rowIndex], output);
-          writeWord(((Int128Column) column).getLowWords()[rowIndex], output);
-        }
-      }
+      writer.writeRow(rowIndex, output);
       offsets[rowIndex + 1] = output.getSize();
     }
     return new BytesColumn(rowCount, output.getArray(), offsets, null);
@@ -146,10 +134,6 @@ public final class RowCodec {
         strings.appendBytes(input.getArray(), start, input.getPosition());
       }
     }
-  }
-
-  private static void writeWord(long value, ByteWriter output) {
-    output.setSize(writeWord(value, output.reserve(MAX_WORD_BYTES), output.getSize()));
   }
 
   /** Returns the offset after the word. {@code data} has room for {@link #MAX_WORD_BYTES}. */

@@ -10,10 +10,12 @@ import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.stream.state.RowListState.Header;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -26,7 +28,6 @@ public final class RowLists {
   private static final int MAX_CHUNK_BYTES = 32 << 10;
   private static final int CHUNKS_PER_READ = 32;
   private static final int MIN_DECODED_ROW_BYTES = 128;
-  private static final long KEY_GROUP_MASK = -1L << (Long.SIZE - KeyGroupRange.KEY_GROUP_BITS);
 
   private final KeyedStateStore store;
   private final List<DataType> types;
@@ -91,8 +92,52 @@ public final class RowLists {
         .toArray();
   }
 
-  /** Emits the rows of all lists, and reads only a few chunks at a time. */
-  public void emitRows(BatchConsumer output) {
+  /** Returns by key the count of its rows, without those that cancel each other. */
+  public long[] countNetRows() {
+    long[] counts = new long[keys.getKeyCount()];
+    for (int keyIndex = 0; keyIndex < counts.length; keyIndex++) {
+      if (!heads.isNull(keyIndex)) {
+        Header header = Header.readHeader(openValue(heads, keyIndex));
+        counts[keyIndex] = header.rowCount() - 2 * header.retractionCount();
+      }
+    }
+    return counts;
+  }
+
+  /** Returns the rows of the keys whose indexes satisfy {@code isSelected}, in one batch. */
+  public KeyedRows readRows(IntPredicate isSelected) {
+    int[] keyIndexes = new int[Math.toIntExact(totals.rowCount())];
+    RowBatchBuilder rows = RowBatchBuilder.forTypes(types, keyIndexes.length);
+    ChunkKeys chunkKeys = new ChunkKeys(keys);
+    int[] chunkKeyIndexes = new int[Math.toIntExact(totals.chunkCount())];
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      if (!heads.isNull(keyIndex) && isSelected.test(keyIndex)) {
+        ByteReader head = openValue(heads, keyIndex);
+        long chunkCount = Header.readHeader(head).chunkCount();
+        for (long chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+          chunkKeyIndexes[chunkKeys.getKeyCount()] = keyIndex;
+          chunkKeys.addKey(keyIndex, chunkIndex);
+        }
+        decodeKeyedRows(head, keyIndex, rows, keyIndexes);
+      }
+    }
+    BytesColumn chunks = store.readValues(chunkKeys.buildKeys());
+    for (int index = 0; index < chunks.getRowCount(); index++) {
+      decodeKeyedRows(openValue(chunks, index), chunkKeyIndexes[index], rows, keyIndexes);
+    }
+    int rowCount = rows.getRowCount();
+    return new KeyedRows(rows.build(), Arrays.copyOf(keyIndexes, rowCount));
+  }
+
+  private static void decodeKeyedRows(
+      ByteReader input, int keyIndex, RowBatchBuilder rows, int[] keyIndexes) {
+    int startIndex = rows.getRowCount();
+    RowCodec.appendRows(input, rows);
+    Arrays.fill(keyIndexes, startIndex, rows.getRowCount(), keyIndex);
+  }
+
+  /** Emits the rows of {@link #readRows}, and reads only a few chunks at a time. */
+  public void emitRows(IntPredicate isSelected, BatchConsumer output) {
     if (totals.rowCount() == 0) {
       return;
     }
@@ -101,7 +146,7 @@ public final class RowLists {
             types, (int) Math.min(totals.rowCount(), RowBatch.TARGET_ROW_COUNT));
     ChunkKeys chunkKeys = new ChunkKeys(keys);
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      if (heads.isNull(keyIndex)) {
+      if (heads.isNull(keyIndex) || !isSelected.test(keyIndex)) {
         continue;
       }
       ByteReader head = openValue(heads, keyIndex);
@@ -135,28 +180,11 @@ public final class RowLists {
     }
   }
 
-  /**
-   * Adds row {@code r} of {@code rows} to the list of key {@code keyIndexes[r]}.
-   *
-   * @param replacesLists whether all lists are emptied first
-   */
-  public void writeRows(RowBatch rows, int[] keyIndexes, boolean replacesLists) {
-    BytesColumn encodedRows = RowCodec.encodeRows(rows);
-    long[] weights = rows.getLongColumn(types.size() - 1).getValues();
-    int[] firstRows = new int[keys.getKeyCount()];
-    Arrays.fill(firstRows, -1);
-    int[] nextRows = new int[rows.getRowCount()];
-    for (int rowIndex = 0; rowIndex < nextRows.length; rowIndex++) {
-      nextRows[rowIndex] = firstRows[keyIndexes[rowIndex]];
-      firstRows[keyIndexes[rowIndex]] = rowIndex;
-    }
-    HeadWriter writer = new HeadWriter();
-    for (int keyIndex = 0; keyIndex < firstRows.length; keyIndex++) {
-      writer.startList(keyIndex, replacesLists);
-      for (int rowIndex = firstRows[keyIndex]; rowIndex >= 0; rowIndex = nextRows[rowIndex]) {
-        writer.appendRow(encodedRows, rowIndex, weights[rowIndex]);
-      }
-      writer.finishList();
+  /** Empties the lists of {@code replacedKeys}, and then adds each row to the list of its key. */
+  public void writeRows(List<KeyedRows> parts, BitSet replacedKeys) {
+    HeadWriter writer = new HeadWriter(parts);
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      writer.writeList(keyIndex, replacedKeys.get(keyIndex));
     }
     heads = writer.storeEntries();
     totals = sumHeaders(heads);
@@ -168,19 +196,77 @@ public final class RowLists {
 
   /** Builds the new entries of the lists, one list at a time. */
   private final class HeadWriter {
-    private final BytesColumnBuilder newHeads = new BytesColumnBuilder(keys.getKeyCount());
+    private final RowsByKey rows;
+    private final RowWriter[] rowWriters;
+    private final long[][] weights;
+
+    /** The heads and the chunks, as the entries of a {@link BytesColumn}. Entry 0 is empty. */
+    private final ByteWriter entries = new ByteWriter(0);
+
+    private int[] entryOffsets = new int[keys.getKeyCount() + 2];
+    private int entryCount = 1;
+
+    // The entry of each head and chunk, or 0 to remove it.
+    private final int[] headEntries = new int[keys.getKeyCount()];
+    private int[] chunkEntries = {};
+
     private final BitSet unchangedIndexes = new BitSet();
     private final ChunkKeys chunkKeys = new ChunkKeys(keys);
-    private final BytesColumnBuilder chunks = new BytesColumnBuilder(0);
+
     private final ByteWriter tail = new ByteWriter(256);
-    private final ByteWriter head = new ByteWriter(256);
+
     private int keyIndex;
     private long chunkCount;
     private long rowCount;
     private long retractionCount;
 
-    void startList(int listIndex, boolean replacesList) {
+    HeadWriter(List<KeyedRows> parts) {
+      rows = new RowsByKey(parts, keys.getKeyCount());
+      rowWriters = parts.stream().map(part -> new RowWriter(part.rows())).toArray(RowWriter[]::new);
+      weights =
+          parts.stream()
+              .map(part -> part.rows().getLongColumn(types.size() - 1).getValues())
+              .toArray(long[][]::new);
+      entries.reserve(
+          heads.computeValueBytes()
+              + Arrays.stream(rowWriters).mapToLong(RowWriter::estimateBytes).sum());
+    }
+
+    void writeList(int listIndex, boolean replacesList) {
       keyIndex = listIndex;
+      if (!replacesList && rows.getStart(keyIndex) == rows.getEnd(keyIndex)) {
+        keepList();
+        return;
+      }
+      startList(replacesList);
+      for (int position = rows.getStart(keyIndex); position < rows.getEnd(keyIndex); position++) {
+        long reference = rows.getReference(position);
+        appendRow(RowsByKey.getPartIndex(reference), RowsByKey.getRowIndex(reference));
+      }
+      finishList();
+    }
+
+    private void keepList() {
+      unchangedIndexes.set(keyIndex);
+      if (!heads.isNull(keyIndex)) {
+        entries.writeBytes(heads.getData(), heads.getStart(keyIndex), heads.getLength(keyIndex));
+        headEntries[keyIndex] = finishEntry();
+      }
+    }
+
+    private int finishEntry() {
+      entryOffsets = ArrayGrowth.ensureLength(entryOffsets, entryCount + 2L);
+      entryOffsets[entryCount + 1] = entries.getSize();
+      return entryCount++;
+    }
+
+    private void addChunk(long chunkIndex, int entryIndex) {
+      chunkEntries = ArrayGrowth.ensureLength(chunkEntries, chunkKeys.getKeyCount() + 1L);
+      chunkEntries[chunkKeys.getKeyCount()] = entryIndex;
+      chunkKeys.addKey(keyIndex, chunkIndex);
+    }
+
+    private void startList(boolean replacesList) {
       tail.setSize(0);
       chunkCount = 0;
       rowCount = 0;
@@ -192,8 +278,7 @@ public final class RowLists {
       Header header = Header.readHeader(oldHead);
       if (replacesList) {
         for (long chunkIndex = 0; chunkIndex < header.chunkCount(); chunkIndex++) {
-          chunkKeys.addKey(keyIndex, chunkIndex);
-          chunks.appendNull();
+          addChunk(chunkIndex, 0);
         }
         return;
       }
@@ -203,42 +288,41 @@ public final class RowLists {
       tail.writeBytes(oldHead.getArray(), oldHead.getPosition(), oldHead.getRemainingBytes());
     }
 
-    void appendRow(BytesColumn encodedRows, int rowIndex, long weight) {
-      tail.writeBytes(
-          encodedRows.getData(), encodedRows.getStart(rowIndex), encodedRows.getLength(rowIndex));
+    private void appendRow(int partIndex, int rowIndex) {
+      rowWriters[partIndex].writeRow(rowIndex, tail);
       rowCount++;
-      retractionCount += weight < 0 ? 1 : 0;
+      retractionCount += weights[partIndex][rowIndex] < 0 ? 1 : 0;
       if (tail.getSize() >= MAX_CHUNK_BYTES) {
         finishChunk();
       }
     }
 
     private void finishChunk() {
-      chunkKeys.addKey(keyIndex, chunkCount++);
-      chunks.appendBytes(tail.getArray(), 0, tail.getSize());
+      entries.writeBytes(tail.getArray(), 0, tail.getSize());
+      addChunk(chunkCount++, finishEntry());
       tail.setSize(0);
     }
 
-    void finishList() {
+    private void finishList() {
       if (rowCount == 0) {
-        newHeads.appendNull();
+
         unchangedIndexes.set(keyIndex, heads.isNull(keyIndex));
         return;
       }
       if (tail.getSize() >= MIN_CHUNK_BYTES) {
         finishChunk();
       }
-      head.setSize(0);
-      head.writeVarint(chunkCount);
-      head.writeVarint(rowCount);
-      head.writeVarint(retractionCount);
-      head.writeBytes(tail.getArray(), 0, tail.getSize());
-      newHeads.appendBytes(head.getArray(), 0, head.getSize());
+      int headStart = entries.getSize();
+      entries.writeVarint(chunkCount);
+      entries.writeVarint(rowCount);
+      entries.writeVarint(retractionCount);
+      entries.writeBytes(tail.getArray(), 0, tail.getSize());
+      headEntries[keyIndex] = finishEntry();
       if (!heads.isNull(keyIndex)
           && Arrays.equals(
-              head.getArray(),
-              0,
-              head.getSize(),
+              entries.getArray(),
+              headStart,
+              entries.getSize(),
               heads.getData(),
               heads.getStart(keyIndex),
               heads.getEnd(keyIndex))) {
@@ -248,10 +332,20 @@ public final class RowLists {
 
     /** Returns the new heads. */
     BytesColumn storeEntries() {
-      BytesColumn values = newHeads.build();
-      store.writeValues(chunkKeys.buildKeys(), chunks.build());
+      BytesColumn values = selectEntries(headEntries, headEntries.length);
+      BytesColumn chunks = selectEntries(chunkEntries, chunkKeys.getKeyCount());
+      store.writeValues(chunkKeys.buildKeys(), chunks);
       store.writeValues(keys, values, unchangedIndexes);
       return values;
+    }
+
+    private BytesColumn selectEntries(int[] entryIndexes, int count) {
+      boolean[] nulls = new boolean[count];
+      for (int index = 0; index < count; index++) {
+        nulls[index] = entryIndexes[index] == 0;
+      }
+      return new BytesColumn(
+          count, entries.getArray(), entryOffsets, entryCount, entryIndexes, nulls);
     }
   }
 
@@ -273,8 +367,7 @@ public final class RowLists {
       key.writeVarint(chunkIndex);
       keys.appendBytes(key.getArray(), 0, key.getSize());
       long hash = listKeys.getHash(keyIndex);
-      hashes.appendLong(
-          (hash & KEY_GROUP_MASK) | (RowHasher.combine(hash, chunkIndex) & ~KEY_GROUP_MASK));
+      hashes.appendLong(StateKeys.replaceKeyGroup(RowHasher.combine(hash, chunkIndex), hash));
     }
 
     int getKeyCount() {

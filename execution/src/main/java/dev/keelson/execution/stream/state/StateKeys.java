@@ -50,6 +50,23 @@ public final class StateKeys {
     return ranges;
   }
 
+  /** Returns {@code hash} with the key group of {@code routingHash}. */
+  static long replaceKeyGroup(long hash, long routingHash) {
+    long keyGroupMask = -1L << (Long.SIZE - KeyGroupRange.KEY_GROUP_BITS);
+    return (routingHash & keyGroupMask) | (hash & ~keyGroupMask);
+  }
+
+  /** Makes keys, for entries with values, that an exchange routes by their first columns only. */
+  public static StateKeys encodeRoutedKeys(RowBatch keyColumns, int routingColumnCount) {
+    StateKeys keys = encodeKeys(keyColumns);
+    long[] routingHashes =
+        RowHasher.hashRows(keyColumns, IntStream.range(0, routingColumnCount).toArray());
+    for (int index = 0; index < routingHashes.length; index++) {
+      keys.hashes[index] = replaceKeyGroup(keys.hashes[index], routingHashes[index]);
+    }
+    return keys;
+  }
+
   long getHash(int keyIndex) {
     return hashes[keyIndex];
   }

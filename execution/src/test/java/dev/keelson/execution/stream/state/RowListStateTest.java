@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -71,7 +72,9 @@ final class RowListStateTest {
             store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join().getLast().getByteCount())
         .isLessThan(1000);
     List<List<Object>> rows = new ArrayList<>();
-    lists.openLists(KEY).emitRows(batch -> rows.addAll(ColumnValues.getRows(TYPES, batch)));
+    lists
+        .openLists(KEY)
+        .emitRows(_ -> true, batch -> rows.addAll(ColumnValues.getRows(TYPES, batch)));
     assertThat(Set.copyOf(rows))
         .isEqualTo(Set.copyOf(ColumnValues.getRows(TYPES, createRows(0, 50_001, 1))));
   }
@@ -89,7 +92,10 @@ final class RowListStateTest {
 
   private int[] writeRows(int start, int count, long weight, boolean replacesList) {
     RowLists list = lists.openLists(KEY);
-    list.writeRows(createRows(start, count, weight), new int[count], replacesList);
+    BitSet replacedKeys = new BitSet();
+    replacedKeys.set(0, replacesList);
+    list.writeRows(
+        List.of(new KeyedRows(createRows(start, count, weight), new int[count])), replacedKeys);
     return list.listRedundantKeys();
   }
 

@@ -101,7 +101,7 @@ public final class ResumeCompatibility {
         new OperatorMatcher(plan, previous, current).matchOperators();
     // Other state may be dropped, but a buffer holds results that no sink has received.
     for (String id : StatefulOperator.listIds(checkpoint)) {
-      if (Set.of("buffer", "finalize").contains(StatefulOperator.getKind(id))
+      if (Set.of("buffer", "finalize", "slices").contains(StatefulOperator.getKind(id))
           && !newIdsByOldId.containsKey(id)) {
         throw new IncompatibleResumeException(
             "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");

@@ -58,6 +58,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
     String operation =
         switch (getKind(getId())) {
           case "aggregate" -> getNode().getStream().hasDistinct() ? "DISTINCT" : "aggregation";
+          case "slices" -> "window aggregation";
           case "session" -> "session window";
           case "window" -> "window function";
           case "top-rank" -> "deduplication or top-N";
