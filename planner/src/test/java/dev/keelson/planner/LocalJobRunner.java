@@ -8,6 +8,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
+import dev.keelson.execution.LeafReader;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.fragment.TaskContext;
@@ -32,6 +33,7 @@ import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.Stage;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.TableCopy;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.spi.ConnectorContext;
@@ -102,7 +104,10 @@ public final class LocalJobRunner {
   /** The rows that one task passes to one sink node. */
   public record SinkInput(SinkNode node, List<RowBatch> batches) {}
 
-  private record Block(int mapIndex, int partition, RowBatch batch) {}
+  /** Rows that a task emitted while it was processing {@code subPartition}. */
+  private record Output(int subPartition, RowBatch batch) {}
+
+  private record Block(int mapIndex, int partition, int subPartition, RowBatch batch) {}
 
   private final Path directory;
   private final ClusterShape cluster;
@@ -169,7 +174,7 @@ public final class LocalJobRunner {
     if (!configuration.distortsSizes()) {
       return runner.runJob(plan, UnaryOperator.identity());
     }
-    SizeDistortion distortion = new SizeDistortion(seed);
+    SizeDistortion distortion = new SizeDistortion(seed, configuration.getMinDistortedMagnitude());
     ByteString state = distortion.distortSplits(plan.getBatchPlannerState());
     return runner.runJob(
         plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);
@@ -284,16 +289,18 @@ public final class LocalJobRunner {
 
   private void commitAttempt(
       Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, boolean isFirstResult) {
-    Map<Integer, List<RowBatch>> outputs = runAttempt(stage, taskIndex, sharedBuilds, () -> {});
+    Map<Integer, List<Output>> outputs = runAttempt(stage, taskIndex, sharedBuilds, () -> {});
     outputs.forEach(
-        (nodeIndex, batches) -> {
+        (nodeIndex, nodeOutputs) -> {
           PlanNode node = stage.getFragment().getNodes(nodeIndex);
           if (node.hasExchangeWrite()) {
             List<Block> blocks = exchanges.get(createExchangeId(stage, nodeIndex));
             blocks.removeIf(block -> block.mapIndex() == taskIndex);
-            batches.forEach(
-                batch -> blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, batch)));
+            nodeOutputs.forEach(
+                output ->
+                    blocks.addAll(partitionBatch(node.getExchangeWrite(), taskIndex, output)));
           } else if (isFirstResult) {
+            List<RowBatch> batches = nodeOutputs.stream().map(Output::batch).toList();
             if (node.hasSink()) {
               sinkInputs.add(new SinkInput(node.getSink(), batches));
             }
@@ -312,7 +319,7 @@ public final class LocalJobRunner {
   /**
    * Returns the batches of each output node. {@code batchListener} precedes each input and output.
    */
-  private Map<Integer, List<RowBatch>> runAttempt(
+  private Map<Integer, List<Output>> runAttempt(
       Stage stage, int taskIndex, SharedJoinBuilds sharedBuilds, Runnable batchListener) {
     TaskMemory memory =
         new MemoryManager(Long.MAX_VALUE, cluster.taskMemoryBytesPerSlot(), 1)
@@ -325,14 +332,16 @@ public final class LocalJobRunner {
             memory.requestRevocation(0);
           }
         };
-    Map<Integer, List<RowBatch>> outputs = new HashMap<>();
+    Map<Integer, List<Output>> outputs = new HashMap<>();
+    ExchangeSlice range = findRange(stage, stage.getTasks(taskIndex));
+    int[] subPartition = {0};
     OperatorFactory outputFactory =
         specification -> {
-          List<RowBatch> batches = new ArrayList<>();
+          List<Output> batches = new ArrayList<>();
           outputs.put(specification.nodeIndex(), batches);
           return (_, batch) -> {
             onBatch.run();
-            batches.add(batch);
+            batches.add(new Output(subPartition[0], batch));
           };
         };
     try (TaskContext taskContext =
@@ -342,20 +351,41 @@ public final class LocalJobRunner {
             new FragmentRunner(
                 stage.getFragment(), taskIndex, taskContext, outputFactory, sharedBuilds)) {
       long orderSeed = random.nextLong();
-      runner.runToCompletion(
+      LeafReader leafReader =
           (nodeIndex, output) ->
               readLeaf(
                   stage,
                   stage.getTasks(taskIndex),
                   runner,
                   nodeIndex,
+                  subPartition[0],
                   orderSeed,
                   batch -> {
                     onBatch.run();
                     output.addBatch(batch);
-                  }));
+                  });
+      runner.runPasses(
+          Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
+          passIndex -> {
+            subPartition[0] = range.getPartitionStart() + passIndex;
+            return leafReader;
+          });
     }
     return outputs;
+  }
+
+  /** Returns a slice with the sub-partitions of {@code task}, or an empty one. */
+  private static ExchangeSlice findRange(Stage stage, Task task) {
+    return task.getSlicesList().stream()
+        .filter(
+            slice ->
+                stage
+                    .getFragment()
+                    .getNodes(slice.getNodeIndex())
+                    .getExchangeRead()
+                    .hasSubPartitioning())
+        .findFirst()
+        .orElse(ExchangeSlice.getDefaultInstance());
   }
 
   private static ExchangeId createExchangeId(Stage stage, int nodeIndex) {
@@ -398,6 +428,7 @@ public final class LocalJobRunner {
       Task task,
       FragmentRunner runner,
       int nodeIndex,
+      int subPartition,
       long orderSeed,
       BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
@@ -422,17 +453,54 @@ public final class LocalJobRunner {
               .findFirst()
               .orElse(ExchangeSlice.getDefaultInstance());
       blocks.removeIf(
-          block ->
-              block.mapIndex() < slice.getMapStart()
-                  || block.mapIndex() >= slice.getMapEnd()
-                  || block.partition() < slice.getPartitionStart()
-                  || block.partition() >= slice.getPartitionEnd());
+          block -> block.mapIndex() < slice.getMapStart() || block.mapIndex() >= slice.getMapEnd());
+      if (node.getExchangeRead().hasSubPartitioning()) {
+        blocks =
+            selectSubPartition(blocks, node.getExchangeRead().getSubPartitioning(), subPartition);
+      } else {
+        blocks.removeIf(
+            block ->
+                block.partition() < slice.getPartitionStart()
+                    || block.partition() >= slice.getPartitionEnd());
+      }
     }
     Collections.shuffle(blocks, new Random(orderSeed + nodeIndex));
     blocks.forEach(block -> output.addBatch(block.batch()));
   }
 
-  private static List<Block> partitionBatch(ExchangeWriteNode write, int mapIndex, RowBatch batch) {
+  private static List<Block> selectSubPartition(
+      List<Block> blocks, SubPartitioning partitioning, int subPartition) {
+    int count = partitioning.getSubPartitionCount();
+    int storedCount = partitioning.getStoredSubPartitionCount();
+    List<Block> selectedBlocks = new ArrayList<>();
+    for (Block block : blocks) {
+      if (storedCount >= count && block.subPartition() / (storedCount / count) == subPartition) {
+        selectedBlocks.add(block);
+      } else if (storedCount < count
+          && (storedCount > 0 || block.partition() == subPartition / count)) {
+        long[] hashes =
+            RowHasher.hashRows(block.batch(), Ints.toArray(partitioning.getHashColumnsList()));
+        int[] rows =
+            IntStream.range(0, hashes.length)
+                .filter(
+                    row ->
+                        RowHasher.getPartition(
+                                hashes[row], partitioning.getPartitionCount() * count)
+                            == subPartition)
+                .toArray();
+        selectedBlocks.add(
+            new Block(
+                block.mapIndex(),
+                block.partition(),
+                subPartition,
+                block.batch().gather(rows, 0, rows.length)));
+      }
+    }
+    return selectedBlocks;
+  }
+
+  private static List<Block> partitionBatch(ExchangeWriteNode write, int mapIndex, Output output) {
+    RowBatch batch = output.batch();
     int storedColumnCount = batch.getColumnCount() - (write.getHasPartitionColumn() ? 1 : 0);
     RowBatch storedRows = batch.selectColumns(IntStream.range(0, storedColumnCount).toArray());
     long[] hashes = new long[batch.getRowCount()];
@@ -451,7 +519,10 @@ public final class LocalJobRunner {
         (partition, rows) ->
             blocks.add(
                 new Block(
-                    mapIndex, partition, storedRows.gather(Ints.toArray(rows), 0, rows.size()))));
+                    mapIndex,
+                    partition,
+                    output.subPartition(),
+                    storedRows.gather(Ints.toArray(rows), 0, rows.size()))));
     return blocks;
   }
 }

@@ -18,6 +18,10 @@ public enum PlanConfiguration {
       256 << 20),
   /** Gives the adaptive planner random sizes, as if the tables were large and skewed. */
   DISTORTED_SIZES(Map.of(), 256 << 20),
+  /** Random sizes for which two partitions are often too few, so that they get sub-partitions. */
+  SUB_PARTITIONS(
+      Map.of("batch.shuffle.partitions", "2", "batch.join.broadcast.max-rows", "2000000"),
+      256 << 20),
   LOW_MEMORY(Map.of("batch.join.broadcast.max-rows", "20"), 1 << 20);
 
   public static final List<PlanConfiguration> ALL = List.of(values());
@@ -36,11 +40,19 @@ public enum PlanConfiguration {
 
   /** Returns whether each task fails once, and map outputs are recomputed while they are read. */
   public boolean injectsFailures() {
-    return this == BROADCAST_JOINS || this == SKEW_SPLITS || this == LOW_MEMORY;
+    return this == BROADCAST_JOINS
+        || this == SKEW_SPLITS
+        || this == LOW_MEMORY
+        || this == SUB_PARTITIONS;
   }
 
   public boolean distortsSizes() {
-    return this == DISTORTED_SIZES;
+    return this == DISTORTED_SIZES || this == SUB_PARTITIONS;
+  }
+
+  /** Returns the logarithm to base 10 of the least row count that a distortion gives. */
+  double getMinDistortedMagnitude() {
+    return this == SUB_PARTITIONS ? 6 : 3.5;
   }
 
   ClusterShape getCluster() {

@@ -14,9 +14,13 @@ import java.util.Random;
  * except that a recursion ends at an empty exchange.
  */
 final class SizeDistortion {
-  private final Random random;
+  private static final double MAX_MAGNITUDE = 7.5;
 
-  SizeDistortion(long seed) {
+  private final Random random;
+  private final double minMagnitude;
+
+  SizeDistortion(long seed, double minMagnitude) {
+    this.minMagnitude = minMagnitude;
     random = new Random(seed);
   }
 
@@ -60,7 +64,7 @@ final class SizeDistortion {
   }
 
   private long drawRowCount() {
-    return (long) Math.pow(10, 3.5 + 4 * random.nextDouble());
+    return (long) Math.pow(10, minMagnitude + (MAX_MAGNITUDE - minMagnitude) * random.nextDouble());
   }
 
   /** About one part in ten is as large as all others together. */

@@ -62,7 +62,7 @@ final class BlockedJob {
         "all slots are blocked",
         () -> {
           assertThat(getStatus().error()).isNull();
-          return listBlockedWorkerIds(lateBarrier).size()
+          return listBlockedWorkerIds(cluster, lateBarrier).size()
               == cluster.getLocalCluster().getDefinition().listWorkers().size();
         });
   }
@@ -115,7 +115,7 @@ final class BlockedJob {
   }
 
   List<String> listRecomputingWorkerIds() {
-    return listBlockedWorkerIds(earlyBarrier);
+    return listBlockedWorkerIds(cluster, earlyBarrier);
   }
 
   /** Waits for the job's end and checks its result. */
@@ -134,7 +134,7 @@ final class BlockedJob {
     Files.writeString(barrier.resolve("open"), "");
   }
 
-  private List<String> listBlockedWorkerIds(Path barrier) {
+  static List<String> listBlockedWorkerIds(ProcessCluster cluster, Path barrier) {
     LocalCluster nodes = cluster.getLocalCluster();
     return nodes.getDefinition().listWorkers().stream()
         .map(NodeDefinition::id)

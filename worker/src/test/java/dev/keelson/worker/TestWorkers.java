@@ -190,7 +190,7 @@ final class TestWorkers implements AutoCloseable {
     return assignment.getAttempt();
   }
 
-  private Assignment.Builder createAssignment(StageKey stage, int taskIndex) {
+  Assignment.Builder createAssignment(StageKey stage, int taskIndex) {
     return Assignment.newBuilder()
         .setPriority(1)
         .setAttempt(

@@ -61,6 +61,7 @@ final class AttemptTracker {
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
       assignment.setJobWeight(stage.job.options.weight());
       addSliceHints(task, assignment);
+      assignment.setUnneededSubPartitions(stage.inputs.findUnneededSubPartitions(task));
       assignment.setEstimatedInputBytes(stage.inputs.estimateBytes(task));
       stage.statistics.recordAssignment(nowMillis);
       // Any worker may cache a broadcast again, as a relay for this task.

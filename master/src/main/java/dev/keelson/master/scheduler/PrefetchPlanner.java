@@ -212,11 +212,15 @@ final class PrefetchPlanner {
     return null;
   }
 
-  /** For other slices, a task asks only a few sources. */
+  /**
+   * For other slices, a task asks only a few sources, or each round would make the sources split a
+   * partition again.
+   */
   private static List<ExchangeSlice> listShuffleSlices(ScheduledTask task) {
     return task.getDefinition().getSlicesList().stream()
         .filter(
             slice -> slice.getMapEnd() - slice.getMapStart() > AttemptTracker.MAX_HINTED_MAP_COUNT)
+        .filter(slice -> task.stage.inputs.getSubPartitionCount(slice.getNodeIndex()) == 0)
         .toList();
   }
 

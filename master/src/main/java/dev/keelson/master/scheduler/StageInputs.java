@@ -1,12 +1,16 @@
 package dev.keelson.master.scheduler;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.ProxyRange;
 import dev.keelson.protocol.plan.ExchangeId;
 import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -66,17 +70,73 @@ final class StageInputs {
         (long) producer.tasks.length * producer.statistics.getPartitionCount(exchange));
   }
 
+  /** Returns the sub-partitions per partition that a node reads, or 0 if it reads partitions. */
+  int getSubPartitionCount(int nodeIndex) {
+    return getSubPartitioning(nodeIndex).getSubPartitionCount();
+  }
+
+  private SubPartitioning getSubPartitioning(int nodeIndex) {
+    return stage
+        .definition
+        .getFragment()
+        .getNodes(nodeIndex)
+        .getExchangeRead()
+        .getSubPartitioning();
+  }
+
+  /**
+   * Returns those sub-partitions of the partition of {@code task} whose tasks need not run. The
+   * tasks of one partition are consecutive.
+   */
+  ByteString findUnneededSubPartitions(ScheduledTask task) {
+    ExchangeSlice slice = getFirstSlice(task.index);
+    int count = slice.getMapEnd() == 0 ? 0 : getSubPartitionCount(slice.getNodeIndex());
+    if (count <= slice.getPartitionEnd() - slice.getPartitionStart()) {
+      return ByteString.EMPTY;
+    }
+    int offset = slice.getPartitionStart() & -count;
+    BitSet indexes = new BitSet();
+    for (int step : new int[] {-1, 1}) {
+      for (int index = task.index + step; index >= 0 && index < stage.tasks.length; index += step) {
+        ExchangeSlice other = getFirstSlice(index);
+        if (other.getNodeIndex() != slice.getNodeIndex()
+            || (other.getPartitionStart() & -count) != offset) {
+          break;
+        }
+        indexes.set(
+            other.getPartitionStart() - offset,
+            other.getPartitionEnd() - offset,
+            !stage.tasks[index].isOutstanding());
+      }
+    }
+    return ByteString.copyFrom(indexes.toByteArray());
+  }
+
+  private ExchangeSlice getFirstSlice(int taskIndex) {
+    return Iterables.getFirst(
+        stage.definition.getTasks(taskIndex).getSlicesList(), ExchangeSlice.getDefaultInstance());
+  }
+
   long estimateBytes(ScheduledTask task) {
     double byteCount = 0;
     for (ExchangeSlice slice : task.getDefinition().getSlicesList()) {
       ExchangeId exchange = stage.getExchange(slice.getNodeIndex());
       ScheduledStage producer = stage.getProducer(slice);
+      SubPartitioning partitioning = getSubPartitioning(slice.getNodeIndex());
+      // The sub-partitions of a stored view determine its maps.
+      double mapShare =
+          partitioning.getStoredSubPartitionCount() > 0
+              ? 1
+              : (double) (slice.getMapEnd() - slice.getMapStart()) / producer.tasks.length;
+      int partitionCount =
+          Math.max(
+              producer.statistics.getPartitionCount(exchange),
+              partitioning.getPartitionCount() * partitioning.getSubPartitionCount());
       byteCount +=
-          (double) producer.statistics.getByteCount(exchange)
-              * (slice.getMapEnd() - slice.getMapStart())
-              / producer.tasks.length
+          mapShare
+              * producer.statistics.getByteCount(exchange)
               * (slice.getPartitionEnd() - slice.getPartitionStart())
-              / producer.statistics.getPartitionCount(exchange);
+              / partitionCount;
     }
     return 1 + (long) (byteCount * Math.max(1, stage.getRelativeSize(task)));
   }

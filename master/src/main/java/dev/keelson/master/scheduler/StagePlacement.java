@@ -96,7 +96,8 @@ final class StagePlacement {
             / PROXY_MEMORY_DIVISOR;
     for (int node : stage.inputs.getShuffleNodes()) {
       ExchangeShape shape = stage.inputs.getShape(node, readerCount);
-      if (hasInitialSources(node)
+      if (stage.inputs.getSubPartitionCount(node) == 0
+          && hasInitialSources(node)
           && shape.isFasterThroughProxies(costs)
           && shape.getProxyBytes() <= maxProxyBytes) {
         proxyRanges.put(node, stage.inputs.divideIntoRanges(node, shape.getSourcesPerProxy()));

@@ -1,5 +1,6 @@
 package dev.keelson.master.simulator;
 
+import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.Task;
@@ -12,12 +13,16 @@ import java.util.stream.IntStream;
 
 /** Builds the stage DAG of a simulated job. */
 final class JobShape {
+  static final int RANGES_PER_PARTITION = 16;
+
   enum Edge {
     /** Each task reads its partition of every map. */
     SHUFFLE,
     /** Each task reads the map with its own index, modulo the number of maps. */
     FORWARD,
-    BROADCAST
+    BROADCAST,
+    /** Each task reads one sub-partition of every map. */
+    RANGES
   }
 
   record Input(int stageId, Edge edge) {}
@@ -53,6 +58,10 @@ final class JobShape {
 
   static Input shuffle(int stageId) {
     return new Input(stageId, Edge.SHUFFLE);
+  }
+
+  static Input ranges(int stageId) {
+    return new Input(stageId, Edge.RANGES);
   }
 
   static Input forward(int stageId) {
@@ -131,7 +140,8 @@ final class JobShape {
     for (int stageId = 0; stageId < stageCount; stageId++) {
       List<Input> inputs = new ArrayList<>();
       for (int count = stageId == 0 ? 0 : random.nextInt(3); count > 0; count--) {
-        Edge edge = Edge.values()[random.nextInt(Edge.values().length)];
+        Edge shuffle = stageId % 2 == 0 ? Edge.RANGES : Edge.SHUFFLE;
+        Edge edge = List.of(shuffle, Edge.FORWARD, Edge.BROADCAST).get(random.nextInt(3));
         inputs.add(new Input(random.nextInt(Math.max(0, stageId - 3), stageId), edge));
       }
       shape.stages.add(
@@ -162,10 +172,13 @@ final class JobShape {
     StageShape shape = stages.get(stageId);
     Fragment.Builder fragment = Fragment.newBuilder();
     for (Input input : shape.inputs()) {
-      fragment
-          .addNodesBuilder()
-          .getExchangeReadBuilder()
-          .setIsBroadcast(input.edge() == Edge.BROADCAST)
+      ExchangeReadNode.Builder read = fragment.addNodesBuilder().getExchangeReadBuilder();
+      if (input.edge() == Edge.RANGES) {
+        read.getSubPartitioningBuilder()
+            .setPartitionCount(Math.ceilDiv(shape.taskCount(), RANGES_PER_PARTITION))
+            .setSubPartitionCount(RANGES_PER_PARTITION);
+      }
+      read.setIsBroadcast(input.edge() == Edge.BROADCAST)
           .getExchangeBuilder()
           .setStageId(input.stageId())
           .setNodeIndex(stages.get(input.stageId()).inputs().size());
@@ -197,11 +210,12 @@ final class JobShape {
       Input input = shape.inputs().get(nodeIndex);
       int mapCount = stages.get(input.stageId()).taskCount();
       boolean isForward = input.edge() == Edge.FORWARD;
+      int partition = input.edge() == Edge.RANGES ? taskIndex : taskIndex % 2_000;
       if (input.edge() != Edge.BROADCAST) {
         task.addSlicesBuilder()
             .setNodeIndex(nodeIndex)
-            .setPartitionStart(taskIndex % 2_000)
-            .setPartitionEnd(taskIndex % 2_000 + 1)
+            .setPartitionStart(partition)
+            .setPartitionEnd(partition + 1)
             .setMapStart(isForward ? taskIndex % mapCount : 0)
             .setMapEnd(isForward ? taskIndex % mapCount + 1 : mapCount);
       }

@@ -113,6 +113,10 @@ final class Sizing {
     this.options = options;
   }
 
+  SubPartitionSizing getSubPartitionSizing() {
+    return new SubPartitionSizing(cluster);
+  }
+
   boolean hasFixedPartitionCount() {
     return options.getFixedPartitionCount() > 0;
   }

@@ -177,6 +177,14 @@ final class StageBuilder {
                 .ifPresent(
                     split ->
                         fragment.getNodesBuilder(index).getScanBuilder().setDividedSplit(split)));
+    tasks
+        .getSubPartitionings()
+        .forEach(
+            (nodeIndex, partitioning) ->
+                fragment
+                    .getNodesBuilder(nodeIndex)
+                    .getExchangeReadBuilder()
+                    .setSubPartitioning(partitioning));
     Stage.Builder stage =
         Stage.newBuilder()
             .setStageId(plan.allocateStageId())
@@ -245,6 +253,9 @@ final class StageBuilder {
           .setPartitionCount(group.getPartitionCount())
           .addAllKeys(keys.encodeKeys())
           .addAllMapBoundaries(tasks.getBoundaries());
+      tasks.getSubPartitionings().values().stream()
+          .findAny()
+          .ifPresent(leaf -> layout.setSubPartitionCount(leaf.getSubPartitionCount()));
     }
     return layout
         .setKind(ExchangeLayout.Kind.STORED)

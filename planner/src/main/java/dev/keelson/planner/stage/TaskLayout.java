@@ -4,11 +4,13 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +33,9 @@ final class TaskLayout {
   private final Map<LogicalNode, Integer> nodeIndexes;
   private final List<Task> tasks = new ArrayList<>();
   private final List<Integer> boundaries = new ArrayList<>();
+  private final Map<Integer, SubPartitioning> subPartitionings = new HashMap<>();
+  // The tasks that read a further range of the previous task's partition.
+  private final BitSet continuationTasks = new BitSet();
 
   /** {@code nodeIndexes} has the nodes of the stage's fragment. */
   TaskLayout(
@@ -68,7 +73,13 @@ final class TaskLayout {
    * without this, one of its tasks would get nearly all of them.
    */
   private void interleaveTasks() {
-    Collections.copy(tasks, interleaveElements(tasks));
+    // The ranges of a partition must run at about the same time, because they share its split.
+    List<List<Task>> runs = new ArrayList<>();
+    for (int start = 0; start < tasks.size(); start += runs.getLast().size()) {
+      runs.add(List.copyOf(tasks.subList(start, continuationTasks.nextClearBit(start + 1))));
+    }
+    tasks.clear();
+    interleaveElements(runs).forEach(tasks::addAll);
   }
 
   /** Returns a permutation in which every run of {@code elements} is spread evenly. */
@@ -95,6 +106,11 @@ final class TaskLayout {
   /** For a partitioned group, returns the first partition of each task and the partition count. */
   List<Integer> getBoundaries() {
     return boundaries;
+  }
+
+  /** Returns the division of each leaf that has sub-partitions, by its node index. */
+  Map<Integer, SubPartitioning> getSubPartitionings() {
+    return subPartitionings;
   }
 
   private List<LogicalNode> listLeaves(TaskGroup group) {
@@ -185,8 +201,13 @@ final class TaskLayout {
       // A few row ids stand for whole files, for which SinkPlacer has chosen the partition count.
       taskRows = Math.min(taskRows, Math.max(1, rowCount / rangeRows.length));
     }
+    List<LogicalNode> nodes =
+        nodeIndexes.keySet().stream().sorted(Comparator.comparingInt(this::getNodeIndex)).toList();
+    SubPartitionLayout subPartitions =
+        new SubPartitionLayout(plan, sizing.getSubPartitionSizing(), leaves, nodes, rangeRows);
+    boolean hasSubPartitions = subPartitions.getSubPartitionCount() > 1;
     boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
-    findCuts(rangeRows, keepsTasks ? sizing.getLocalTaskRows() : taskRows)
+    findCuts(rangeRows, hasSubPartitions ? 0 : keepsTasks ? sizing.getLocalTaskRows() : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));
     Map<Integer, Double> splitRangeRows = new HashMap<>();
     for (int partition : group.getSplitPartitions()) {
@@ -194,12 +215,12 @@ final class TaskLayout {
       starts.addAll(List.of(allowedBoundaries[range], allowedBoundaries[range + 1]));
       splitRangeRows.put(allowedBoundaries[range], rangeRows[range]);
     }
-    boundaries.addAll(starts);
     List<Integer> taskStarts = List.copyOf(starts);
     for (int index = 0; index + 1 < taskStarts.size(); index++) {
       int start = taskStarts.get(index);
       int end = taskStarts.get(index + 1);
       Double splitRows = splitRangeRows.get(start);
+      int firstTask = tasks.size();
       if (splitRows == null) {
         double rows =
             Arrays.stream(
@@ -221,6 +242,41 @@ final class TaskLayout {
             end,
             splitRows,
             Math.max(taskRows, sizing.getSplitTaskRows(rowCount, rangeRows.length)));
+      }
+      if (hasSubPartitions) {
+        divideIntoRanges(subPartitions, nodes, start, firstTask);
+      }
+      boundaries.addAll(Collections.nCopies(tasks.size() - firstTask, start));
+    }
+    boundaries.add(starts.getLast());
+    if (hasSubPartitions) {
+      leaves.forEach(
+          leaf -> subPartitionings.put(getNodeIndex(leaf), subPartitions.describeLeaf(leaf)));
+    }
+  }
+
+  /**
+   * Replaces the tasks from {@code firstTask} on, which read {@code partition}, by their ranges.
+   */
+  private void divideIntoRanges(
+      SubPartitionLayout layout, List<LogicalNode> nodes, int partition, int firstTask) {
+    List<Task> partitionTasks = List.copyOf(tasks.subList(firstTask, tasks.size()));
+    tasks.subList(firstTask, tasks.size()).clear();
+    for (Task task : partitionTasks) {
+      // The tasks that share a hot partition have most of their rows in one sub-partition.
+      int rangeCount =
+          partitionTasks.size() > 1
+              ? 1
+              : layout.chooseRangeCount(partition, (double) task.getEstimatedRowCount());
+      continuationTasks.set(tasks.size() + 1, tasks.size() + rangeCount);
+      for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
+        Task.Builder range =
+            task.toBuilder().setEstimatedRowCount(task.getEstimatedRowCount() / rangeCount);
+        for (ExchangeSlice.Builder slice : range.getSlicesBuilderList()) {
+          layout.restrictSlice(
+              slice, nodes.get(slice.getNodeIndex()), partition, rangeIndex, rangeCount);
+        }
+        tasks.add(range.build());
       }
     }
   }
@@ -262,12 +318,11 @@ final class TaskLayout {
     for (LogicalNode leaf : leaves) {
       ExchangeLayout layout = plan.getLayout(leaf);
       if (!isShuffle(leaf)) {
-        List<Integer> mapBoundaries = layout.getMapBoundariesList();
         addUnits(
             task,
             leaf,
-            Collections.binarySearch(mapBoundaries, start),
-            Collections.binarySearch(mapBoundaries, end));
+            SubPartitionLayout.findFirstMap(layout, start),
+            SubPartitionLayout.findFirstMap(layout, end));
       } else if (!layout.getHotPartitionsList().contains(start)) {
         task.addSlices(createSlice(leaf, start, end).setMapEnd(layout.getMapCount()));
       }

@@ -63,7 +63,10 @@ final class Attempt {
   Attempt(Assignment assignment, @Nullable StageRuntime stage) {
     this.assignment = assignment;
     this.stage = stage;
-    this.sliceReads = stage == null ? Map.of() : stage.createSliceReads(assignment.getTask());
+    this.sliceReads =
+        stage == null
+            ? Map.of()
+            : stage.createSliceReads(assignment.getTask(), assignment.getUnneededSubPartitions());
     this.reportedStatus = createActiveStatus();
   }
 

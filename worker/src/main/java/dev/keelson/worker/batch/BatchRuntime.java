@@ -12,6 +12,7 @@ import dev.keelson.protocol.control.SliceHint;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.http.MetricsPage;
+import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.transport.ConnectionAcceptor;
 import dev.keelson.spi.option.BatchOptions;
@@ -22,6 +23,7 @@ import dev.keelson.worker.shuffle.BroadcastCache;
 import dev.keelson.worker.shuffle.ExchangeInput;
 import dev.keelson.worker.shuffle.OutputCopier;
 import dev.keelson.worker.shuffle.OutputStore;
+import dev.keelson.worker.shuffle.PartitionSplitter;
 import dev.keelson.worker.shuffle.ShuffleFetcher;
 import dev.keelson.worker.shuffle.ShuffleProxy;
 import dev.keelson.worker.shuffle.ShuffleServer;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -57,6 +60,7 @@ public final class BatchRuntime implements AutoCloseable {
   private final int slotCount;
   private final OutputStore outputs;
   private final OutputCopier copier;
+  private final PartitionSplitter splitter;
   private final ShuffleFetcher fetcher;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
@@ -95,29 +99,31 @@ public final class BatchRuntime implements AutoCloseable {
             attempt -> services.eventLoop().execute(() -> handleLostOutput(attempt)));
     outputs.listResults().forEach(reporter::retainSinkResult);
     copier = new OutputCopier(outputs, services.connectorContext());
+    // With more slots, a low priority would make stragglers on a machine that has several workers.
+    BooleanSupplier sharesCore = () -> slotCount == 1 && services.memoryManager().hasStreamTasks();
+    splitter =
+        new PartitionSplitter(
+            services, outputs, slotCount, budget.getSplitCacheBytes(), deletionLoop, sharesCore);
     fetcher =
         new ShuffleFetcher(
             services,
             outputs,
+            splitter,
             budget.getFetchBytes(),
             localReadLoop,
             deletionLoop,
             this::handleInputChange);
     broadcasts = new BroadcastCache(services, fetcher);
     proxy = new ShuffleProxy(services.eventLoop(), fetcher);
-    server = new ShuffleServer(outputs, broadcasts, proxy);
+    server = new ShuffleServer(outputs, splitter, broadcasts, proxy);
     prefetchedInputs = new PrefetchedInputs(fetcher);
     prefetcher = new InputPrefetcher(fetcher, broadcasts, prefetchedInputs, slotCount);
-    // With more slots, a low priority would make stragglers on a machine that has several workers.
-    threads =
-        new TaskThreads(
-            services.eventLoop(),
-            () -> slotCount == 1 && services.memoryManager().hasStreamTasks());
+    threads = new TaskThreads(services.eventLoop(), sharesCore);
     slots = new SlotPool(slotCount, this::startRun);
     diskMonitor =
         new DiskMonitor(
             services.directory(),
-            () -> outputs.getStoredBytes() + broadcasts.getFileBytes(),
+            () -> outputs.getStoredBytes() + broadcasts.getFileBytes() + splitter.getFileBytes(),
             deletionLoop,
             usage ->
                 services
@@ -172,6 +178,11 @@ public final class BatchRuntime implements AutoCloseable {
         "Bytes sent to other workers",
         Map.of(),
         server.getServedBytes());
+    page.addCounter(
+        "keelson_shuffle_splits_total",
+        "Partitions split into sub-partitions",
+        Map.of(),
+        splitter.getSplitCount());
   }
 
   public void handleCommand(BatchCommand command) {
@@ -233,6 +244,10 @@ public final class BatchRuntime implements AutoCloseable {
   /** Frees what the stage's tasks shared. Lineage may keep the stage's inputs for much longer. */
   private void finishStage(StageRuntime stage) {
     prefetchedInputs.removeStages(stage.getDefinition().getStage()::equals);
+    stage
+        .createWholeReads(ExchangeReadNode::hasSubPartitioning)
+        .values()
+        .forEach(splitter::removeExchange);
     stage.markFinished();
   }
 
@@ -241,6 +256,7 @@ public final class BatchRuntime implements AutoCloseable {
     prefetchedInputs.removeStages(condition);
     broadcasts.removeStages(condition);
     proxy.removeStages(condition);
+    splitter.removeStages(condition);
     stages.forEach(
         (key, stage) -> {
           if (condition.test(key)) {
@@ -536,6 +552,7 @@ public final class BatchRuntime implements AutoCloseable {
     broadcasts.removeStages(_ -> true);
     proxy.removeStages(_ -> true);
     prefetchedInputs.removeStages(_ -> true);
+    splitter.close();
     localReadLoop.close();
     deletionLoop.close();
     outputs.close();

@@ -141,6 +141,7 @@ final class InputPrefetcher {
       SliceRead read = attempt.sliceReads.get(nodeIndex);
       remainingBytes -= estimateBytes(attempt, Objects.requireNonNull(attempt.stage));
       if (read == null
+          || read.hasSubPartitioning()
           || remainingBytes < 0
           || read.getPartitionStart() != firstRead.getPartitionStart() + count
           || read.getPartitionEnd() != read.getPartitionStart() + 1

@@ -32,6 +32,11 @@ final class OutputDigest {
       }
 
       @Override
+      public void finishPass() {
+        target.finishPass();
+      }
+
+      @Override
       public void close() {
         target.close();
       }

@@ -1,5 +1,6 @@
 package dev.keelson.worker.batch;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageKey;
@@ -33,7 +34,7 @@ final class PrefetchedInputs {
   /** Starts to fetch the task's available maps, unless its complete input would not fit. */
   void startPrefetch(StageRuntime stage, Prefetch prefetch) {
     stage
-        .createSliceReads(prefetch.getTask())
+        .createSliceReads(prefetch.getTask(), ByteString.EMPTY)
         .forEach(
             (nodeIndex, read) -> {
               InputKey key = new InputKey(prefetch.getStage(), prefetch.getTaskIndex(), nodeIndex);

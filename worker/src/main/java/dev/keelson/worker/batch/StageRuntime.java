@@ -1,11 +1,13 @@
 package dev.keelson.worker.batch;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.plan.ExchangeId;
+import dev.keelson.protocol.plan.ExchangeReadNode;
 import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.protocol.shuffle.SliceRead;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one stage share on this worker. Belongs to the event loop. */
@@ -100,27 +103,42 @@ final class StageRuntime {
     }
   }
 
-  /** Returns the reads of the task's slices, by the index of their exchange-read node. */
-  Map<Integer, SliceRead> createSliceReads(Task task) {
+  /**
+   * Returns the reads of the task's slices, by the index of their exchange-read node.
+   *
+   * @param unneededSubPartitions those of the task's {@code Assignment}
+   */
+  Map<Integer, SliceRead> createSliceReads(Task task, ByteString unneededSubPartitions) {
     Map<Integer, SliceRead> reads = new HashMap<>();
     for (ExchangeSlice slice : task.getSlicesList()) {
-      reads.put(
-          slice.getNodeIndex(),
+      SliceRead.Builder read =
           createExchangeRead(slice.getNodeIndex())
               .setPartitionStart(slice.getPartitionStart())
               .setPartitionEnd(slice.getPartitionEnd())
               .setMapStart(slice.getMapStart())
-              .setMapEnd(slice.getMapEnd())
-              .build());
+              .setMapEnd(slice.getMapEnd());
+      ExchangeReadNode node =
+          definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead();
+      if (node.hasSubPartitioning()) {
+        read.setSubPartitioning(node.getSubPartitioning())
+            .setIsDivided(true)
+            .setUnneededSubPartitions(unneededSubPartitions);
+      }
+      reads.put(slice.getNodeIndex(), read.build());
     }
     return reads;
   }
 
   /** Returns the reads of the stage's broadcasts, by the index of their exchange-read node. */
   Map<Integer, SliceRead> createBroadcastReads() {
+    return createWholeReads(ExchangeReadNode::getIsBroadcast);
+  }
+
+  /** Returns reads of the whole exchanges of the nodes that satisfy {@code condition}. */
+  Map<Integer, SliceRead> createWholeReads(Predicate<ExchangeReadNode> condition) {
     Map<Integer, SliceRead> reads = new HashMap<>();
     for (int index = 0; index < definition.getFragment().getNodesCount(); index++) {
-      if (definition.getFragment().getNodes(index).getExchangeRead().getIsBroadcast()) {
+      if (condition.test(definition.getFragment().getNodes(index).getExchangeRead())) {
         reads.put(index, createExchangeRead(index).build());
       }
     }

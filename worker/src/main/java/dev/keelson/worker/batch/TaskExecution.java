@@ -16,11 +16,11 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.StageDefinition;
-import dev.keelson.protocol.plan.ExchangeSlice;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
+import dev.keelson.protocol.shuffle.SliceRead;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.WriterNames;
@@ -61,6 +61,7 @@ final class TaskExecution implements AttemptBody {
   private final SharedJoinBuilds sharedBuilds;
   private final Assignment assignment;
   private final Map<Integer, ExchangeInput> inputs;
+  private final Map<Integer, SliceRead> sliceReads;
   private final boolean hasManyTasks;
   private final int runIndex;
   private final Runnable uploadListener;
@@ -96,6 +97,7 @@ final class TaskExecution implements AttemptBody {
     this.sharedBuilds = sharedBuilds;
     this.assignment = attempt.assignment;
     this.inputs = attempt.getInputs();
+    this.sliceReads = attempt.sliceReads;
     this.hasManyTasks = hasManyTasks;
     this.runIndex = attempt.runCount;
     FetchCounters fetchCost = requireNonNull(attempt.fetchCost);
@@ -157,15 +159,30 @@ final class TaskExecution implements AttemptBody {
               specification -> createOutputOperator(specification, file),
               sharedBuilds)) {
         ReaderWarnings warnings = new ReaderWarnings();
-        warnings.runTask(
-            () ->
-                runner.runToCompletion((nodeIndex, output) -> readLeaf(runner, nodeIndex, output)));
+        warnings.runTask(() -> runPasses(runner, file));
         result.addAllWarnings(warnings.listMessages());
         completeSinks(taskContext);
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
       suspendedNanos = taskContext.getSuspendedNanos();
     }
+  }
+
+  /** Runs one pass per sub-partition, or a single one if the task has no sub-partitions. */
+  private void runPasses(FragmentRunner runner, @Nullable OutputFileWriter file) {
+    SliceRead range =
+        sliceReads.values().stream()
+            .filter(SliceRead::hasSubPartitioning)
+            .findAny()
+            .orElse(SliceRead.getDefaultInstance());
+    runner.runPasses(
+        Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
+        passIndex -> {
+          if (file != null) {
+            file.setSubPartition(range.getPartitionStart() + passIndex);
+          }
+          return (nodeIndex, output) -> readLeaf(runner, nodeIndex, passIndex, output);
+        });
   }
 
   private void completeSinks(TaskContext taskContext) {
@@ -250,17 +267,14 @@ final class TaskExecution implements AttemptBody {
     };
   }
 
-  private void readLeaf(FragmentRunner runner, int nodeIndex, BatchConsumer output) {
+  private void readLeaf(FragmentRunner runner, int nodeIndex, int passIndex, BatchConsumer output) {
     PlanNode node = stage.getFragment().getNodes(nodeIndex);
     ExchangeInput input = inputs.get(nodeIndex);
     if (node.hasScan()) {
       readSplits(nodeIndex, node.getScan(), runner.listScanConditions(nodeIndex), output);
     } else if (input != null && input.isDivided()) {
-      for (ExchangeSlice slice : assignment.getTask().getSlicesList()) {
-        if (slice.getNodeIndex() == nodeIndex) {
-          input.readPartition(slice.getPartitionStart(), output);
-        }
-      }
+      input.readPartition(
+          requireNonNull(sliceReads.get(nodeIndex)).getPartitionStart() + passIndex, output);
     } else if (input != null) {
       input.readRows(output);
     }

@@ -36,7 +36,8 @@ final class BlockReader implements Chunk.PieceConsumer {
    *
    * @throws InvalidInputException if a file is unreadable, or a checksum or the row count is wrong
    */
-  static void decodeRows(SliceData data, BatchConsumer output) {
+  static void decodeRows(SliceData data, BatchConsumer consumer) {
+    BatchConsumer output = data.filterDuplicates(consumer);
     BatchDecoder decoder =
         new BatchDecoder(
             (int) Math.min(data.getRowCount(), RowBatch.TARGET_ROW_COUNT),

@@ -10,7 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The received bytes of one input: in memory within the budget, otherwise on disk. Thread-safe. */
+/** The bytes of one input or split: in memory within the budget, otherwise on disk. Thread-safe. */
 final class ChunkStore {
   private final AtomicLong availableMemoryBytes;
   private final SharedFile overflowFile;
@@ -65,7 +65,14 @@ final class ChunkStore {
     return isClosed ? 0 : fileBytes;
   }
 
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
   synchronized void closeStore(Executor deletionExecutor) {
+    if (isClosed) {
+      return;
+    }
     isClosed = true;
     availableMemoryBytes.addAndGet(memoryBytes);
     memoryBytes = 0;

@@ -49,6 +49,12 @@ public final class ExchangeInput {
   final BitSet missingMaps = new BitSet();
   final SliceData data = new SliceData();
 
+  /** The maps of which a source has sent the whole partition, because it could not split that. */
+  private final SliceData unsplitData = new SliceData();
+
+  /** This worker's own splits that the input refers to, until it is closed. */
+  final List<RetainedData> localSplits = new ArrayList<>();
+
   /** The id of the unanswered read on each peer that has one. */
   final Map<Peer, Long> pendingReads = new HashMap<>();
 
@@ -114,6 +120,16 @@ public final class ExchangeInput {
 
   private Stream<ExchangeInput> streamBlockedInputs() {
     return pieces.isEmpty() ? Stream.of(this) : listPieces(State.BLOCKED).stream();
+  }
+
+  /** Adds the missing maps of {@code answer}; see {@link SliceData#takeMissingMaps}. */
+  boolean takeMissingMaps(SliceData answer) {
+    boolean isUnsplit = slice.hasSubPartitioning() && !answer.isDivided();
+    return (isUnsplit ? unsplitData : data).takeMissingMaps(answer, missingMaps);
+  }
+
+  int getMapCount() {
+    return data.getMapCount() + unsplitData.getMapCount();
   }
 
   /** Runs {@code listener} after each change of the state. */
@@ -185,7 +201,9 @@ public final class ExchangeInput {
     return hasInvalidData;
   }
 
-  /** Returns whether several tasks share the input, and each uses {@link #readPartition}. */
+  /**
+   * Returns whether several tasks or passes share the input, and each uses {@link #readPartition}.
+   */
   public boolean isDivided() {
     return slice.getIsDivided();
   }
@@ -193,11 +211,15 @@ public final class ExchangeInput {
   /** Like {@link #readRows}, for one partition of a divided input. */
   public void readPartition(int partition, BatchConsumer output) {
     decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
+    if (unsplitData.getRowCount() > 0) {
+      decodeRows(unsplitData, new SubPartitioner(slice).createFilter(partition, output));
+    }
   }
 
   /** Returns the mean size of what one task reads. */
   public long getBytesPerTask() {
-    return getByteCount() / (isDivided() ? slice.getPartitionEnd() - slice.getPartitionStart() : 1);
+    boolean isShared = isDivided() && !slice.hasSubPartitioning();
+    return getByteCount() / (isShared ? slice.getPartitionEnd() - slice.getPartitionStart() : 1);
   }
 
   boolean isIncomplete() {

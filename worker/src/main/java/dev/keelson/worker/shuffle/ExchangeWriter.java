@@ -174,6 +174,14 @@ public final class ExchangeWriter implements Operator {
   }
 
   @Override
+  public void finishPass() {
+    if (partitionCount == 1) {
+      flushRun();
+      writeSegment();
+    }
+  }
+
+  @Override
   public void finishInput(int inputIndex) {
     int bufferedRowCount = scatterer.getRowCount();
     if (allowsGrouping

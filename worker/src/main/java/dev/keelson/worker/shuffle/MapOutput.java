@@ -2,6 +2,7 @@ package dev.keelson.worker.shuffle;
 
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptResult;
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.OutputFooter;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.io.IOException;
@@ -101,6 +102,18 @@ public final class MapOutput {
     for (Segment segment : segments) {
       if (segment.getNodeIndex() == nodeIndex) {
         segment.appendPartitions(start, end, target);
+      }
+    }
+  }
+
+  /** Appends one sub-partition of a stored view, which needs no split for {@code read}. */
+  void appendSubPartition(SliceRead read, int subPartition, SliceData target) {
+    SubPartitioning partitioning = read.getSubPartitioning();
+    int width = partitioning.getStoredSubPartitionCount() / partitioning.getSubPartitionCount();
+    for (Segment segment : segments) {
+      if (segment.getNodeIndex() == read.getNodeIndex()
+          && segment.getSubPartition() / width == subPartition) {
+        segment.appendPartitions(0, 1, target);
       }
     }
   }

@@ -28,6 +28,7 @@ public final class OutputFileWriter implements AutoCloseable {
   private final OutputFooter.Builder footer = OutputFooter.newBuilder();
   private @Nullable FileChannel channel;
   private long fileBytes;
+  private int subPartition;
   private boolean isFinished;
   private boolean isClosed;
 
@@ -40,6 +41,11 @@ public final class OutputFileWriter implements AutoCloseable {
     this.indexCache = indexCache;
     buffer = bufferPool.acquireBuffer();
     buffer.limit(pack == null ? FLUSH_BYTES : buffer.capacity());
+  }
+
+  /** Sets the sub-partition whose rows the following segments of stored views have. */
+  public void setSubPartition(int subPartition) {
+    this.subPartition = subPartition;
   }
 
   /** Appends {@code bytes[start..end)}. */
@@ -58,7 +64,9 @@ public final class OutputFileWriter implements AutoCloseable {
   void finishSegment(int nodeIndex, SegmentIndex index) {
     byte[] pages = index.encodePages();
     appendBytes(pages, 0, pages.length);
-    footer.addSegments(index.describeSegment(nodeIndex));
+    OutputFooter.Segment.Builder segment = index.describeSegment(nodeIndex);
+    footer.addSegments(
+        segment.setSubPartition(segment.getPartitionCount() == 1 ? subPartition : 0));
     cacheEntries.add(indexCache.addIndex(index));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.worker.shuffle;
 
+import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,15 @@ final class OutputSelection {
 
   /** Returns the mean size that one map contributes to the partitions of {@code read}. */
   long estimateMapBytes(SliceRead read) {
+    if (read.hasSubPartitioning()) {
+      long unsplitBytes = estimateMapBytes(SubPartitioner.createUnsplitRead(read));
+      SubPartitioning partitioning = read.getSubPartitioning();
+      return partitioning.getStoredSubPartitionCount() > 0
+          ? unsplitBytes
+          : unsplitBytes
+              * (read.getPartitionEnd() - read.getPartitionStart())
+              / partitioning.getSubPartitionCount();
+    }
     int readPartitionCount =
         Math.min(read.getPartitionEnd(), partitionCount) - read.getPartitionStart();
     return (long) ((double) byteCount * readPartitionCount / partitionCount / outputs.size());
@@ -77,7 +87,11 @@ final class OutputSelection {
     SliceData data = new SliceData();
     for (MapOutput output : ungroupedOutputs) {
       for (int index = read.getPartitionStart(); index < read.getPartitionEnd(); index++) {
-        output.appendPartitions(read.getNodeIndex(), index, index + 1, data);
+        if (read.hasSubPartitioning()) {
+          output.appendSubPartition(read, index, data);
+        } else {
+          output.appendPartitions(read.getNodeIndex(), index, index + 1, data);
+        }
         data.finishPartition();
       }
       data.finishGroup(output.getMapIndex());

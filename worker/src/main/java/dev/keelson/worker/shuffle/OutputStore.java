@@ -182,8 +182,12 @@ public final class OutputStore implements AutoCloseable {
     if (read.getVerifiesChecksums()) {
       deleteCorruptOutputs(read);
     }
+    return selectData(read, selectOutputs(read));
+  }
+
+  SliceData selectData(SliceRead read, OutputSelection selection) {
     try {
-      return selectOutputs(read).selectData(read, merger);
+      return selection.selectData(read, merger);
     } catch (InvalidInputException e) {
       // The reader finds its maps missing and asks again.
       deleteCorruptOutputs(read);
@@ -193,7 +197,8 @@ public final class OutputStore implements AutoCloseable {
 
   /** Returns whether {@link #selectData} would read files. */
   boolean needsDiskAccess(SliceRead read) {
-    return read.getVerifiesChecksums() || selectOutputs(read).needsDiskAccess(read);
+    return read.getVerifiesChecksums()
+        || selectOutputs(read).needsDiskAccess(SubPartitioner.createUnsplitRead(read));
   }
 
   synchronized OutputSelection selectOutputs(SliceRead read) {
@@ -202,7 +207,8 @@ public final class OutputStore implements AutoCloseable {
 
   /** Deletes and reports the outputs in which the bytes of {@code read} are not intact. */
   void deleteCorruptOutputs(SliceRead read) {
-    deleteFailingOutputs(read, output -> output.verifySlice(read));
+    SliceRead unsplitRead = SubPartitioner.createUnsplitRead(read);
+    deleteFailingOutputs(read, output -> output.verifySlice(unsplitRead));
   }
 
   /** Like {@link #deleteCorruptOutputs}, but checks only that each file has its length. */

@@ -40,6 +40,10 @@ final class Segment {
     return description.getPartitionCount();
   }
 
+  int getSubPartition() {
+    return description.getSubPartition();
+  }
+
   boolean isGrouped() {
     return description.getPagePartitionStartsCount() > 0;
   }

@@ -94,7 +94,7 @@ final class SegmentIndex {
   }
 
   /** Returns the footer's description of the segment, which this index must cover whole. */
-  OutputFooter.Segment describeSegment(int nodeIndex) {
+  OutputFooter.Segment.Builder describeSegment(int nodeIndex) {
     int entryCount = getEntryCount();
     OutputFooter.Segment.Builder segment =
         OutputFooter.Segment.newBuilder()
@@ -106,7 +106,7 @@ final class SegmentIndex {
     for (int entry = 0; partitionStarts != null && entry < entryCount; entry += PAGE_ENTRY_COUNT) {
       segment.addPagePartitionStarts(partitionStarts[entry]);
     }
-    return segment.build();
+    return segment;
   }
 
   int getRetainedBytes() {

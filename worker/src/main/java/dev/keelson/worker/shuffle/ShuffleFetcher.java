@@ -35,6 +35,7 @@ public final class ShuffleFetcher {
   private final WorkerServices services;
   private final OutputStore outputs;
   private final LocalOutputReader localReader;
+  private final PartitionSplitter splitter;
   private final Executor deletionExecutor;
   private final Runnable stateListener;
   private final PeerPool peers;
@@ -49,12 +50,14 @@ public final class ShuffleFetcher {
   public ShuffleFetcher(
       WorkerServices services,
       OutputStore outputs,
+      PartitionSplitter splitter,
       long memoryBudgetBytes,
       Executor readExecutor,
       Executor deletionExecutor,
       Runnable stateListener) {
     this.services = services;
     this.outputs = outputs;
+    this.splitter = splitter;
     this.localReader = new LocalOutputReader(outputs, services.eventLoop(), readExecutor);
     this.deletionExecutor = deletionExecutor;
     this.stateListener = stateListener;
@@ -261,6 +264,7 @@ public final class ShuffleFetcher {
       if (input.pieces.isEmpty()) {
         input.chunkStore.closeStore(deletionExecutor);
       }
+      input.localSplits.forEach(RetainedData::releaseData);
       input.pieces.forEach(this::closeInput);
     }
   }
@@ -327,20 +331,41 @@ public final class ShuffleFetcher {
   }
 
   private void executeRound(ExchangeInput input, FetchPlan.Round round) {
+    if (SubPartitioner.needsSplit(round.read())) {
+      // All sources split the partition at the same time.
+      sendReads(input, round);
+      awaitLocalRead(
+          input,
+          splitter
+              .readRange(round.read())
+              .whenCompleteAsync((_, _) -> {}, services.eventLoop())
+              .thenAccept(split -> addLocalSplit(input, split)));
+      return;
+    }
     CompletableFuture<SliceData> localData = localReader.readSlice(round.read());
     if (localData.isDone()) {
       continueRound(input, round, localData.join());
-      return;
+    } else {
+      awaitLocalRead(input, localData.thenAccept(data -> continueRound(input, round, data)));
     }
+  }
+
+  private void addLocalSplit(ExchangeInput input, RetainedData split) {
+    if (input.isIncomplete()) {
+      input.localSplits.add(split);
+      addAnswer(input, split.data(), List.of(services.workerId()));
+    } else {
+      split.releaseData();
+    }
+  }
+
+  /** Starts no further round until {@code read} has ended, in a later event of the event loop. */
+  private void awaitLocalRead(ExchangeInput input, CompletableFuture<Void> read) {
     input.isReadingLocally = true;
-    localData
-        .thenAccept(
-            data -> {
+    read.thenRun(
+            () -> {
               input.isReadingLocally = false;
-              if (input.isIncomplete()) {
-                continueRound(input, round, data);
-                advanceInput(input);
-              }
+              advanceInput(input);
             })
         .exceptionally(
             error -> {
@@ -357,12 +382,15 @@ public final class ShuffleFetcher {
   }
 
   private void continueRound(ExchangeInput input, FetchPlan.Round round, SliceData localData) {
-    addAnswer(input, localData, List.of(services.workerId()));
-    if (!input.isIncomplete()) {
-      return;
+    if (input.isIncomplete()) {
+      addAnswer(input, localData, List.of(services.workerId()));
+      sendReads(input, round);
     }
+  }
+
+  private void sendReads(ExchangeInput input, FetchPlan.Round round) {
     for (String workerId : round.workerIds()) {
-      if (!workerId.equals(services.workerId())) {
+      if (input.isIncomplete() && !workerId.equals(services.workerId())) {
         sendRead(input, workerId, round.read());
       }
     }
@@ -384,13 +412,13 @@ public final class ShuffleFetcher {
   }
 
   private void addAnswer(ExchangeInput input, SliceData answer, List<String> sourceIds) {
-    int previousMapCount = input.data.getMapCount();
-    if (!input.data.takeMissingMaps(answer, input.missingMaps)) {
+    int previousMapCount = input.getMapCount();
+    if (!input.takeMissingMaps(answer)) {
       input.plan.requireNextRound(sourceIds);
     }
     if (input.missingMaps.isEmpty()) {
       finishInput(input, State.COMPLETE);
-    } else if (input.state == State.BLOCKED && input.data.getMapCount() > previousMapCount) {
+    } else if (input.state == State.BLOCKED && input.getMapCount() > previousMapCount) {
       input.setState(State.FETCHING);
       if (!getSourceList(input.getStage()).isPartial()) {
         input.plan.resetBackoff();

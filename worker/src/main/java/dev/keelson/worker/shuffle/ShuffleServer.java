@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,14 +37,23 @@ public final class ShuffleServer implements ConnectionAcceptor {
   /** For smaller ranges, opening the file costs the reader more than receiving the bytes. */
   private static final long MIN_MEAN_FILE_RANGE_BYTES = 8 << 10;
 
+  /** Far below the silence after which a reader considers a source unreachable. */
+  private static final long KEEPALIVE_INTERVAL_MILLIS = 500;
+
   private final OutputStore outputs;
+  private final PartitionSplitter splitter;
   private final BroadcastCache broadcasts;
   private final ShuffleProxy proxy;
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(BACKGROUND_BUDGET_BYTES);
   private final AtomicLong servedBytes = new AtomicLong();
   private final UnsentFrames unsentFrames = new UnsentFrames();
 
-  public ShuffleServer(OutputStore outputs, BroadcastCache broadcasts, ShuffleProxy proxy) {
+  public ShuffleServer(
+      OutputStore outputs,
+      PartitionSplitter splitter,
+      BroadcastCache broadcasts,
+      ShuffleProxy proxy) {
+    this.splitter = splitter;
     this.proxy = proxy;
     this.outputs = outputs;
     this.broadcasts = broadcasts;
@@ -61,12 +71,19 @@ public final class ShuffleServer implements ConnectionAcceptor {
   /** A read, and how much of its response has been sent. */
   private static final class PendingResponse {
     final SliceRead read;
-    final @Nullable SliceData relayedData;
+    // Null if the answer comes straight from the output files.
+    final @Nullable RetainedData preparedData;
     @Nullable ChunkCursor cursor;
 
-    PendingResponse(SliceRead read, @Nullable SliceData relayedData) {
+    PendingResponse(SliceRead read, @Nullable RetainedData preparedData) {
       this.read = read;
-      this.relayedData = relayedData;
+      this.preparedData = preparedData;
+    }
+
+    void releaseData() {
+      if (preparedData != null) {
+        preparedData.releaseData();
+      }
     }
   }
 
@@ -75,6 +92,10 @@ public final class ShuffleServer implements ConnectionAcceptor {
     private final Connection connection;
     private final Deque<PendingResponse> foregroundResponses = new ArrayDeque<>();
     private final Deque<PendingResponse> backgroundResponses = new ArrayDeque<>();
+    // The responses that have ended, but whose bytes the frame in flight may still read.
+    private final List<PendingResponse> endedResponses = new ArrayList<>();
+    private final Set<Long> splittingReadIds = new HashSet<>();
+    private boolean isKeepaliveScheduled;
     private int maxPayloadBytes;
     private int frameBytes;
     private boolean isSending;
@@ -96,23 +117,89 @@ public final class ShuffleServer implements ConnectionAcceptor {
           addResponseLater(read, proxy.answerRead(read));
         } else if (read.getRelaySourceIdsCount() > 0) {
           addResponseLater(read, broadcasts.relayBroadcast(read));
+        } else if (SubPartitioner.needsSplit(read)) {
+          awaitSplit(read);
         } else {
           addResponse(new PendingResponse(read, null));
         }
       }
       if (request.getCancelledReadIdsCount() > 0) {
         Set<Long> cancelledIds = new HashSet<>(request.getCancelledReadIdsList());
-        foregroundResponses.removeIf(pending -> cancelledIds.contains(pending.read.getReadId()));
-        backgroundResponses.removeIf(pending -> cancelledIds.contains(pending.read.getReadId()));
+        cancelReads(cancelledIds::contains);
       }
       sendFrame();
+    }
+
+    @Override
+    public void handleClose(Connection source, @Nullable Throwable cause) {
+      cancelReads(_ -> true);
+      releaseEndedResponses();
+    }
+
+    private void cancelReads(Predicate<Long> isCancelled) {
+      splittingReadIds.removeIf(isCancelled);
+      for (Deque<PendingResponse> queue : List.of(foregroundResponses, backgroundResponses)) {
+        queue.removeIf(
+            pending -> isCancelled.test(pending.read.getReadId()) && endedResponses.add(pending));
+      }
+    }
+
+    private void releaseEndedResponses() {
+      endedResponses.forEach(PendingResponse::releaseData);
+      endedResponses.clear();
+    }
+
+    private void awaitSplit(SliceRead read) {
+      splittingReadIds.add(read.getReadId());
+      var _ =
+          splitter
+              .readRange(read)
+              // The reader finds its maps missing and asks again.
+              .exceptionally(_ -> new RetainedData(new SliceData()))
+              .thenAcceptAsync(
+                  split -> {
+                    if (splittingReadIds.remove(read.getReadId())) {
+                      // The file of a split may be deleted before a reader on this host opens it.
+                      addResponse(
+                          new PendingResponse(
+                              read.toBuilder().clearAcceptsFileRanges().build(), split));
+                      sendFrame();
+                    } else {
+                      split.releaseData();
+                    }
+                  },
+                  connection.getExecutor());
+      scheduleKeepalive();
+    }
+
+    /** Sends empty frames while reads wait for splits that advance. A hung disk stays silent. */
+    private void scheduleKeepalive() {
+      if (isKeepaliveScheduled || splittingReadIds.isEmpty()) {
+        return;
+      }
+      isKeepaliveScheduled = true;
+      long progressCount = splitter.getProgressCount();
+      Runnable sendKeepalive =
+          () -> {
+            isKeepaliveScheduled = false;
+            if (!isSending
+                && !splittingReadIds.isEmpty()
+                && splitter.getProgressCount() != progressCount) {
+              connection.send(FetchResponse.getDefaultInstance());
+            }
+            scheduleKeepalive();
+          };
+      var _ =
+          connection
+              .getExecutor()
+              .schedule(sendKeepalive, KEEPALIVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void addResponseLater(SliceRead read, CompletableFuture<SliceData> futureData) {
       var _ =
           futureData.thenAcceptAsync(
               data -> {
-                addResponse(new PendingResponse(read, data));
+                addResponse(new PendingResponse(read, new RetainedData(data)));
                 sendFrame();
               },
               connection.getExecutor());
@@ -126,6 +213,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
       if (isSending || !connection.isOpen()) {
         return;
       }
+      releaseEndedResponses();
       if (!foregroundResponses.isEmpty()) {
         sendResponses(foregroundResponses);
       } else if (!backgroundResponses.isEmpty()) {
@@ -176,9 +264,16 @@ public final class ShuffleServer implements ConnectionAcceptor {
         FetchResponse.Part.Builder part = FetchResponse.Part.newBuilder();
         if (pending.cursor == null) {
           SliceData data =
-              pending.relayedData != null ? pending.relayedData : outputs.selectData(pending.read);
+              pending.preparedData != null
+                  ? pending.preparedData.data()
+                  : outputs.selectData(pending.read);
           data.writeGroups(part);
-          listedMapCount += data.getMapCount();
+          // A split states the row count of each map in each sub-partition.
+          listedMapCount +=
+              data.getMapCount()
+                  * Math.max(
+                      1,
+                      part.getPartitionMapRowCountsCount() / Math.max(1, part.getMapCountsCount()));
           boolean sendsRanges =
               pending.read.getAcceptsFileRanges()
                   && data.hasOnlyFileRanges(MIN_MEAN_FILE_RANGE_BYTES);
@@ -191,7 +286,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
         response.addParts(part.setReadId(pending.read.getReadId()).setPayloadBytes(partBytes));
         remainingBytes -= partBytes;
         if (!pending.cursor.hasRemaining()) {
-          queue.removeFirst();
+          endedResponses.add(queue.removeFirst());
         }
       }
       frameBytes = payloadLimit - remainingBytes;
@@ -213,6 +308,7 @@ public final class ShuffleServer implements ConnectionAcceptor {
       logger.debug("Cannot answer {}: {}", connection, failure.toString());
       connection.close();
       reads.forEach(outputs::deleteTruncatedOutputs);
+      reads.stream().filter(SubPartitioner::needsSplit).forEach(splitter::removePartition);
     }
   }
 }

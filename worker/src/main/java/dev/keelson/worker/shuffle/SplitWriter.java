@@ -1,0 +1,178 @@
+package dev.keelson.worker.shuffle;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.PackedBlockEncoder;
+import dev.keelson.columnar.PartitionedRows;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowPacker;
+import dev.keelson.columnar.RowScatterer;
+import dev.keelson.protocol.shuffle.SliceRead;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one partition of several maps, and stores its rows by sub-partition. Within a
+ * sub-partition the rows stay in the order of their maps. Not thread-safe.
+ */
+final class SplitWriter {
+  private static final int TARGET_BLOCK_ROW_COUNT = 2048;
+  private static final int MIN_RUN_ROW_COUNT = 32 << 10;
+
+  /** The JDK copies each write through a per-thread native buffer of the write's size. */
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
+  private final SubPartitioner partitioner;
+  private final ChunkStore store;
+  private final long maxRunBytes;
+  private final Runnable batchListener;
+  // Per sub-partition: 1 if a task reads it, otherwise 0.
+  private final int[] neededFlags;
+  private final boolean dropsRows;
+  private final SliceData[] pieces;
+  private final ByteWriter[] mapRowCounts;
+  private final long[] currentMapRowCounts;
+  private final PackedBlockEncoder encoder = new PackedBlockEncoder();
+  private final ByteWriter buffer = new ByteWriter(0);
+  private final List<Chunk> runChunks = new ArrayList<>();
+  private final ArrayArena arena = ArrayArena.createReusing();
+  private @Nullable RowScatterer scatterer;
+  private int[] selectedRows = {};
+
+  /**
+   * Creates a writer of the partition of {@code read}.
+   *
+   * @param neededIndexes the sub-partitions to keep, counted within the partition
+   * @param batchListener runs before each batch, and may throw to end the work
+   */
+  SplitWriter(
+      SliceRead read,
+      BitSet neededIndexes,
+      ChunkStore store,
+      long maxRunBytes,
+      Runnable batchListener) {
+    int count = read.getSubPartitioning().getSubPartitionCount();
+    this.partitioner = new SubPartitioner(read);
+    this.store = store;
+    this.maxRunBytes = maxRunBytes;
+    this.batchListener = batchListener;
+    this.neededFlags = new int[count];
+    this.dropsRows = neededIndexes.cardinality() < count;
+    this.pieces = new SliceData[count];
+    this.mapRowCounts = new ByteWriter[count];
+    this.currentMapRowCounts = new long[count];
+    neededIndexes.stream().forEach(index -> neededFlags[index] = 1);
+    Arrays.setAll(pieces, _ -> new SliceData());
+    Arrays.setAll(mapRowCounts, _ -> new ByteWriter(0));
+  }
+
+  /**
+   * Returns the rows of {@code groups} as one divided group.
+   *
+   * @throws InvalidInputException if one of them is corrupt or deleted
+   */
+  SliceData splitGroups(List<SliceData> groups) {
+    for (SliceData group : groups) {
+      BlockReader.decodeRows(group, BatchConsumer.createNonRetaining(this::addBatch));
+      for (int index = 0; index < pieces.length; index++) {
+        mapRowCounts[index].writeVarint(currentMapRowCounts[index]);
+        currentMapRowCounts[index] = 0;
+      }
+    }
+    writeRun();
+    int[] maps = groups.stream().flatMapToInt(SliceData::streamMaps).toArray();
+    SliceData result = new SliceData();
+    for (int index = 0; index < pieces.length; index++) {
+      pieces[index].getChunks().forEach(result::addChunk);
+      result.addRows(pieces[index].getRowCount());
+      ByteWriter counts = mapRowCounts[index];
+      result.finishPartition(
+          maps.length == groups.size()
+              ? ByteString.copyFrom(counts.getArray(), 0, counts.getSize())
+              : ByteString.EMPTY);
+    }
+    result.finishGroup(maps, 0, maps.length);
+    return result;
+  }
+
+  private void addBatch(RowBatch batch) {
+    batchListener.run();
+    int[] indexes = partitioner.computeIndexes(batch);
+    RowBatch rows = dropsRows ? selectNeededRows(batch, indexes) : batch;
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      currentMapRowCounts[indexes[row]]++;
+    }
+    if (scatterer == null) {
+      scatterer =
+          new RowScatterer(
+              RowPacker.forBlocks(batch.getColumns().stream().map(Column::getLayout).toList()),
+              pieces.length);
+    }
+    scatterer.addRows(rows, indexes);
+    arena.releaseArrays();
+    if (scatterer.getRetainedBytes() >= maxRunBytes
+        || scatterer.getRowCount()
+            >= Math.max(MIN_RUN_ROW_COUNT, TARGET_BLOCK_ROW_COUNT * pieces.length)) {
+      writeRun();
+    }
+  }
+
+  /** Returns the rows of the needed sub-partitions, and moves their indexes to the front. */
+  private RowBatch selectNeededRows(RowBatch batch, int[] indexes) {
+    if (selectedRows.length < indexes.length) {
+      selectedRows = new int[indexes.length];
+    }
+    int count = 0;
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      int index = indexes[row];
+      selectedRows[count] = row;
+      indexes[count] = index;
+      count += neededFlags[index];
+    }
+    return batch.gather(selectedRows, 0, count, arena);
+  }
+
+  private void writeRun() {
+    if (scatterer == null || scatterer.getRowCount() == 0) {
+      return;
+    }
+    long[] byteCounts = new long[pieces.length];
+    try (PartitionedRows rows = scatterer.sortRows()) {
+      for (int index = 0; index < pieces.length; index++) {
+        pieces[index].addRows(rows.getRowCount(index));
+        byteCounts[index] = encoder.writeBlocks(rows, index, index + 1, this::addBlock);
+      }
+    }
+    flushBuffer();
+    ChunkCursor cursor = new ChunkCursor(runChunks);
+    for (int index = 0; index < pieces.length; index++) {
+      cursor.takeBytes(byteCounts[index], pieces[index]::addChunk);
+    }
+    runChunks.clear();
+  }
+
+  private void addBlock(byte[] bytes, int length) {
+    for (int position = 0; position < length; ) {
+      int count = Math.min(length - position, MAX_WRITE_BYTES - buffer.getSize());
+      buffer.writeBytes(bytes, position, count);
+      position += count;
+      if (buffer.getSize() == MAX_WRITE_BYTES) {
+        flushBuffer();
+      }
+    }
+  }
+
+  private void flushBuffer() {
+    if (buffer.getSize() > 0) {
+      runChunks.add(store.storeBytes(Unpooled.wrappedBuffer(buffer.getArray()), buffer.getSize()));
+      buffer.setSize(0);
+    }
+  }
+}
