@@ -9,8 +9,8 @@ import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
-import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.execution.stream.state.RowListState;
+import dev.keelson.execution.stream.state.TimeExpiry;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StateSchema;
@@ -20,7 +20,6 @@ import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The stores of one stateful operator in one task. */
@@ -151,11 +150,10 @@ public final class OperatorState implements AutoCloseable {
       return KeyExpiry.NEVER;
     }
     TimeBound bound = node.getKeyExpiry();
-    return (data, start) -> {
-      OptionalLong time = RowCodec.readLong(keyTypes, bound.getColumnIndex(), data, start);
-      return time.isPresent()
-          && computeExpiryMicros(bound, time.getAsLong()) <= effectiveWatermarkMicros;
-    };
+    return new TimeExpiry(
+        keyTypes,
+        bound.getColumnIndex(),
+        time -> computeExpiryMicros(bound, time) <= effectiveWatermarkMicros);
   }
 
   private ValueExpiry createListExpiry(NamedStore named, long effectiveWatermarkMicros) {

@@ -166,7 +166,10 @@ public final class StreamRuntime implements AutoCloseable {
             .flatMap(operator -> operator.getFilesList().stream())
             .map(file -> StateFiles.getFileName(file.getUri()))
             .collect(Collectors.toSet());
-    File[] unusedFiles = directory.toFile().listFiles((_, name) -> !usedNames.contains(name));
+    File[] unusedFiles =
+        directory
+            .toFile()
+            .listFiles((_, name) -> !usedNames.contains(StateFiles.getOriginalName(name)));
     if (unusedFiles != null) {
       stateExecutor.execute(
           () -> List.of(unusedFiles).forEach(file -> LocalDisk.deleteRecursively(file.toPath())));

@@ -13,7 +13,6 @@ final class Entry {
   static final int TOMBSTONE = -1;
 
   static final int SHORT_HEADER_BYTES = Long.BYTES + 2;
-  static final int MAX_HEADER_BYTES = Long.BYTES + 2 * (1 + Integer.BYTES);
 
   private static final int LONG_LENGTH_MARKER = 0xFF;
 
@@ -28,6 +27,14 @@ final class Entry {
   /** Returns the high half of {@code hash}, by which files order their entries. */
   static long getPrefix(long hash) {
     return hash >>> Integer.SIZE;
+  }
+
+  static int computeByteCount(int keyLength, int valueLength) {
+    return SHORT_HEADER_BYTES
+        + (keyLength < LONG_LENGTH_MARKER ? 0 : Integer.BYTES)
+        + (valueLength + 1 < LONG_LENGTH_MARKER ? 0 : Integer.BYTES)
+        + keyLength
+        + Math.max(0, valueLength);
   }
 
   /** Writes an entry's header and returns the offset of its key. */

@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream.state;
 
+import dev.keelson.protocol.control.StateFile;
+
 /**
  * The key groups {@code [start, end)}. A key's group is the high bits of its hash, and each task of
  * a stage owns a range of groups. Checkpoints depend on both, so neither may change.
@@ -16,6 +18,10 @@ public record KeyGroupRange(int start, int end) {
         Math.ceilDiv((taskIndex + 1) * KEY_GROUP_COUNT, taskCount));
   }
 
+  static KeyGroupRange ofFile(StateFile file) {
+    return new KeyGroupRange(file.getKeyGroupStart(), file.getKeyGroupEnd());
+  }
+
   /** Returns the task whose range contains {@code hash}. */
   public static int getTaskIndex(long hash, int taskCount) {
     return (getKeyGroup(hash) * taskCount) >>> KEY_GROUP_BITS;
@@ -30,6 +36,15 @@ public record KeyGroupRange(int start, int end) {
     return (long) start << (Long.SIZE - KEY_GROUP_BITS);
   }
 
+  /** Returns the largest hash in the range, as an unsigned number. */
+  long getLastHash() {
+    return ((long) end << (Long.SIZE - KEY_GROUP_BITS)) - 1;
+  }
+
+  int getGroupCount() {
+    return end - start;
+  }
+
   boolean containsHash(long hash) {
     int keyGroup = getKeyGroup(hash);
     return keyGroup >= start && keyGroup < end;
@@ -37,6 +52,11 @@ public record KeyGroupRange(int start, int end) {
 
   boolean isEmpty() {
     return start >= end;
+  }
+
+  /** Returns the smallest range that contains both ranges. */
+  KeyGroupRange spanRange(KeyGroupRange other) {
+    return new KeyGroupRange(Math.min(start, other.start), Math.max(end, other.end));
   }
 
   KeyGroupRange intersectRange(KeyGroupRange other) {

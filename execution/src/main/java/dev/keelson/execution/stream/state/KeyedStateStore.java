@@ -18,12 +18,11 @@ import java.util.function.ObjIntConsumer;
 /**
  * One operator's map from keys to byte strings, for the key groups of one task: a log-structured
  * merge tree whose files are also the incremental checkpoint. The memory table keeps its entries
- * across checkpoints, so no file is read while the whole state fits in memory. Only the task's
- * thread calls the store.
+ * across checkpoints, so no file is read while the whole state fits in memory. Beyond that it
+ * evicts its oldest entries, except those in use. Only the task's thread calls the store.
  */
 public final class KeyedStateStore implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 1 << 20;
-  private static final byte[] EMPTY_VALUE = new byte[0];
 
   /** The slots of this many keys stay in the first-level cache and in the TLB. */
   private static final int PREFETCH_KEY_COUNT = 128;
@@ -48,7 +47,7 @@ public final class KeyedStateStore implements AutoCloseable {
   private final KeyGroupRange keyGroups;
   private final long maxMemoryBytes;
   private final MemoryReservation reservation;
-  private final SortedRun.LookupBuffers lookupBuffers = new SortedRun.LookupBuffers();
+  private final RunLookup lookup;
   private MemTable memTable = new MemTable();
 
   /**
@@ -68,9 +67,9 @@ public final class KeyedStateStore implements AutoCloseable {
     this.keyGroups = keyGroups;
     this.maxMemoryBytes = sizes.maxMemoryBytes();
     this.runs = new RunSet(files, keyGroups, executor, sizes.minRunBytes());
+    this.lookup = new RunLookup(executor, sizes.maxIndexBytes());
     try {
       runs.restoreRuns(checkpointFiles);
-      runs.evictRuns();
     } catch (RuntimeException e) {
       runs.close();
       throw e;
@@ -85,23 +84,30 @@ public final class KeyedStateStore implements AutoCloseable {
    * @return the count of added keys
    */
   public int addAbsentKeys(StateKeys keys, int[] addedKeyIndexes) {
-    prepareAccess(keys);
-    memTable.addDirtyRanges(keys);
+    prepareWrite(keys, new EntryForm(true, keys.getWordCount()));
     int addedCount = 0;
-    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      if (keyIndex % PREFETCH_KEY_COUNT == 0) {
-        memTable.prefetchSlots(
-            keys, keyIndex, Math.min(keyIndex + PREFETCH_KEY_COUNT, keys.getKeyCount()));
-      }
-      int slotIndex = memTable.findSlot(keys, keyIndex);
-      if (memTable.getAddress(slotIndex) == MemTable.ABSENT) {
-        // If a run has the key too, it is written again, which is harmless and saves a second
-        // probe.
-        memTable.putEntry(slotIndex, keys, keyIndex, EMPTY_VALUE, 0, 0, true);
+    for (int startIndex = 0; startIndex < keys.getKeyCount(); startIndex += PREFETCH_KEY_COUNT) {
+      addedCount = addToMemTable(keys, startIndex, addedKeyIndexes, addedCount);
+    }
+    // If a run has a key too, it is written again, which is harmless and saves a second probe.
+    return findInRuns(keys, addedKeyIndexes, addedCount, (_, _) -> {});
+  }
+
+  /** Appends to {@code addedKeyIndexes[0..previousCount)}, and returns the new count. */
+  private int addToMemTable(
+      StateKeys keys, int startIndex, int[] addedKeyIndexes, int previousCount) {
+    MemTable table = memTable;
+    int endIndex = Math.min(startIndex + PREFETCH_KEY_COUNT, keys.getKeyCount());
+    table.prefetchSlots(keys, startIndex, endIndex);
+    int addedCount = previousCount;
+    for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+      int slotIndex = table.findSlot(keys, keyIndex);
+      if (table.referenceSlot(slotIndex) == MemTable.ABSENT) {
+        table.addKey(slotIndex, keys, keyIndex);
         addedKeyIndexes[addedCount++] = keyIndex;
       }
     }
-    return findInRuns(keys, addedKeyIndexes, addedCount, (_, _) -> {});
+    return addedCount;
   }
 
   /** Returns the value of each key, or NULL if it is absent. */
@@ -112,20 +118,18 @@ public final class KeyedStateStore implements AutoCloseable {
   /** As {@link #readValues}, but returns nothing if the values exceed {@code maxBytes}. */
   Optional<BytesColumn> tryReadValues(StateKeys keys, long maxBytes) {
     prepareAccess(keys);
-    memTable.prefetchSlots(keys, 0, keys.getKeyCount());
-    memTable.prefetchEntries(keys);
-    if (!tryCacheEntries(keys, maxBytes)) {
+    int keyCount = keys.getKeyCount();
+    int[] addresses = findAddresses(keys);
+    if (!tryCacheEntries(keys, addresses, maxBytes)) {
       return Optional.empty();
     }
-    int keyCount = keys.getKeyCount();
     ByteWriter values = new ByteWriter(32 * keyCount);
     int[] offsets = new int[keyCount + 1];
     boolean[] nulls = new boolean[keyCount];
     Arrays.fill(nulls, true);
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      int address = memTable.getAddress(memTable.findSlot(keys, keyIndex));
-      if (address != MemTable.ABSENT) {
-        Entry entry = memTable.getEntry(address);
+      if (addresses[keyIndex] != MemTable.ABSENT) {
+        Entry entry = memTable.getEntry(addresses[keyIndex]);
         values.writeBytes(entry.data, entry.valueStart, entry.end - entry.valueStart);
         nulls[keyIndex] = entry.isTombstone;
         if (values.getSize() > maxBytes) {
@@ -137,6 +141,24 @@ public final class KeyedStateStore implements AutoCloseable {
     return Optional.of(new BytesColumn(keyCount, values.getArray(), offsets, nulls));
   }
 
+  /** Returns the address of each key in the memory table. */
+  private int[] findAddresses(StateKeys keys) {
+    int[] addresses = new int[keys.getKeyCount()];
+    for (int keyIndex = 0; keyIndex < addresses.length; keyIndex++) {
+      if (keyIndex % PREFETCH_KEY_COUNT == 0) {
+        prefetchEntries(keys, keyIndex);
+      }
+      addresses[keyIndex] = memTable.referenceSlot(memTable.findSlot(keys, keyIndex));
+    }
+    return addresses;
+  }
+
+  private void prefetchEntries(StateKeys keys, int startIndex) {
+    int endIndex = Math.min(startIndex + PREFETCH_KEY_COUNT, keys.getKeyCount());
+    memTable.prefetchSlots(keys, startIndex, endIndex);
+    memTable.prefetchEntries(keys, startIndex, endIndex);
+  }
+
   /** Sets the value of each key. NULL removes the key. */
   public void writeValues(StateKeys keys, BytesColumn values) {
     writeValues(keys, values, new BitSet());
@@ -146,16 +168,20 @@ public final class KeyedStateStore implements AutoCloseable {
    * As {@link #writeValues(StateKeys, BytesColumn)}, except for the keys at {@code skippedIndexes}.
    */
   void writeValues(StateKeys keys, BytesColumn values, BitSet skippedIndexes) {
-    prepareAccess(keys);
-    memTable.prefetchSlots(keys, 0, keys.getKeyCount());
-    memTable.addDirtyRanges(keys);
-    for (int keyIndex = skippedIndexes.nextClearBit(0);
-        keyIndex < keys.getKeyCount();
-        keyIndex = skippedIndexes.nextClearBit(keyIndex + 1)) {
-      int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
-      int slotIndex = memTable.findSlot(keys, keyIndex);
-      memTable.putEntry(
-          slotIndex, keys, keyIndex, values.getData(), values.getStart(keyIndex), length, true);
+    if (keys.getKeyCount() == 0) {
+      return;
+    }
+    prepareWrite(keys, EntryForm.GENERAL);
+    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
+      if (keyIndex % PREFETCH_KEY_COUNT == 0) {
+        prefetchEntries(keys, keyIndex);
+      }
+      if (!skippedIndexes.get(keyIndex)) {
+        int length = values.isNull(keyIndex) ? Entry.TOMBSTONE : values.getLength(keyIndex);
+        int slotIndex = memTable.findSlot(keys, keyIndex);
+        memTable.putEntry(
+            slotIndex, keys, keyIndex, values.getData(), values.getStart(keyIndex), length);
+      }
     }
   }
 
@@ -218,99 +244,90 @@ public final class KeyedStateStore implements AutoCloseable {
   public CompletableFuture<List<StateFile>> takeSnapshot(
       KeyExpiry keyExpiry, ValueExpiry valueExpiry) {
     flushMemTable();
-    return runs.takeSnapshot(
-        entry ->
-            entry.isTombstone
-                || keyExpiry.isExpired(entry.data, entry.keyStart)
-                || valueExpiry.isExpired(entry.data, entry.keyStart, entry.valueStart, entry.end),
-        !keyExpiry.equals(KeyExpiry.NEVER) || !valueExpiry.equals(ValueExpiry.NEVER));
+    return runs.takeSnapshot(new DeadEntries(keyExpiry, valueExpiry));
   }
 
   /**
-   * Copies the entries of {@code keys} that only the runs have into the memory table, and returns
-   * false if their values exceed {@code maxBytes}.
+   * Copies the entries of {@code keys} that only the runs have into the memory table and sets their
+   * {@code addresses}. Returns false if their values exceed {@code maxBytes}.
    */
-  private boolean tryCacheEntries(StateKeys keys, long maxBytes) {
+  private boolean tryCacheEntries(StateKeys keys, int[] addresses, long maxBytes) {
     if (runs.listEvictedRuns().isEmpty()) {
       return true;
     }
-    int[] missingIndexes = new int[keys.getKeyCount()];
+    int[] missingIndexes = new int[addresses.length];
     int missingCount = 0;
-    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      if (memTable.getAddress(memTable.findSlot(keys, keyIndex)) == MemTable.ABSENT) {
-        missingIndexes[missingCount++] = keyIndex;
-      }
+    for (int keyIndex = 0; keyIndex < addresses.length; keyIndex++) {
+      missingIndexes[missingCount] = keyIndex;
+      missingCount += addresses[keyIndex] == MemTable.ABSENT ? 1 : 0;
     }
     long[] valueBytes = {0};
     ObjIntConsumer<Entry> cache =
         (entry, keyIndex) -> {
-          int length = entry.end - entry.valueStart;
-          valueBytes[0] += length;
+          valueBytes[0] += entry.end - entry.valueStart;
           if (!entry.isTombstone && valueBytes[0] <= maxBytes) {
-            int slotIndex = memTable.findSlot(keys, keyIndex);
-            memTable.putEntry(
-                slotIndex, keys, keyIndex, entry.data, entry.valueStart, length, false);
+            addresses[keyIndex] = memTable.cacheEntry(memTable.findSlot(keys, keyIndex), entry);
           }
         };
     findInRuns(keys, missingIndexes, missingCount, cache);
     return valueBytes[0] <= maxBytes;
   }
 
-  /**
-   * Passes the newest entry of each of the keys {@code keyIndexes[0..keyCount)} to {@code matches},
-   * and moves the indexes of the keys that no run has to the front, in order.
-   *
-   * @return the count of those keys
-   */
+  /** See {@link RunLookup#findKeys}. */
   private int findInRuns(
       StateKeys keys, int[] keyIndexes, int keyCount, ObjIntConsumer<Entry> matches) {
     List<SortedRun> evictedRuns = runs.listEvictedRuns();
-    if (evictedRuns.isEmpty() || keyCount == 0) {
-      return keyCount;
-    }
-    int[] candidateIndexes = new int[keyCount];
-    BitSet foundIndexes = new BitSet();
-    int missingCount = keyCount;
-    for (SortedRun run : evictedRuns) {
-      System.arraycopy(keyIndexes, 0, candidateIndexes, 0, missingCount);
-      run.findKeys(
-          keys,
-          candidateIndexes,
-          missingCount,
-          lookupBuffers,
-          (entry, keyIndex) -> {
-            foundIndexes.set(keyIndex);
-            matches.accept(entry, keyIndex);
-          });
-      if (!foundIndexes.isEmpty()) {
-        int candidateCount = missingCount;
-        missingCount = 0;
-        for (int position = 0; position < candidateCount; position++) {
-          keyIndexes[missingCount] = keyIndexes[position];
-          missingCount += foundIndexes.get(keyIndexes[position]) ? 0 : 1;
-        }
-        foundIndexes.clear();
-      }
-    }
-    return missingCount;
+    return evictedRuns.isEmpty() || keyCount == 0
+        ? keyCount
+        : lookup.findKeys(evictedRuns, keys, keyIndexes, keyCount, matches);
+  }
+
+  private void prepareWrite(StateKeys keys, EntryForm form) {
+    prepareAccess(keys);
+    memTable.prepareWrite(keys, form);
+    runs.recordWrittenKeys(keys);
   }
 
   private void prepareAccess(StateKeys keys) {
-    long byteCount = memTable.getRetainedBytes();
-    if (byteCount > maxMemoryBytes
-        || (byteCount > MIN_MEMORY_BYTES
-            && (memTable.isNearAddressLimit() || !reservation.tryResize(byteCount)))) {
-      flushMemTable();
-      runs.evictRuns();
-      memTable = new MemTable();
-      reservation.resize(0);
+    if (!tryReserveMemory()) {
+      evictOldEntries();
+      if (!tryReserveMemory()) {
+        runs.awaitPages(Long.MAX_VALUE);
+        runs.recordEviction(Long.MAX_VALUE);
+        memTable = new MemTable();
+      }
     }
     memTable.reserveSlots(keys.getKeyCount());
   }
 
+  private boolean tryReserveMemory() {
+    do {
+      long byteCount = memTable.getRetainedBytes();
+      if (byteCount <= maxMemoryBytes
+          && (byteCount <= MIN_MEMORY_BYTES || reservation.tryResize(byteCount))) {
+        return true;
+      }
+    } while (memTable.tryReleaseFreePage());
+    return false;
+  }
+
+  /**
+   * Flushes the newer entries too, so that the next eviction finds them written and need not wait.
+   */
+  private void evictOldEntries() {
+    flushMemTable();
+    long endPageNumber = memTable.chooseEvictionEnd(runs.findFirstUnwrittenPage());
+    runs.awaitPages(endPageNumber);
+    if (memTable.evictPages(endPageNumber)) {
+      runs.recordEviction(endPageNumber);
+    }
+    reservation.resize(0);
+  }
+
   private void flushMemTable() {
     if (memTable.hasDirtyEntries()) {
-      runs.addRun(memTable.takeDirtyEntries());
+      long firstPageNumber = memTable.getFirstDirtyPageNumber();
+      runs.addRun(memTable.takeDirtyEntries(), firstPageNumber);
     }
   }
 

@@ -1,41 +1,43 @@
 package dev.keelson.execution.stream.state;
 
-import java.util.Arrays;
 
 /**
- * The entries in memory: append-only pages and an open-addressing index. A written entry never
- * changes, so a snapshot takes the addresses of the new entries and copies nothing on the task's
- * thread.
+ * The entries in memory: {@link EntryPages} and an open-addressing index. An entry is overwritten
+ * in place until the next flush, and never changes afterwards. A snapshot therefore takes the
+ * addresses of the new entries, and copies nothing on the task's thread.
+ *
+ * <p>The byte before each entry tells whether it is among the dirty entries.
  */
 final class MemTable {
+  /** No entry has this address, because of the byte that precedes it. */
   static final int ABSENT = 0;
 
-  private static final int OFFSET_BITS = 18;
-  private static final int PAGE_BYTES = 1 << OFFSET_BITS;
-  private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int INITIAL_SLOT_COUNT = 1024;
   private static final int PREFETCHED_PROBE_LENGTH = 3;
-  private static final long LOW_HALF = 0xFFFF_FFFFL;
+
+  /** An eviction rebuilds about this many slots at a time, within the first-level cache. */
+  private static final int SWEEP_SLOT_COUNT = 1024;
+
+  private static final long ADDRESS_MASK = 0xFFFF_FFFFL;
+  private static final long TAG_MASK = (long) Integer.MAX_VALUE << Integer.SIZE;
+
+  /** Set in the slot of a key that has been read since it was loaded or survived an eviction. */
+  private static final long REFERENCED_FLAG = Long.MIN_VALUE;
+
+  private static final byte CLEAN = 0;
+  private static final byte DIRTY = 1;
 
   private final Entry entry = new Entry();
+  private final EntryPages pages = new EntryPages();
 
-  // Page 0 is too small for an entry, so that no entry has the address ABSENT.
-  private byte[][] pages = {new byte[1]};
-  private int pageCount = 1;
-  private int pageOffset;
-  private long pageBytes;
-
-  /** The low half of the hash, then the entry's address. */
+  /** The referenced flag, the low 31 bits of the hash, and the entry's address. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
 
   private int keyCount;
+  private DirtyEntries dirtyEntries = new DirtyEntries(INITIAL_SLOT_COUNT);
 
-  /** The prefix of the hash, then the address, of each entry that is in no file, oldest first. */
-  private long[] dirtyEntries = new long[INITIAL_SLOT_COUNT];
-
-  private int dirtyCount;
-  private long dirtyBytes;
-  private KeyRanges dirtyRanges = new KeyRanges();
+  /** No other thread reads the entries from this address on. */
+  private int mutableAddress;
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchSlots.
   private long prefetchChecksum;
@@ -43,21 +45,37 @@ final class MemTable {
   /** Returns the size of the arrays, including those that the next growth and flush allocate. */
   long getRetainedBytes() {
     long slotCount = keyCount > slots.length / 2 ? 3L * slots.length : slots.length;
-    return pageBytes + Long.BYTES * (slotCount + 2L * dirtyEntries.length);
+    return pages.getRetainedBytes() + Long.BYTES * slotCount + dirtyEntries.getRetainedBytes();
   }
 
-  boolean isNearAddressLimit() {
-    return pageCount > MAX_PAGE_COUNT / 2;
+  /** Releases a little unused memory, or returns false if there is none. */
+  boolean tryReleaseFreePage() {
+    return pages.tryReleaseFreePage();
   }
 
   boolean hasDirtyEntries() {
-    return dirtyCount > 0;
+    return dirtyEntries.getEntryCount() > 0;
   }
 
   void reserveSlots(int addedKeyCount) {
     while (keyCount + addedKeyCount > slots.length / 8 * 5) {
-      growIndex();
+      long[] previousSlots = slots;
+      slots = new long[2 * previousSlots.length];
+      for (long slot : previousSlots) {
+        if (slot != 0) {
+          insertSlot(slot);
+        }
+      }
     }
+  }
+
+  private void insertSlot(long slot) {
+    int mask = slots.length - 1;
+    int slotIndex = (int) (slot >>> Integer.SIZE) & mask;
+    while (slots[slotIndex] != 0) {
+      slotIndex = (slotIndex + 1) & mask;
+    }
+    slots[slotIndex] = slot;
   }
 
   /**
@@ -68,37 +86,41 @@ final class MemTable {
     long checksum = 0;
     int mask = slots.length - 1;
     for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
-      int tag = (int) keys.getHash(keyIndex);
-      checksum += slots[tag & mask] + slots[(tag + PREFETCHED_PROBE_LENGTH) & mask];
+      int hash = (int) keys.getHash(keyIndex);
+      checksum += slots[hash & mask] + slots[(hash + PREFETCHED_PROBE_LENGTH) & mask];
     }
     prefetchChecksum = checksum;
   }
 
-  /** Loads the entries that {@code keys} probably have, after {@link #prefetchSlots}. */
-  void prefetchEntries(StateKeys keys) {
+  /** Loads the entries that those keys probably have, after {@link #prefetchSlots}. */
+  void prefetchEntries(StateKeys keys, int startIndex, int endIndex) {
     long checksum = 0;
     int mask = slots.length - 1;
-    for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
-      int tag = (int) keys.getHash(keyIndex);
-      long slot = slots[tag & mask];
-      int address = (int) (slot >>> Integer.SIZE) == tag ? (int) slot : ABSENT;
-      checksum += pages[address >>> OFFSET_BITS][address & (PAGE_BYTES - 1)];
+    for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+      long hash = keys.getHash(keyIndex);
+      long slot = slots[(int) hash & mask];
+      int address = (slot & TAG_MASK) == getTag(hash) ? (int) slot : ABSENT;
+      checksum += pages.getPage(address)[EntryPages.getOffset(address)];
     }
     prefetchChecksum = checksum;
   }
 
-  /** Precedes the dirty entries of any of {@code keys}. */
-  void addDirtyRanges(StateKeys keys) {
-    dirtyRanges.addRanges(keys.getRanges());
+  private static long getTag(long hash) {
+    return (hash << Integer.SIZE) & TAG_MASK;
+  }
+
+  /** Precedes the dirty entries of any of {@code keys}, which have the given form. */
+  void prepareWrite(StateKeys keys, EntryForm form) {
+    dirtyEntries.describeKeys(keys.getRanges(), form);
   }
 
   /** Returns the slot that holds the key, or else the empty slot where it belongs. */
   int findSlot(StateKeys keys, int keyIndex) {
-    int tag = (int) keys.getHash(keyIndex);
+    long hash = keys.getHash(keyIndex);
     int mask = slots.length - 1;
-    int slotIndex = tag & mask;
+    int slotIndex = (int) hash & mask;
     for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
-      if ((int) (slot >>> Integer.SIZE) == tag && getEntry((int) slot).hasKey(keys, keyIndex)) {
+      if ((slot & TAG_MASK) == getTag(hash) && getEntry((int) slot).hasKey(keys, keyIndex)) {
         break;
       }
       slotIndex = (slotIndex + 1) & mask;
@@ -106,221 +128,221 @@ final class MemTable {
     return slotIndex;
   }
 
-  /** Returns the address of the slot's entry, or {@link #ABSENT}. */
-  int getAddress(int slotIndex) {
-    return (int) slots[slotIndex];
+  /** Returns the address of the slot's entry, or {@link #ABSENT}, and records that it is in use. */
+  int referenceSlot(int slotIndex) {
+    long slot = slots[slotIndex];
+    if (slot != 0) {
+      slots[slotIndex] = slot | REFERENCED_FLAG;
+    }
+    return (int) slot;
   }
 
   /** Returns a view that is valid until the next call of any method. */
   Entry getEntry(int address) {
-    entry.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
+    entry.moveTo(pages.getPage(address), EntryPages.getOffset(address));
     return entry;
   }
 
+  /** Stores a dirty entry without a value in the empty slot that {@link #findSlot} returned. */
+  void addKey(int slotIndex, StateKeys keys, int keyIndex) {
+    keyCount++;
+    slots[slotIndex] =
+        getTag(keys.getHash(keyIndex)) | (appendDirtyKey(keys, keyIndex, 0) & ADDRESS_MASK);
+  }
+
   /**
-   * Stores an entry in the slot that {@link #findSlot} returned for its key.
+   * Stores a dirty entry in the slot that {@link #findSlot} returned for its key.
    *
    * @param valueLength may be {@link Entry#TOMBSTONE}
-   * @param isDirty false for a copy of what a file holds
-   * @return the entry's address
    */
-  int putEntry(
-      int slotIndex,
-      StateKeys keys,
-      int keyIndex,
-      byte[] value,
-      int valueStart,
-      int valueLength,
-      boolean isDirty) {
+  void putEntry(
+      int slotIndex, StateKeys keys, int keyIndex, byte[] value, int valueStart, int valueLength) {
+    long slot = slots[slotIndex];
+    if (slot == 0) {
+      keyCount++;
+    } else if (tryOverwriteValue((int) slot, value, valueStart, valueLength)) {
+      return;
+    }
+    int address = appendDirtyKey(keys, keyIndex, valueLength);
+    if (valueLength > 0) {
+      Entry added = getEntry(address);
+      System.arraycopy(value, valueStart, added.data, added.valueStart, valueLength);
+    }
+    slots[slotIndex] =
+        (slot & REFERENCED_FLAG) | getTag(keys.getHash(keyIndex)) | (address & ADDRESS_MASK);
+  }
+
+  /** If it returns false, it counts the entry at {@code address} as superseded. */
+  private boolean tryOverwriteValue(int address, byte[] value, int valueStart, int valueLength) {
+    Entry stored = getEntry(address);
+    if (address - mutableAddress < 0
+        || stored.isTombstone
+        || stored.end - stored.valueStart != valueLength) {
+      pages.addDeadBytes(address, 1 + stored.end - stored.start);
+      return false;
+    }
+    System.arraycopy(value, valueStart, stored.data, stored.valueStart, valueLength);
+    if (stored.data[stored.start - 1] == CLEAN) {
+      stored.data[stored.start - 1] = DIRTY;
+      dirtyEntries.addEntry(stored.hash, address, stored.end - stored.start);
+    }
+    return true;
+  }
+
+  /** Appends an entry whose value is still undefined, and returns its address. */
+  private int appendDirtyKey(StateKeys keys, int keyIndex, int valueLength) {
     long hash = keys.getHash(keyIndex);
     int keyStart = keys.getStart(keyIndex);
     int keyLength = keys.getEnd(keyIndex) - keyStart;
-    byte[] page = reservePage(Entry.MAX_HEADER_BYTES + keyLength + Math.max(0, valueLength));
-    int address = (pageCount - 1) << OFFSET_BITS | pageOffset;
-    int offset = Entry.writeHeader(page, pageOffset, hash, keyLength, valueLength);
+    int byteCount = Entry.computeByteCount(keyLength, valueLength);
+    int address = pages.allocateBytes(1 + byteCount) + 1;
+    byte[] page = pages.getTailPage();
+    int offset = EntryPages.getOffset(address);
+    page[offset - 1] = DIRTY;
+    offset = Entry.writeHeader(page, offset, hash, keyLength, valueLength);
     System.arraycopy(keys.getData(), keyStart, page, offset, keyLength);
-    offset += keyLength;
-    if (valueLength > 0) {
-      System.arraycopy(value, valueStart, page, offset, valueLength);
-      offset += valueLength;
-    }
-    if (isDirty) {
-      if (dirtyCount == dirtyEntries.length) {
-        dirtyEntries = Arrays.copyOf(dirtyEntries, 2 * dirtyCount);
-      }
-      dirtyEntries[dirtyCount++] = (hash & ~LOW_HALF) | (address & LOW_HALF);
-      dirtyBytes += offset - pageOffset;
-    }
-    pageOffset = offset;
-    keyCount += slots[slotIndex] == 0 ? 1 : 0;
-    slots[slotIndex] = hash << Integer.SIZE | (address & LOW_HALF);
+    dirtyEntries.addEntry(hash, address, byteCount);
     return address;
   }
 
-  private byte[] reservePage(int byteCount) {
-    // An entry that is larger than a page has a page to itself.
-    if (pageOffset + byteCount > Math.min(PAGE_BYTES, pages[pageCount - 1].length)) {
-      if (pageCount == MAX_PAGE_COUNT) {
-        throw new IllegalStateException("One batch of state entries exceeds the address space");
-      }
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount);
-      }
-      pages[pageCount] = new byte[Math.max(PAGE_BYTES, byteCount)];
-      pageBytes += pages[pageCount++].length;
-      pageOffset = 0;
+  /**
+   * Copies a run's entry into the slot that {@link #findSlot} returned for its key, unless a
+   * repetition of the key has already done so. Returns the address of the copy.
+   */
+  int cacheEntry(int slotIndex, Entry source) {
+    if (slots[slotIndex] == 0) {
+      keyCount++;
+      slots[slotIndex] = appendCleanEntry(source);
     }
-    return pages[pageCount - 1];
+    return (int) slots[slotIndex];
   }
 
-  private void growIndex() {
-    long[] grownSlots = new long[2 * slots.length];
-    int mask = grownSlots.length - 1;
-    for (long slot : slots) {
-      if (slot != 0) {
-        int slotIndex = (int) (slot >>> Integer.SIZE) & mask;
-        while (grownSlots[slotIndex] != 0) {
-          slotIndex = (slotIndex + 1) & mask;
-        }
-        grownSlots[slotIndex] = slot;
-      }
-    }
-    slots = grownSlots;
+  /** Returns the slot for the copy. */
+  private long appendCleanEntry(Entry source) {
+    int address = pages.allocateBytes(1 + source.end - source.start) + 1;
+    byte[] page = pages.getTailPage();
+    int offset = EntryPages.getOffset(address);
+    page[offset - 1] = CLEAN;
+    System.arraycopy(source.data, source.start, page, offset, source.end - source.start);
+    return getTag(source.hash) | (address & ADDRESS_MASK);
   }
 
-  /** Hands over the dirty entries, which another thread may then read. */
+  /** Returns a lower bound on the numbers of the pages that hold dirty entries. */
+  long getFirstDirtyPageNumber() {
+    return pages.getPageNumber(mutableAddress);
+  }
+
+  /** Hands over the dirty entries, which another thread may read until their pages are evicted. */
   DirtyEntries takeDirtyEntries() {
-    DirtyEntries result =
-        new DirtyEntries(pages, dirtyEntries, dirtyCount, dirtyBytes, dirtyRanges);
-    dirtyRanges = new KeyRanges();
-    dirtyEntries = new long[Math.max(INITIAL_SLOT_COUNT, dirtyCount + dirtyCount / 4)];
-    dirtyCount = 0;
-    dirtyBytes = 0;
+    DirtyEntries result = dirtyEntries;
+    result.setPages(pages.getRing());
+    int entryCount = result.getEntryCount();
+    dirtyEntries = new DirtyEntries(Math.max(INITIAL_SLOT_COUNT, entryCount + entryCount / 4));
+    mutableAddress = pages.getTailAddress();
     return result;
   }
 
-  /** The entries written between two flushes. It yields only the newest of each key. */
-  static final class DirtyEntries implements EntryCursor {
-    private static final int DIGIT_BITS = 11;
-    private static final int PREFETCH_DISTANCE = 64;
-    private static final int PREFETCH_BYTES = 32;
+  /**
+   * Returns the argument for {@link #evictPages}: the end of the older half of the pages, or {@code
+   * preferredEndNumber} if that is a little less.
+   */
+  long chooseEvictionEnd(long preferredEndNumber) {
+    long firstNumber = pages.getFirstPageNumber();
+    long pageCount = pages.getEndPageNumber() - firstNumber;
+    return Math.clamp(preferredEndNumber, firstNumber + pageCount / 3, firstNumber + pageCount / 2);
+  }
 
-    private final byte[][] pages;
-    private final int entryCount;
-    private final long byteCount;
-    private final KeyRanges keyRanges;
-    private final Entry entry = new Entry();
-    private long[] references;
-    private int nextIndex;
+  /**
+   * Frees the pages below {@code endPageNumber}. Up to half of their size is first copied to the
+   * tail: all current entries if they fit, and otherwise referenced ones. No entry is dirty.
+   *
+   * @return whether any key has left the table
+   */
+  boolean evictPages(long endPageNumber) {
+    int previousKeyCount = keyCount;
+    long maxSurvivorBytes = pages.sumPageBytes(endPageNumber) / 2;
+    mutableAddress = pages.getTailAddress();
+    new Sweep(
+            EntryPages.getPageAddress(endPageNumber),
+            maxSurvivorBytes,
+            pages.sumDeadBytes(endPageNumber) >= maxSurvivorBytes)
+        .sweepSlots();
+    pages.evictPages(endPageNumber);
+    return keyCount < previousKeyCount;
+  }
 
-    /** The entries that have been yielded with the current prefix. */
-    private long[] yieldedReferences = new long[1];
+  /** Rebuilds the index in place, without the entries below an address. */
+  private final class Sweep {
+    private final int endAddress;
 
-    private int yieldedCount;
-    private final Entry yieldedEntry = new Entry();
+    /** Makes every slot count as referenced, or is 0. */
+    private final long impliedFlag;
 
-    @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchEntries.
-    private int prefetchChecksum;
+    private long freeSurvivorBytes;
+    private long[] keptSlots = new long[0];
 
-    private DirtyEntries(
-        byte[][] pages, long[] references, int entryCount, long byteCount, KeyRanges keyRanges) {
-      this.keyRanges = keyRanges;
-      this.pages = pages;
-      this.references = references;
-      this.entryCount = entryCount;
-      this.byteCount = byteCount;
+    Sweep(int endAddress, long maxSurvivorBytes, boolean keepsAllEntries) {
+      this.endAddress = endAddress;
+      this.freeSurvivorBytes = maxSurvivorBytes;
+      this.impliedFlag = keepsAllEntries ? REFERENCED_FLAG : 0;
     }
 
-    int getEntryCount() {
-      return entryCount;
-    }
-
-    KeyRanges getKeyRanges() {
-      return keyRanges;
-    }
-
-    long getByteCount() {
-      return byteCount;
-    }
-
-    @Override
-    public boolean advance() {
-      if (nextIndex == 0) {
-        sortReferences();
+    /** No probe sequence passes an empty slot, so the ranges between them are independent. */
+    void sweepSlots() {
+      int firstIndex = findEmptySlot(0);
+      keyCount = 0;
+      for (int startIndex = firstIndex; startIndex < firstIndex + slots.length; ) {
+        int endIndex =
+            findEmptySlot(Math.min(startIndex + SWEEP_SLOT_COUNT, firstIndex + slots.length));
+        reinsertSlots(removeSlots(startIndex, endIndex));
+        startIndex = endIndex;
       }
-      while (nextIndex < entryCount) {
-        if (nextIndex % PREFETCH_DISTANCE == 0) {
-          prefetchEntries();
-        }
-        long reference = references[nextIndex++];
-        moveToReference(entry, reference);
-        if (recordKey(reference)) {
-          return true;
-        }
-      }
-      return false;
     }
 
-    /** Returns whether the current entry is the first, and so the newest, with its key. */
-    private boolean recordKey(long reference) {
-      if (Entry.getPrefix(reference) != Entry.getPrefix(yieldedReferences[0])) {
-        yieldedCount = 0;
+    private int findEmptySlot(int startIndex) {
+      int index = startIndex;
+      while (slots[index & (slots.length - 1)] != 0) {
+        index++;
       }
-      for (int index = 0; index < yieldedCount; index++) {
-        moveToReference(yieldedEntry, yieldedReferences[index]);
-        if (yieldedEntry.hasKey(entry.hash, entry.data, entry.keyStart, entry.valueStart)) {
-          return false;
-        }
-      }
-      if (yieldedCount == yieldedReferences.length) {
-        yieldedReferences = Arrays.copyOf(yieldedReferences, 2 * yieldedCount);
-      }
-      yieldedReferences[yieldedCount++] = reference;
-      return true;
+      return index;
     }
 
-    private void moveToReference(Entry target, long reference) {
-      int address = (int) reference;
-      target.moveTo(pages[address >>> OFFSET_BITS], address & (PAGE_BYTES - 1));
-    }
-
-    @Override
-    public Entry getEntry() {
-      return entry;
-    }
-
-    private void prefetchEntries() {
-      int checksum = 0;
-      int endIndex = Math.min(entryCount, nextIndex + PREFETCH_DISTANCE);
-      for (int index = nextIndex; index < endIndex; index++) {
-        int address = (int) references[index];
-        byte[] page = pages[address >>> OFFSET_BITS];
-        int offset = address & (PAGE_BYTES - 1);
-        checksum += page[offset] + page[Math.min(offset + PREFETCH_BYTES, page.length) - 1];
+    /** Empties a range, and returns the count of its slots that are now in {@link #keptSlots}. */
+    private int removeSlots(int startIndex, int endIndex) {
+      if (keptSlots.length < endIndex - startIndex) {
+        keptSlots = new long[2 * (endIndex - startIndex)];
       }
-      prefetchChecksum = checksum;
+      long[] table = slots;
+      long[] kept = keptSlots;
+      int keptCount = 0;
+      for (int index = startIndex; index < endIndex; index++) {
+        long slot = table[index & (table.length - 1)];
+        table[index & (table.length - 1)] = 0;
+        kept[keptCount] = slot;
+        // Sign bits replace three unpredictable branches.
+        long isUsed = slot | -slot;
+        long isRecent = ~((int) slot - endAddress);
+        keptCount += (int) ((isUsed & (isRecent | slot | impliedFlag)) >>> (Long.SIZE - 1));
+      }
+      return keptCount;
     }
 
-    /** A radix sort by prefix. Its first pass reverses equal digits and the others are stable. */
-    private void sortReferences() {
-      long[] target = new long[entryCount];
-      int digitMask = (1 << DIGIT_BITS) - 1;
-      for (int shift = Integer.SIZE; shift < Long.SIZE; shift += DIGIT_BITS) {
-        long[] source = references;
-        int[] positions = new int[digitMask + 2];
-        for (int index = 0; index < entryCount; index++) {
-          positions[((int) (source[index] >>> shift) & digitMask) + 1]++;
+    private void reinsertSlots(int keptCount) {
+      for (int index = 0; index < keptCount; index++) {
+        long slot = keptSlots[index];
+        if ((int) slot - endAddress < 0) {
+          if (freeSurvivorBytes <= 0) {
+            continue;
+          }
+          Entry survivor = getEntry((int) slot);
+          freeSurvivorBytes -= survivor.end - survivor.start;
+          if (freeSurvivorBytes < 0) {
+            continue;
+          }
+          slot = appendCleanEntry(survivor);
         }
-        for (int digit = 0; digit <= digitMask; digit++) {
-          positions[digit + 1] += positions[digit];
-        }
-        boolean isReversed = shift == Integer.SIZE;
-        for (int index = 0; index < entryCount; index++) {
-          long reference = source[isReversed ? entryCount - 1 - index : index];
-          target[positions[(int) (reference >>> shift) & digitMask]++] = reference;
-        }
-        references = target;
-        target = source;
+        insertSlot(slot);
+        keyCount++;
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.keelson.execution.stream.state;
 
 import dev.keelson.columnar.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -12,7 +13,10 @@ final class MergingCursor implements EntryCursor {
   private final EntryCursor[] inputs;
   private final Predicate<Entry> isDropped;
 
-  /** Per input, the prefix of its current entry, then its index. */
+  /**
+   * A tournament tree. Leaf {@code inputs.length + i} has the prefix of the current entry of input
+   * i, then i. Node n has the smaller of nodes 2n and 2n + 1.
+   */
   private final long[] heads;
 
   /** The headers and keys of the entries seen so far with the current prefix. */
@@ -31,8 +35,9 @@ final class MergingCursor implements EntryCursor {
   MergingCursor(List<? extends EntryCursor> inputs, Predicate<Entry> isDropped) {
     this.inputs = inputs.toArray(EntryCursor[]::new);
     this.isDropped = isDropped;
-    this.heads = new long[inputs.size()];
-    for (int inputIndex = 0; inputIndex < heads.length; inputIndex++) {
+    this.heads = new long[2 * Math.max(1, inputs.size())];
+    Arrays.fill(heads, EXHAUSTED);
+    for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
       advanceInput(inputIndex);
     }
   }
@@ -43,12 +48,7 @@ final class MergingCursor implements EntryCursor {
       if (currentInput >= 0) {
         advanceInput(currentInput);
       }
-      long smallestHead = EXHAUSTED;
-      long secondHead = EXHAUSTED;
-      for (long head : heads) {
-        secondHead = Math.min(secondHead, Math.max(smallestHead, head));
-        smallestHead = Math.min(smallestHead, head);
-      }
+      long smallestHead = heads[1];
       if (smallestHead == EXHAUSTED) {
         currentInput = -1;
         return false;
@@ -57,7 +57,7 @@ final class MergingCursor implements EntryCursor {
       Entry entry = getEntry();
       // An input has each key once, so a key is unique if no other input has its prefix.
       long prefix = Entry.getPrefix(entry.hash);
-      boolean isUnique = prefix != currentPrefix && prefix != secondHead >>> INPUT_INDEX_BITS;
+      boolean isUnique = prefix != currentPrefix && prefix != findSecondHead() >>> INPUT_INDEX_BITS;
       if ((isUnique || recordKey(entry)) && !isDropped.test(entry)) {
         return true;
       }
@@ -76,10 +76,29 @@ final class MergingCursor implements EntryCursor {
 
   private void advanceInput(int inputIndex) {
     EntryCursor input = inputs[inputIndex];
-    heads[inputIndex] =
+    long head =
         input.advance()
             ? Entry.getPrefix(input.getEntry().hash) << INPUT_INDEX_BITS | inputIndex
             : EXHAUSTED;
+    for (int node = inputs.length + inputIndex; node > 0; node >>= 1) {
+      heads[node] = head;
+      head = findMinimum(head, heads[node ^ 1]);
+    }
+  }
+
+  /** Returns the smallest head among the inputs other than the current one. */
+  private long findSecondHead() {
+    long head = EXHAUSTED;
+    for (int node = inputs.length + currentInput; node > 1; node >>= 1) {
+      head = findMinimum(head, heads[node ^ 1]);
+    }
+    return head;
+  }
+
+  /** Returns the smaller of two values that are not negative, without an unpredictable branch. */
+  private static long findMinimum(long first, long second) {
+    long difference = first - second;
+    return second + (difference & (difference >> (Long.SIZE - 1)));
   }
 
   /** Returns whether {@code entry} is the first with its key. */

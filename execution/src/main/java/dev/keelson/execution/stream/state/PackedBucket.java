@@ -4,14 +4,11 @@ import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.LittleEndian;
-import dev.keelson.columnar.RowHasher;
 import java.util.Arrays;
 
 /**
  * Converts between the entries of a bucket and its packed form, which stores only the keys, column
- * by column. A bucket has that form if every entry has an empty value, a key of equally many {@link
- * RowCodec} words, and the hash of those words. This is the state of {@code DISTINCT} over numbers
- * and times.
+ * by column. A bucket has that form if its entries are {@link WordKeys}.
  *
  * <pre>
  * entry count, column count   varints
@@ -22,7 +19,8 @@ import java.util.Arrays;
  * <p>Not thread-safe.
  */
 final class PackedBucket {
-  private static final int MAX_VALUE_COUNT = 1 << 16;
+  /** Bounds the product of the entry count and the column count. */
+  static final int MAX_VALUE_COUNT = 1 << 16;
 
   /** Timestamps are in microseconds, but often are whole milliseconds or seconds. */
   private static final int SCALE_FACTOR = 1000;
@@ -32,18 +30,10 @@ final class PackedBucket {
   private final Entry entry = new Entry();
   private final ByteWriter buffer = new ByteWriter(0);
   private final long[] range = new long[2];
-
-  /** The value of entry e in column c is at {@code c * entryCount + e}. */
-  private long[] values = new long[0];
-
-  private long[] hashes = new long[0];
+  private final WordKeys keys = new WordKeys();
 
   /** Per entry, while a bucket is packed. */
   private int[] keyOffsets = new int[0];
-
-  private int entryCount;
-  private int columnCount;
-  private int nextIndex;
 
   /**
    * Replaces the entries from {@code start} to the end of {@code output} by their packed form, if
@@ -55,11 +45,7 @@ final class PackedBucket {
       return false;
     }
     buffer.setSize(0);
-    buffer.writeVarint(entryCount);
-    buffer.writeVarint(columnCount);
-    for (int column = 0; column < columnCount; column++) {
-      packColumn(column * entryCount);
-    }
+    packKeys(keys, 0, keys.keyCount, buffer);
     if (buffer.getSize() >= output.getSize() - start) {
       return false;
     }
@@ -68,83 +54,83 @@ final class PackedBucket {
     return true;
   }
 
-  /** Reads the packed form {@code data[start..start + length)}. */
-  void loadBucket(byte[] data, int start, int length) {
+  /**
+   * Appends the packed form of {@code keyCount} keys to {@code output}, and destroys their words.
+   */
+  void packKeys(WordKeys source, int startIndex, int keyCount, ByteWriter output) {
+    output.writeVarint(keyCount);
+    output.writeVarint(source.columns.length);
+    for (long[] values : source.columns) {
+      int scale = 0;
+      while (scale < MAX_SCALE && tryScaleValues(values, startIndex, startIndex + keyCount)) {
+        scale++;
+      }
+      BitPacking.findRange(values, startIndex, keyCount, range);
+      int width = Long.SIZE - Long.numberOfLeadingZeros(range[1] - range[0]);
+      output.writeByte(scale);
+      output.writeByte(width);
+      output.writeVarint(range[0]);
+      int byteCount = (int) BitPacking.getPackedBytes(keyCount, width);
+      byte[] target = output.reserve(byteCount + (long) BitPacking.PADDING_BYTES);
+      BitPacking.packLongs(values, startIndex, keyCount, range[0], width, target, output.getSize());
+      output.setSize(output.getSize() + byteCount);
+    }
+  }
+
+  private static boolean tryScaleValues(long[] values, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      if (values[index] % SCALE_FACTOR != 0) {
+        return false;
+      }
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      values[index] /= SCALE_FACTOR;
+    }
+    return true;
+  }
+
+  /** Reads the packed form {@code data[start..end)}. */
+  void loadBucket(byte[] data, int start, int end) {
     buffer.setSize(0);
-    buffer.writeBytes(data, start, length);
+    buffer.writeBytes(data, start, end - start);
     byte[] padded = buffer.reserve(BitPacking.PADDING_BYTES);
-    ByteReader input = new ByteReader(padded, 0, length);
-    nextIndex = 0;
-    entryCount = input.readCount(MAX_VALUE_COUNT);
-    columnCount = input.readCount(MAX_VALUE_COUNT / Math.max(1, entryCount));
-    reserveValues();
-    for (int offset = 0; offset < entryCount * columnCount; offset += entryCount) {
+    ByteReader input = new ByteReader(padded, 0, end - start);
+    int keyCount = input.readCount(MAX_VALUE_COUNT);
+    keys.resetKeys(input.readCount(MAX_VALUE_COUNT / Math.max(1, keyCount)));
+    keys.addKeys(keyCount);
+    for (long[] values : keys.columns) {
       int scale = input.readUnsignedByte();
       int width = input.readCount(Long.SIZE);
       long minimum = input.readVarint();
-      int packedStart = input.skipBytes(BitPacking.getPackedBytes(entryCount, width));
-      BitPacking.unpackLongs(padded, packedStart, minimum, width, values, offset, entryCount);
+      int packedStart = input.skipBytes(BitPacking.getPackedBytes(keyCount, width));
+      BitPacking.unpackLongs(padded, packedStart, minimum, width, values, 0, keyCount);
       for (; scale > 0; scale--) {
-        for (int index = offset; index < offset + entryCount; index++) {
+        for (int index = 0; index < keyCount; index++) {
           values[index] *= SCALE_FACTOR;
         }
       }
     }
   }
 
-  boolean hasUnreadEntry() {
-    return nextIndex < entryCount;
-  }
-
-  /**
-   * Computes the hashes column by column, so that the multiplications of different entries overlap.
-   */
-  private void computeHashes(int startIndex, int endIndex) {
-    for (int index = startIndex; index < endIndex; index++) {
-      hashes[index] = RowHasher.hashLong(values[index]);
-    }
-    for (int offset = entryCount; offset < entryCount * columnCount; offset += entryCount) {
-      for (int index = startIndex; index < endIndex; index++) {
-        hashes[index] = RowHasher.combine(hashes[index], values[offset + index]);
-      }
-    }
-  }
-
-  /**
-   * Moves {@code target} to the next entry of the loaded bucket. It is valid until the next call.
-   */
-  void readEntry(Entry target) {
-    if (nextIndex == 0) {
-      computeHashes(0, entryCount);
-    }
-    decodeEntry(nextIndex++, target);
-  }
-
-  private void decodeEntry(int entryIndex, Entry target) {
-    buffer.setSize(0);
-    byte[] data =
-        buffer.reserve(Entry.SHORT_HEADER_BYTES + (long) columnCount * RowCodec.MAX_WORD_BYTES);
-    int end = Entry.SHORT_HEADER_BYTES;
-    for (int column = 0; column < columnCount; column++) {
-      end = RowCodec.writeWord(values[column * entryCount + entryIndex], data, end);
-    }
-    Entry.writeHeader(data, 0, hashes[entryIndex], end - Entry.SHORT_HEADER_BYTES, 0);
-    target.moveTo(data, 0);
+  /** Returns the keys of the loaded bucket, whose hashes are not yet computed. */
+  WordKeys getKeys() {
+    return keys;
   }
 
   /** Moves {@code target} to the key's entry, if the loaded bucket has one. */
-  boolean findKey(StateKeys keys, int keyIndex, Entry target) {
-    int keyStart = keys.getStart(keyIndex);
-    if (keyStart == keys.getEnd(keyIndex)
-        || !RowCodec.isWord(keys.getData(), keyStart, keys.getEnd(keyIndex))) {
+  boolean findKey(StateKeys probeKeys, int keyIndex, Entry target) {
+    int keyStart = probeKeys.getStart(keyIndex);
+    if (keyStart == probeKeys.getEnd(keyIndex)
+        || !RowCodec.isWord(probeKeys.getData(), keyStart, probeKeys.getEnd(keyIndex))) {
       return false;
     }
-    long firstValue = RowCodec.readWord(keys.getData(), keyStart);
-    for (int index = 0; index < entryCount; index++) {
+    long firstValue = RowCodec.readWord(probeKeys.getData(), keyStart);
+    long[] values = keys.columns[0];
+    for (int index = 0; index < keys.keyCount; index++) {
       if (values[index] == firstValue) {
-        computeHashes(index, index + 1);
-        decodeEntry(index, target);
-        if (target.hasKey(keys, keyIndex)) {
+        keys.computeHashes(index, index + 1);
+        keys.encodeEntry(index, target);
+        if (target.hasKey(probeKeys, keyIndex)) {
           return true;
         }
       }
@@ -154,7 +140,7 @@ final class PackedBucket {
 
   /** Sets {@link #keyOffsets} and the counts, if all entries have short keys and empty values. */
   private boolean tryLocateKeys(byte[] data, int start, int end) {
-    entryCount = 0;
+    int entryCount = 0;
     for (int offset = start; offset < end; offset = entry.end) {
       entry.moveTo(data, offset);
       if (entry.isTombstone
@@ -167,74 +153,45 @@ final class PackedBucket {
       }
       keyOffsets[entryCount++] = entry.keyStart;
     }
-    columnCount = 0;
-    for (int offset = entry.keyStart; offset < entry.end; offset += 1 + (data[offset] & 0xFF)) {
+    int columnCount = 0;
+    for (int offset = entry.keyStart; offset < entry.end; offset += 1 + data[offset]) {
+      if (!RowCodec.isWord(data, offset, entry.end)) {
+        return false;
+      }
       columnCount++;
     }
-    return columnCount > 0 && (long) entryCount * columnCount <= MAX_VALUE_COUNT;
+    if (columnCount == 0 || (long) entryCount * columnCount > MAX_VALUE_COUNT) {
+      return false;
+    }
+    keys.resetKeys(columnCount);
+    keys.addKeys(entryCount);
+    return true;
   }
 
-  /** Sets {@link #values}, if {@link #decodeEntry} would then restore every entry exactly. */
+  /** Sets {@link #keys}, if they would then restore every entry exactly. */
   private boolean tryReadKeys(byte[] data) {
-    reserveValues();
-    for (int index = 0; index < entryCount; index++) {
+    for (int index = 0; index < keys.keyCount; index++) {
       int offset = keyOffsets[index];
       int headerStart = offset - Entry.SHORT_HEADER_BYTES;
       int keyEnd = offset + (data[headerStart + Long.BYTES] & 0xFF);
-      for (int column = 0; column < columnCount; column++) {
+      for (long[] values : keys.columns) {
         if (!RowCodec.isWord(data, offset, keyEnd)) {
           return false;
         }
-        values[column * entryCount + index] = RowCodec.readWord(data, offset);
+        values[index] = RowCodec.readWord(data, offset);
         offset += 1 + data[offset];
       }
       if (offset != keyEnd) {
         return false;
       }
     }
-    computeHashes(0, entryCount);
-    for (int index = 0; index < entryCount; index++) {
-      if (hashes[index]
+    keys.computeHashes(0, keys.keyCount);
+    for (int index = 0; index < keys.keyCount; index++) {
+      if (keys.hashes[index]
           != LittleEndian.getLong(data, keyOffsets[index] - Entry.SHORT_HEADER_BYTES)) {
         return false;
       }
     }
     return true;
-  }
-
-  private void packColumn(int offset) {
-    int scale = 0;
-    for (; scale < MAX_SCALE && areMultiplesOfScaleFactor(offset); scale++) {
-      for (int index = offset; index < offset + entryCount; index++) {
-        values[index] /= SCALE_FACTOR;
-      }
-    }
-    BitPacking.findRange(values, offset, entryCount, range);
-    int width = Long.SIZE - Long.numberOfLeadingZeros(range[1] - range[0]);
-    buffer.writeByte(scale);
-    buffer.writeByte(width);
-    buffer.writeVarint(range[0]);
-    int byteCount = (int) BitPacking.getPackedBytes(entryCount, width);
-    byte[] target = buffer.reserve(byteCount + (long) BitPacking.PADDING_BYTES);
-    BitPacking.packLongs(values, offset, entryCount, range[0], width, target, buffer.getSize());
-    buffer.setSize(buffer.getSize() + byteCount);
-  }
-
-  private boolean areMultiplesOfScaleFactor(int offset) {
-    for (int index = offset; index < offset + entryCount; index++) {
-      if (values[index] % SCALE_FACTOR != 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void reserveValues() {
-    if (hashes.length < entryCount) {
-      hashes = new long[2 * entryCount];
-    }
-    if (values.length < entryCount * columnCount) {
-      values = new long[2 * entryCount * columnCount];
-    }
   }
 }

@@ -375,7 +375,7 @@ public final class RowLists {
     }
 
     StateKeys buildKeys() {
-      return new StateKeys(keys.build(), hashes.build().getValues(), List.of());
+      return listKeys.createChunkKeys(keys.build(), hashes.build().getValues());
     }
   }
 }

@@ -4,15 +4,13 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StateFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the task's thread calls this class.
  */
 final class RunSet implements AutoCloseable {
-  /** Runs are merged when together they have this many times the size of the largest. */
-  private static final int MERGE_FACTOR = 6;
-
-  /**
-   * The factor for large runs of keys that grow and never expire. Their merge frees little space,
-   * and key ranges already keep most lookups out of them.
-   */
-  private static final int DISJOINT_MERGE_FACTOR = 16;
-
   /** Each upload holds a thread and buffers for as long as storage stalls. */
   private static final int MAX_CONCURRENT_UPLOAD_COUNT = 4;
 
@@ -42,8 +31,15 @@ final class RunSet implements AutoCloseable {
   /** All runs are merged, whatever their sizes, once less than this fraction of them is live. */
   private static final double MIN_LIVE_FRACTION = 0.2;
 
-  /** More runs than this are merged whatever their sizes. */
-  private static final int MAX_MERGE_WIDTH = 32;
+  private static final int MAX_CONCURRENT_MERGE_COUNT = 8;
+
+  /** A backlog can create more runs per snapshot than one merge takes. */
+  private static final int MAX_NEW_MERGES_PER_SNAPSHOT = 2;
+
+  /** The index of a run is unloaded after this many snapshots without a lookup in it. */
+  private static final int MAX_IDLE_SNAPSHOT_COUNT = 120;
+
+  private static final long NOT_IN_MEMORY = -1;
 
   /**
    * A merge is written, and then uploaded, at this multiple of the rate of new runs. All tasks
@@ -62,8 +58,16 @@ final class RunSet implements AutoCloseable {
     final boolean isRestored;
     boolean isMerging;
 
-    /** Whether the memory table still has every entry of the run, so that lookups can skip it. */
-    boolean isInMemory;
+    /**
+     * Whether a snapshot names the run's URI. The leader deletes no other file of a running task.
+     */
+    boolean isNamed;
+
+    /**
+     * While the memory table has every key of the run, so that lookups can skip it, the first page
+     * that held its entries. Otherwise {@link #NOT_IN_MEMORY}.
+     */
+    long firstPageNumber = NOT_IN_MEMORY;
 
     Member(
         CompletableFuture<SortedRun> written,
@@ -72,6 +76,10 @@ final class RunSet implements AutoCloseable {
       this.isRestored = isRestored;
       this.written = written;
       this.uploaded = uploaded;
+    }
+
+    SortedRun awaitRun() {
+      return Futures.awaitResult(written);
     }
 
     /** Requires that the run is written. */
@@ -92,6 +100,8 @@ final class RunSet implements AutoCloseable {
   /** Runs that the previous snapshot dropped. A restart needs them until that one is decided. */
   private final List<SortedRun> replacedRuns = new ArrayList<>();
 
+  private CompletableFuture<?> deletions = CompletableFuture.completedFuture(true);
+
   private final long openTimeNanos = System.nanoTime();
   private final AtomicLong flushedBytes = new AtomicLong();
   private volatile boolean isClosed;
@@ -100,6 +110,11 @@ final class RunSet implements AutoCloseable {
 
   /** Each runs one upload at a time. */
   private final List<Executor> uploadQueues;
+
+  private final KeySample recentKeys = new KeySample();
+
+  /** The result of {@link #listEvictedRuns}, or null if it has changed. */
+  private @Nullable List<SortedRun> evictedRuns;
 
   private int nextQueueIndex;
   private long snapshotsSinceEstimate;
@@ -116,15 +131,13 @@ final class RunSet implements AutoCloseable {
     this.files = files;
     this.keyGroups = keyGroups;
     this.executor = executor;
-    this.describer = new SnapshotDescriber(files, keyGroups, executor);
+    this.describer = new SnapshotDescriber(files, executor);
   }
 
-  /** Starts to fetch the files of a checkpoint that hold any of this set's key groups. */
+  /** Opens the files of a checkpoint that hold any of this set's key groups. */
   void restoreRuns(List<StateFile> checkpointFiles) {
     for (StateFile file : checkpointFiles) {
-      KeyGroupRange range =
-          keyGroups.intersectRange(
-              new KeyGroupRange(file.getKeyGroupStart(), file.getKeyGroupEnd()));
+      KeyGroupRange range = keyGroups.intersectRange(KeyGroupRange.ofFile(file));
       if (range.isEmpty()) {
         continue;
       }
@@ -139,53 +152,79 @@ final class RunSet implements AutoCloseable {
         members.add(new Member(run, run, true));
       }
     }
+    members.forEach(Member::awaitRun);
   }
 
-  void addRun(MemTable.DirtyEntries entries) {
-    RunLayout layout =
-        RunLayout.planLayout(
-            keyGroups, entries.getKeyRanges(), entries.getEntryCount(), entries.getByteCount());
-    Member member = startWrite(layout, () -> entries, 0);
+  void recordWrittenKeys(StateKeys keys) {
+    recentKeys.addKeys(keys);
+  }
+
+  /** {@code entries} are in the memory table's pages from {@code firstPageNumber} on. */
+  void addRun(DirtyEntries entries, long firstPageNumber) {
+    Member member = startWrite(entries.planLayout(keyGroups), entries, 0);
     var _ = member.written.thenAccept(run -> flushedBytes.addAndGet(run.getByteCount()));
-    member.isInMemory = true;
+    member.firstPageNumber = firstPageNumber;
     members.add(member);
   }
 
-  /** Waits until every run is readable, so that the memory table can be dropped. */
-  void evictRuns() {
+  /** Returns the first page that a background thread still reads, or the largest long. */
+  long findFirstUnwrittenPage() {
+    return members.stream()
+        .filter(member -> !member.written.isDone())
+        .mapToLong(member -> member.firstPageNumber)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Waits until the runs have the entries of the pages below {@code endPageNumber}. */
+  void awaitPages(long endPageNumber) {
+    members.stream()
+        .filter(member -> member.firstPageNumber < endPageNumber)
+        .forEach(Member::awaitRun);
+  }
+
+  /** Records that keys of the pages below {@code endPageNumber} have left the memory table. */
+  void recordEviction(long endPageNumber) {
     for (Member member : members) {
-      awaitResult(member.written);
-      member.isInMemory = false;
+      if (member.firstPageNumber < endPageNumber) {
+        member.firstPageNumber = NOT_IN_MEMORY;
+      }
     }
+    evictedRuns = null;
   }
 
   /** Returns the runs that may have keys that the memory table lacks, newest first. */
   List<SortedRun> listEvictedRuns() {
-    return members.reversed().stream()
-        .filter(member -> !member.isInMemory)
-        .map(member -> awaitResult(member.written))
-        .toList();
+    if (evictedRuns == null) {
+      evictedRuns =
+          members.reversed().stream()
+              .filter(member -> member.firstPageNumber == NOT_IN_MEMORY)
+              .map(Member::awaitRun)
+              .toList();
+    }
+    return evictedRuns;
   }
 
   /** Waits until every run is readable, and returns them, newest first. */
   List<SortedRun> awaitRuns() {
-    return members.reversed().stream().map(member -> awaitResult(member.written)).toList();
+    return members.reversed().stream().map(Member::awaitRun).toList();
   }
 
   /**
    * Returns the current runs once each is durable or included. The previous snapshot must be
    * decided.
-   *
-   * @param isDead selects the entries that a merge may drop if it includes the oldest run
-   * @param canExpire whether any entry can become dead without a write
    */
-  CompletableFuture<List<StateFile>> takeSnapshot(Predicate<Entry> isDead, boolean canExpire) {
-    replacedRuns.forEach(run -> StateFiles.deleteLocalFile(run.getPath()));
-    replacedRuns.clear();
+  CompletableFuture<List<StateFile>> takeSnapshot(DeadEntries deadEntries) {
+    deleteReplacedRuns();
     List.copyOf(merges).forEach(this::installIfFinished);
     if (liveFraction.isDone()) {
-      startMerge(isDead, canExpire);
-      startEstimateIfDue(isDead);
+      dropExpiredRuns(deadEntries);
+      startMerges(deadEntries);
+      startEstimateIfDue(deadEntries);
+    }
+    for (Member member : listDurableMembers()) {
+      member.isNamed = true;
+      member.awaitRun().recordSnapshot(MAX_IDLE_SNAPSHOT_COUNT);
     }
     List<Member> snapshot = List.copyOf(members);
     List<Member> pending = snapshot.stream().filter(member -> !member.uploaded.isDone()).toList();
@@ -199,21 +238,34 @@ final class RunSet implements AutoCloseable {
         .thenCompose(_ -> describer.describeRuns(snapshot.stream().map(Member::toPart).toList()));
   }
 
-  private void startEstimateIfDue(Predicate<Entry> isDead) {
+  /** Deleting a large file can take longer than a checkpoint. */
+  private void deleteReplacedRuns() {
+    if (!replacedRuns.isEmpty()) {
+      List<Path> paths = replacedRuns.stream().map(SortedRun::getPath).toList();
+      replacedRuns.clear();
+      deletions =
+          deletions.thenRunAsync(() -> paths.forEach(StateFiles::deleteLocalFile), executor);
+    }
+    if (deletions.isDone()) {
+      Futures.awaitResult(deletions);
+    }
+  }
+
+  /** Returns the members before the first one that is not uploaded. */
+  private List<Member> listDurableMembers() {
+    return members.stream().takeWhile(RunSet::isDurable).toList();
+  }
+
+  private void startEstimateIfDue(DeadEntries deadEntries) {
     if (++snapshotsSinceEstimate < SNAPSHOTS_PER_ESTIMATE || !merges.isEmpty()) {
       return;
     }
     snapshotsSinceEstimate = 0;
-    List<SortedRun> runs =
-        members.stream()
-            .takeWhile(RunSet::isDurable)
-            .map(member -> member.written.join())
-            .toList()
-            .reversed();
+    List<SortedRun> runs = listDurableMembers().reversed().stream().map(Member::awaitRun).toList();
     if (runs.stream().mapToLong(SortedRun::getByteCount).sum() > minRunBytes) {
       liveFraction =
           CompletableFuture.supplyAsync(
-              () -> new LiveFractionEstimator().estimateFraction(runs, isDead), executor);
+              () -> new LiveFractionEstimator().estimateFraction(runs, deadEntries), executor);
     }
   }
 
@@ -221,62 +273,87 @@ final class RunSet implements AutoCloseable {
     if (!merge.output().uploaded.isDone()) {
       return;
     }
-    awaitResult(merge.output().uploaded);
+    Futures.awaitResult(merge.output().uploaded);
     merges.remove(merge);
-    merge.output().isInMemory = merge.inputs().stream().allMatch(input -> input.isInMemory);
+    merge.output().firstPageNumber =
+        merge.inputs().stream().mapToLong(input -> input.firstPageNumber).min().orElseThrow();
     members.add(members.indexOf(merge.inputs().getFirst()), merge.output());
-    members.removeAll(merge.inputs());
-    for (Member input : merge.inputs()) {
-      SortedRun run = input.written.join();
-      run.close();
-      replacedRuns.add(run);
-    }
+    merge.inputs().forEach(this::removeMember);
   }
 
-  /** Merges some of the newest runs. A long merge of older runs does not hold this up. */
-  private void startMerge(Predicate<Entry> isDead, boolean canExpire) {
-    int endIndex = 0;
-    while (endIndex < members.size() && isDurable(members.get(endIndex))) {
-      endIndex++;
-    }
-    int startIndex = endIndex;
-    long totalBytes = 0;
-    long largestBytes = 0;
-    for (int index = endIndex - 1; index >= 0 && !members.get(index).isMerging; index--) {
-      long byteCount = Math.max(minRunBytes, members.get(index).written.join().getByteCount());
-      totalBytes += byteCount;
-      largestBytes = Math.max(largestBytes, byteCount);
-      boolean isDisjoint =
-          !canExpire
-              && largestBytes > minRunBytes
-              && getKeyRanges(index).isDisjointFrom(getKeyRanges(endIndex - 1));
-      if (totalBytes >= (isDisjoint ? DISJOINT_MERGE_FACTOR : MERGE_FACTOR) * largestBytes
-          || endIndex - index == MAX_MERGE_WIDTH) {
-        startIndex = index;
+  private void removeMember(Member member) {
+    members.remove(member);
+    evictedRuns = null;
+    member.awaitRun().close();
+    replacedRuns.add(member.awaitRun());
+  }
+
+  private void dropExpiredRuns(DeadEntries deadEntries) {
+    List<SortedRun> olderRuns = new ArrayList<>();
+    for (Member member : listDurableMembers()) {
+      if (member.isNamed
+          && !member.isMerging
+          && deadEntries.canDropRun(member.awaitRun(), olderRuns)) {
+        removeMember(member);
+      } else {
+        olderRuns.add(member.awaitRun());
       }
     }
-    // Sizes alone would never merge a large run whose entries have expired or been deleted.
-    if (awaitResult(liveFraction) < MIN_LIVE_FRACTION) {
-      startIndex = 0;
-      liveFraction = CompletableFuture.completedFuture(1.0);
-    }
-    if (startIndex == endIndex) {
-      return;
-    }
-    List<Member> inputs = List.copyOf(members.subList(startIndex, endIndex));
-    inputs.forEach(member -> member.isMerging = true);
-    List<SortedRun> runs = inputs.reversed().stream().map(input -> input.written.join()).toList();
-    RunLayout layout = RunLayout.planMerge(keyGroups, runs, Long::sum);
-    // A tombstone or an expired entry may hide an entry of a run that the merge excludes.
-    Predicate<Entry> isDropped = startIndex == 0 ? isDead : _ -> false;
-    double flushNanosPerByte = (System.nanoTime() - openTimeNanos) / (flushedBytes.get() + 1.0);
-    double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
-    merges.add(
-        new Merge(inputs, startWrite(layout, () -> mergeRuns(runs, isDropped), nanosPerByte)));
   }
 
-  private KeyRanges getKeyRanges(int memberIndex) {
-    return members.get(memberIndex).written.join().getKeyRanges();
+  /** A long merge of older runs does not hold up the merges of newer ones. */
+  private void startMerges(DeadEntries deadEntries) {
+    List<Member> candidates = listDurableMembers();
+    // Sizes alone would never merge a large run whose entries have expired or been deleted.
+    if (Futures.awaitResult(liveFraction) < MIN_LIVE_FRACTION && !candidates.isEmpty()) {
+      startMerge(candidates, deadEntries);
+    }
+    liveFraction = CompletableFuture.completedFuture(1.0);
+    MergePolicy policy = new MergePolicy(minRunBytes, deadEntries.canExpireRuns());
+    for (int count = 0;
+        count < MAX_NEW_MERGES_PER_SNAPSHOT && merges.size() < MAX_CONCURRENT_MERGE_COUNT;
+        count++) {
+      MergePolicy.Selection selection =
+          policy.chooseRuns(candidates.stream().map(this::describeMember).toList()).orElse(null);
+      if (selection == null) {
+        return;
+      }
+      startMerge(candidates.subList(selection.startIndex(), selection.endIndex()), deadEntries);
+    }
+  }
+
+  private MergePolicy.Run describeMember(Member member) {
+    SortedRun run = member.awaitRun();
+    return new MergePolicy.Run(
+        run.estimateByteCount(), member.isMerging, recentKeys.overlapsRanges(run.getKeyRanges()));
+  }
+
+  private void startMerge(List<Member> inputs, DeadEntries deadEntries) {
+    List<SortedRun> runs = inputs.reversed().stream().map(Member::awaitRun).toList();
+    RunLayout layout = RunLayout.planMerge(runs, Long::sum);
+    boolean includesOldestRun = inputs.getFirst().equals(members.getFirst());
+    if (includesOldestRun
+        && members.stream()
+            .skip(inputs.size())
+            .allMatch(
+                member ->
+                    !member.written.isDone() || member.awaitRun().getKeyRanges().coversChunks())) {
+      // The merge has all runs of earlier formats, and so the head of each of their chunks.
+      layout.keyRanges().setCoversChunks(true);
+    }
+    // A tombstone or an expired entry may hide an entry of a run that the merge excludes.
+    Predicate<Entry> isDropped = includesOldestRun ? deadEntries : _ -> false;
+    RunWriter.Content content =
+        layout.form().wordCount() > 0 && !(includesOldestRun && deadEntries.canExpire())
+            ? writer ->
+                writer.writeKeys(
+                    new WordKeyMerger(
+                        runs.stream().map(SortedRun::openKeyReader).toList(), layout.keyGroups()))
+            : writer -> writer.writeEntries(mergeRuns(runs, isDropped));
+    double flushNanosPerByte = (System.nanoTime() - openTimeNanos) / (flushedBytes.get() + 1.0);
+    double nanosPerByte = Math.min(MAX_MERGE_NANOS_PER_BYTE, flushNanosPerByte / MERGE_RATE_FACTOR);
+    inputs.forEach(member -> member.isMerging = true);
+    merges.add(new Merge(inputs, startWrite(layout, content, nanosPerByte)));
   }
 
   static MergingCursor mergeRuns(List<SortedRun> newestFirst, Predicate<Entry> isDropped) {
@@ -287,12 +364,10 @@ final class RunSet implements AutoCloseable {
     return member.uploaded.isDone() && !member.uploaded.isCompletedExceptionally();
   }
 
-  private Member startWrite(RunLayout layout, Supplier<EntryCursor> entries, double nanosPerByte) {
+  private Member startWrite(RunLayout layout, RunWriter.Content content, double nanosPerByte) {
     return startUpload(
         CompletableFuture.supplyAsync(
-            () ->
-                files.writeRun(
-                    layout, entries.get(), new WritePacer(nanosPerByte, this::checkOpen)),
+            () -> files.writeRun(layout, content, new WritePacer(nanosPerByte, this::checkOpen)),
             executor),
         nanosPerByte);
   }
@@ -310,20 +385,6 @@ final class RunSet implements AutoCloseable {
             },
             uploadExecutor);
     return new Member(written, uploaded, false);
-  }
-
-  private static <T> T awaitResult(CompletableFuture<T> future) {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof KeelsonException cause
-          ? cause
-          : new CompletionException(e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new KeelsonException(
-          ErrorCode.CANCELLED, "Interrupted while waiting for a state file", e);
-    }
   }
 
   private void checkOpen() {

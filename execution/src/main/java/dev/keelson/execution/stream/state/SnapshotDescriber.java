@@ -32,21 +32,19 @@ final class SnapshotDescriber {
   private record Inclusion(StateFile file, SortedRun newestRun) {}
 
   private final StateFiles files;
-  private final KeyGroupRange keyGroups;
   private final Executor executor;
 
   /** Spares the next snapshot from merging the same runs again. */
   private volatile @Nullable Inclusion lastInclusion;
 
-  SnapshotDescriber(StateFiles files, KeyGroupRange keyGroups, Executor executor) {
+  SnapshotDescriber(StateFiles files, Executor executor) {
     this.files = files;
-    this.keyGroups = keyGroups;
     this.executor = executor;
   }
 
   /** {@code parts} are ordered oldest first. */
   CompletableFuture<List<StateFile>> describeRuns(List<Part> parts) {
-    parts.forEach(part -> part.run().checkDownload());
+    parts.forEach(part -> part.run().getFile().checkDownload());
     return CompletableFuture.allOf(
             parts.stream().map(Part::upload).toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(
@@ -108,7 +106,7 @@ final class SnapshotDescriber {
     if (last == null || coveredCount < 2) {
       return Optional.empty();
     }
-    try (SortedRun copy = files.copyInlineRun(last.file(), keyGroups)) {
+    try (SortedRun copy = files.copyInlineRun(last.file(), KeyGroupRange.ofFile(last.file()))) {
       List<SortedRun> inputs = new ArrayList<>(runs.subList(coveredCount, runs.size()));
       inputs.addFirst(copy);
       Optional<StateFile> file = mergeRuns(inputs, maxBytes);
@@ -127,9 +125,12 @@ final class SnapshotDescriber {
     }
     // The runs mostly have the same keys. A filter and a directory that are too small only cost
     // reads.
-    RunLayout layout = RunLayout.planMerge(keyGroups, runs, Math::max);
+    RunLayout layout = RunLayout.planMerge(runs, Math::max);
     try (SortedRun merged =
-        files.writeRun(layout, RunSet.mergeRuns(runs.reversed(), _ -> false), _ -> {})) {
+        files.writeRun(
+            layout,
+            writer -> writer.writeEntries(RunSet.mergeRuns(runs.reversed(), _ -> false)),
+            _ -> {})) {
       Optional<StateFile> file = describeIfSmall(merged, maxBytes);
       StateFiles.deleteLocalFile(merged.getPath());
       return file;

@@ -12,6 +12,7 @@ import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUpload;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -31,6 +32,11 @@ import java.util.function.IntConsumer;
  */
 public record StateFiles(
     Path localDirectory, ObjectStore objectStore, String directoryUri, InlineLimits inlineLimits) {
+  private static final String FILE_SUFFIX = ".state";
+
+  /** Downloading a file of this size takes about as long as reading its header. */
+  private static final int MAX_EAGER_DOWNLOAD_BYTES = 256 << 10;
+
   private interface ContentWriter {
     void writeContent(FileChannel channel) throws IOException;
   }
@@ -40,9 +46,15 @@ public record StateFiles(
     return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
-  SortedRun writeRun(RunLayout layout, EntryCursor entries, IntConsumer pacer) {
+  /** Returns the name of the file of which {@code localName} is a whole or partial copy. */
+  public static String getOriginalName(String localName) {
+    int suffixIndex = localName.indexOf(FILE_SUFFIX);
+    return suffixIndex < 0 ? localName : localName.substring(0, suffixIndex) + FILE_SUFFIX;
+  }
+
+  SortedRun writeRun(RunLayout layout, RunWriter.Content content, IntConsumer pacer) {
     return createRun(
-        layout.keyGroups(), channel -> new RunWriter(channel, layout, pacer).writeEntries(entries));
+        layout.keyGroups(), channel -> content.writeTo(new RunWriter(channel, layout, pacer)));
   }
 
   /** Makes a new run, which is not yet uploaded, of a file that a checkpoint includes. */
@@ -60,14 +72,13 @@ public record StateFiles(
   }
 
   private SortedRun createRun(KeyGroupRange keyGroups, ContentWriter writer) {
-    String name = UUID.randomUUID() + ".state";
+    String name = UUID.randomUUID() + FILE_SUFFIX;
     Path path = localDirectory.resolve(name);
     try {
       try (FileChannel channel = createLocalFile(path)) {
         writer.writeContent(channel);
       }
-      return new SortedRun(
-          directoryUri + "/" + name, path, FileChannel.open(path, READ), keyGroups, null);
+      return openRun(directoryUri + "/" + name, path, Files.size(path), keyGroups);
     } catch (IOException e) {
       throw createDiskError(path, e);
     }
@@ -75,45 +86,58 @@ public record StateFiles(
 
   void uploadRun(SortedRun run, IntConsumer pacer) {
     try (ObjectUpload upload = objectStore.createUpload(run.describeFile().getUri())) {
-      run.readRange(
-          0,
-          run.getByteCount(),
-          (data, length) -> {
-            pacer.accept(length);
-            upload.write(data, 0, length);
-          });
+      run.getFile()
+          .readRange(
+              0,
+              run.getByteCount(),
+              (data, length) -> {
+                pacer.accept(length);
+                upload.write(data, 0, length);
+              });
       run.verifyChecksums();
       upload.complete();
     }
   }
 
-  /** Opens the local copy of {@code file}, or starts to download one on {@code executor}. */
+  private static SortedRun openRun(String uri, Path path, long byteCount, KeyGroupRange keyGroups)
+      throws IOException {
+    return new SortedRun(
+        new RunFile(uri, path, FileChannel.open(path, READ), byteCount, null), keyGroups);
+  }
+
+  /** Opens a local copy of {@code file}, or else the object in storage. */
   SortedRun restoreRun(StateFile file, KeyGroupRange keyGroups, Executor executor) {
     Path path = localDirectory.resolve(getFileName(file.getUri()));
     try {
-      Optional<SortedRun> copy = openLocalCopy(file, path, keyGroups);
-      return copy.isPresent() ? copy.get() : startDownload(file, path, keyGroups, executor);
+      Optional<SortedRun> copy =
+          openLocalCopy(file, path, keyGroups)
+              .or(() -> openLocalCopy(file, getPartialCopyPath(path, keyGroups), keyGroups));
+      return copy.isPresent() ? copy.get() : openRemoteRun(file, path, keyGroups, executor);
     } catch (IOException e) {
       throw createDiskError(path, e);
     }
+  }
+
+  /** Returns the path of a copy that has only the buckets of {@code keyGroups}. */
+  static Path getPartialCopyPath(Path path, KeyGroupRange keyGroups) {
+    return path.resolveSibling(
+        path.getFileName() + "." + keyGroups.start() + "-" + keyGroups.end() + FILE_SUFFIX);
   }
 
   /** Returns nothing if the copy is missing, unreadable or has a damaged header. */
   private static Optional<SortedRun> openLocalCopy(
       StateFile file, Path path, KeyGroupRange keyGroups) {
     try {
-      FileChannel channel = FileChannel.open(path, READ);
-      if (channel.size() == file.getByteCount()) {
-        return Optional.of(new SortedRun(file.getUri(), path, channel, keyGroups, null));
+      if (Files.size(path) == file.getByteCount()) {
+        return Optional.of(openRun(file.getUri(), path, file.getByteCount(), keyGroups));
       }
-      channel.close();
     } catch (IOException | KeelsonException _) {
       // Storage has the file.
     }
     return Optional.empty();
   }
 
-  private SortedRun startDownload(
+  private SortedRun openRemoteRun(
       StateFile file, Path path, KeyGroupRange keyGroups, Executor executor) throws IOException {
     ObjectMetadata object =
         objectStore
@@ -129,16 +153,21 @@ public record StateFiles(
     // Tasks of one worker may download the same file at once, after a change of parallelism.
     Path temporaryPath = localDirectory.resolve(UUID.randomUUID() + ".download");
     FileChannel channel = createLocalFile(temporaryPath);
-    StateDownload download = new StateDownload(objectStore, object, channel, temporaryPath, path);
-    boolean isSmall = object.length() <= StateDownload.BLOCK_BYTES;
-    if (isSmall) {
-      download.downloadFile();
+    StateDownload download =
+        new StateDownload(objectStore, object, channel, temporaryPath, executor);
+    RunFile content = new RunFile(file.getUri(), path, channel, object.length(), download);
+    try {
+      if (object.length() <= MAX_EAGER_DOWNLOAD_BYTES) {
+        download.downloadFile(path);
+      } else {
+        // The sparse copy gets its full length, so that it can be mapped.
+        channel.write(ByteBuffer.allocate(1), object.length() - 1);
+      }
+    } catch (IOException | RuntimeException e) {
+      content.close();
+      throw e;
     }
-    SortedRun run = new SortedRun(file.getUri(), path, channel, keyGroups, download);
-    if (!isSmall) {
-      executor.execute(download::downloadFile);
-    }
-    return run;
+    return new SortedRun(content, keyGroups);
   }
 
   private FileChannel createLocalFile(Path path) throws IOException {
@@ -151,7 +180,7 @@ public record StateFiles(
    * and finding them one restart at a time would exhaust the job's restarts.
    */
   static void deleteLocalCopies(Path directory) {
-    try (DirectoryStream<Path> copies = Files.newDirectoryStream(directory, "*.state")) {
+    try (DirectoryStream<Path> copies = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
       copies.forEach(StateFiles::deleteLocalFile);
     } catch (IOException e) {
       throw createDiskError(directory, e);

@@ -1,6 +1,9 @@
 package dev.keelson.execution.stream.state;
 
 import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
@@ -12,16 +15,17 @@ public final class StateKeys {
   private final BytesColumn keys;
   private final long[] hashes;
   private final List<long[]> rangeColumns;
-  private final KeyRanges ranges = new KeyRanges();
+  private final KeyRanges ranges;
+  private final int wordCount;
 
   /** Creates keys. One key must come with the same {@code rangeColumns} whenever it is used. */
-  StateKeys(BytesColumn keys, long[] hashes, List<long[]> rangeColumns) {
+  private StateKeys(
+      BytesColumn keys, long[] hashes, List<long[]> rangeColumns, KeyRanges ranges, int wordCount) {
     this.keys = keys;
     this.hashes = hashes;
     this.rangeColumns = rangeColumns;
-    for (int column = 0; column < rangeColumns.size(); column++) {
-      ranges.addValues(column, rangeColumns.get(column), keys.getRowCount());
-    }
+    this.ranges = ranges;
+    this.wordCount = wordCount;
   }
 
   /** Makes one key of each row, with the hash by which an exchange on its columns routes it. */
@@ -35,7 +39,44 @@ public final class StateKeys {
             .map(column -> ((LongColumn) column).getValues())
             .limit(KeyRanges.COLUMN_COUNT)
             .toList();
-    return new StateKeys(RowCodec.encodeRows(keyColumns), hashes, rangeColumns);
+    KeyRanges ranges = new KeyRanges();
+    for (int column = 0; column < rangeColumns.size(); column++) {
+      ranges.addValues(column, rangeColumns.get(column), hashes.length);
+    }
+    return new StateKeys(
+        RowCodec.encodeRows(keyColumns), hashes, rangeColumns, ranges, countWords(keyColumns));
+  }
+
+  private static int countWords(RowBatch keyColumns) {
+    int wordCount = 0;
+    for (Column column : keyColumns.getColumns()) {
+      if (column instanceof BytesColumn || column.getNulls() != null) {
+        return 0;
+      }
+      wordCount += column instanceof LongColumn ? 1 : 2;
+    }
+    return wordCount <= WordKeys.MAX_WORD_COUNT ? wordCount : 0;
+  }
+
+  /** Returns the keys of chunks of the lists that have these keys. Ranges rule out no chunk. */
+  StateKeys createChunkKeys(BytesColumn chunkKeys, long[] chunkHashes) {
+    return new StateKeys(chunkKeys, chunkHashes, List.of(), ranges, 0);
+  }
+
+  /** Returns the index of the 64-bit column {@code keyColumn} among the range columns. */
+  static int getRangeColumnIndex(List<DataType> keyTypes, int keyColumn) {
+    return (int)
+        keyTypes.stream()
+            .limit(keyColumn)
+            .filter(type -> type.getLayout() == ColumnLayout.LONG)
+            .count();
+  }
+
+  /**
+   * Returns the count of words in each key if they qualify as {@link WordKeys}, and otherwise 0.
+   */
+  int getWordCount() {
+    return wordCount;
   }
 
   public int getKeyCount() {

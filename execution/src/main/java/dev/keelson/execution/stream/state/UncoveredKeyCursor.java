@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import java.util.List;
 
@@ -23,12 +22,7 @@ final class UncoveredKeyCursor implements EntryCursor {
     this.runs = runs;
     this.keyTypes = keyTypes;
     this.timeColumn = timeColumn;
-    this.rangeColumn =
-        (int)
-            keyTypes.stream()
-                .limit(timeColumn)
-                .filter(type -> type.getLayout() == ColumnLayout.LONG)
-                .count();
+    this.rangeColumn = StateKeys.getRangeColumnIndex(keyTypes, timeColumn);
     this.earliestTimes = runs.stream().mapToLong(this::findEarliestTime).toArray();
     this.entries = RunSet.mergeRuns(runs, entry -> entry.isTombstone);
   }

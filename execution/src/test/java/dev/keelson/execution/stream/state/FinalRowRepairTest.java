@@ -133,8 +133,11 @@ final class FinalRowRepairTest {
       try (SortedRun newer = files.restoreRun(runs.getLast(), ALL_KEY_GROUPS, Runnable::run);
           SortedRun merged =
               files.writeRun(
-                  RunLayout.planMerge(ALL_KEY_GROUPS, List.of(newer), Long::sum),
-                  RunSet.mergeRuns(List.of(newer), entry -> dropsTombstones && entry.isTombstone),
+                  RunLayout.planMerge(List.of(newer), Long::sum),
+                  writer ->
+                      writer.writeEntries(
+                          RunSet.mergeRuns(
+                              List.of(newer), entry -> dropsTombstones && entry.isTombstone)),
                   _ -> {})) {
         checkpoint
             .addOperatorsBuilder()

@@ -12,7 +12,11 @@ final class RunLayoutTest {
     long byteCount = 64 << 20;
     RunLayout layout =
         RunLayout.planLayout(
-            KeyGroupRange.ofTask(0, taskCount), new KeyRanges(), byteCount / (32 << 10), byteCount);
+            KeyGroupRange.ofTask(0, taskCount),
+            new KeyRanges(),
+            EntryForm.GENERAL,
+            byteCount / (32 << 10),
+            byteCount);
 
     long bucketsPerKeyGroup =
         (long) layout.bucketCount() * taskCount / KeyGroupRange.KEY_GROUP_COUNT;
