@@ -20,6 +20,7 @@ import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.StorageMarker;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
+import dev.keelson.worker.control.ShutdownDrain;
 import dev.keelson.worker.control.StallDetector;
 import dev.keelson.worker.control.StorageCheck;
 import dev.keelson.worker.control.WorkerStateFile;
@@ -61,6 +62,7 @@ public final class WorkerNode implements AutoCloseable {
   private final ObjectStores stores;
   private final WorkerServices services;
   private final LeaderSession session;
+  private final ShutdownDrain drain;
   private final TableCopyRuntime copyRuntime;
   private final StreamRuntime streamRuntime;
   private final BatchRuntime batchRuntime;
@@ -104,6 +106,7 @@ public final class WorkerNode implements AutoCloseable {
                     configuration.directory(),
                     StallDetector.DEFAULT_TIMEOUT)),
             services.eventLoop());
+    drain = new ShutdownDrain(session, services.eventLoop());
     copyRuntime =
         addResource(
             new TableCopyRuntime(
@@ -271,6 +274,17 @@ public final class WorkerNode implements AutoCloseable {
     return resource;
   }
 
+  /**
+   * Waits at most {@code timeout} until the leader has moved this worker's tasks and needed outputs
+   * to other workers. The caller then invokes {@link #close}.
+   */
+  public void drainWorker(Duration timeout) {
+    if (timeout.isPositive() && !isExitRequestedByCode()) {
+      drain.drainWorker(
+          timeout, () -> batchRuntime.hasWork() || !streamRuntime.getState().isEmpty());
+    }
+  }
+
   /** Stops the tasks and closes all connections. The outputs stay on disk. */
   @Override
   public synchronized void close() {
@@ -310,7 +324,9 @@ public final class WorkerNode implements AutoCloseable {
       copyRuntime.cancelAllCopies();
       services.workers().clearIndexes();
       publishRuntime.stopPublishers();
-      return Registration.newBuilder()
+      Registration.Builder registration = Registration.newBuilder();
+      drain.findRequest().ifPresent(registration::setDrainRequest);
+      return registration
           .setWorker(descriptor)
           .setBatchState(batchRuntime.createState())
           .addAllStreamState(streamRuntime.getState())
@@ -328,6 +344,7 @@ public final class WorkerNode implements AutoCloseable {
         case STREAM_COMMAND -> streamRuntime.handleCommand(message.getStreamCommand());
         case PUBLISH_COMMAND ->
             publishRuntime.handleCommand(message.getEpoch(), message.getPublishCommand());
+        case IS_DRAINED -> drain.markDrained();
         case JOB_RETENTION ->
             removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());

@@ -407,6 +407,7 @@ public final class LocalCluster {
           List.of(
               "--rack=" + node.rack(),
               "--slots=" + settings.slotCount(),
+              "--drain-timeout=" + NodeProcess.DRAIN_TIMEOUT.toSeconds(),
               "--memory=" + settings.workerMemory()));
       arguments.addAll(launchOptions.network().getWorkerArguments(node));
       jvmOptions = JvmOptions.createWorkerOptions(settings.workerMemory(), settings.slotCount());

@@ -25,6 +25,10 @@ import java.util.stream.Stream;
 public final class NodeProcess {
   static final String DATA_DIRECTORY_NAME = "nodes";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A local worker keeps its disk, so its drain only lets short tasks finish. */
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int LOG_TAIL_LINE_COUNT = 15;
   private static final String ERROR_PREFIX = "error: ";

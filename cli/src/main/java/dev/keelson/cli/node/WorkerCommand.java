@@ -9,6 +9,7 @@ import dev.keelson.worker.WorkerNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,6 +51,13 @@ public final class WorkerCommand extends NodeLauncher {
       description = "The address of the metrics and health endpoints (default: none).")
   private @Nullable NodeAddress httpAddress;
 
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "How long SIGTERM may move tasks and outputs to other workers before this one stops (default: ${DEFAULT-VALUE}).")
+  private int drainTimeoutSeconds = 25;
+
   @Override
   List<String> createJvmOptions() {
     return JvmOptions.createWorkerOptions(memory, Math.max(1, slotCount));
@@ -57,6 +65,10 @@ public final class WorkerCommand extends NodeLauncher {
 
   @Override
   AutoCloseable startNode() throws IOException {
+    if (drainTimeoutSeconds < 0) {
+      throw CommandException.createUsageError(
+          "--drain-timeout is %d; expected at least 0".formatted(drainTimeoutSeconds));
+    }
     if (advertisedAddress == null) {
       checkBindAddress(bindAddress, parseMasters().stream().map(RaftMember::address).toList());
     }
@@ -78,7 +90,11 @@ public final class WorkerCommand extends NodeLauncher {
                 readAllowedEnvironment()));
     exitAfterFailure(node.getTermination());
     NativeCodecs.startLoading();
-    return node;
+    return () -> {
+      try (node) {
+        node.drainWorker(Duration.ofSeconds(drainTimeoutSeconds));
+      }
+    };
   }
 
   /** Other hosts would connect to themselves at an advertised wildcard address. */

@@ -101,6 +101,10 @@ final class TableCopyTracker {
     }
   }
 
+  boolean hasCopies(String workerId) {
+    return copiesByUri.values().stream().anyMatch(copy -> copy.workerId.equals(workerId));
+  }
+
   /** Fails the copies of a worker that is silent, or whose session has ended. */
   void abandonCopies(String workerId) {
     for (RunningCopy copy : List.copyOf(copiesByUri.values())) {

@@ -45,6 +45,7 @@ final class WorkerLog {
     logWorker(
         KnownWorker.newBuilder()
             .setWorker(worker.descriptor())
+            .setIsExitAnnounced(worker.lifecycle().isExitAnnounced())
             .setLossTimeMillis(nowMillis)
             .build());
   }
@@ -90,10 +91,11 @@ final class WorkerLog {
     String stateName = "UNKNOWN";
     if (knownWorker.hasLossTimeMillis()) {
       stateName =
-          context
-                  .state()
-                  .getWorkers()
-                  .isWorkerDraining(worker.getWorkerId(), worker.getIncarnation())
+          knownWorker.getIsExitAnnounced()
+                  || context
+                      .state()
+                      .getWorkers()
+                      .isWorkerDraining(worker.getWorkerId(), worker.getIncarnation())
               ? "REMOVED"
               : "LOST";
     }

@@ -11,16 +11,20 @@ import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.DrainRequest;
 import dev.keelson.protocol.control.Heartbeat;
+import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,6 +53,8 @@ public final class WorkerManager {
 
   // The last logged cause of each worker's refusal or stall.
   private final Map<String, String> lastProblemsByWorkerId = new HashMap<>();
+  // The workers that wait for the reply to their drain request.
+  private final Set<String> terminatingWorkerIds = new LinkedHashSet<>();
   private long nextTickMillis;
 
   WorkerManager(
@@ -109,6 +115,8 @@ public final class WorkerManager {
       connection.close();
     } else if (message.getIsStopping()) {
       registry.advanceLifecycle(connection.getPeerId(), Lifecycle.STOPPED);
+    } else if (message.hasDrainRequest()) {
+      startDrain(connection.getPeerId(), message.getDrainRequest());
     } else if (message.hasTableCopyReport()) {
       tableCopies.handleReport(message.getTableCopyReport());
     } else if (message.hasBatchReport()) {
@@ -175,6 +183,36 @@ public final class WorkerManager {
     scheduler.registerWorker(status, registration);
     coordinator.handleRegistration(status, registration.getStreamStateList(), loop.getNowMillis());
     streamLoop.execute(() -> commits.handleRegistration(status));
+    if (registration.hasDrainRequest()) {
+      startDrain(worker.getWorkerId(), registration.getDrainRequest());
+    }
+  }
+
+  private void startDrain(String workerId, DrainRequest request) {
+    registry.recordTermination(workerId, loop.getNowMillis() + request.getTimeoutMillis());
+    terminatingWorkerIds.add(workerId);
+  }
+
+  /**
+   * Returns whether the worker's drain request is now answered, or has ended with its connection.
+   */
+  private boolean tryFinishDrain(String workerId) {
+    WorkerStatus status = registry.findStatus(workerId).orElse(null);
+    if (status == null
+        || status.lifecycle() != Lifecycle.TERMINATING
+        || !status.liveness().isConnected()) {
+      return true;
+    }
+    boolean isDrained =
+        scheduler.isWorkerDrained(status.index())
+            && !tableCopies.hasCopies(workerId)
+            // Stream tasks that have no other worker to move to would stay until the deadline.
+            && (coordinator.getReservedSlotCount(workerId) == 0
+                || listAvailableWorkerIds().isEmpty());
+    if (isDrained) {
+      sessions.sendWithoutDirectory(workerId, MasterMessage.newBuilder().setIsDrained(true));
+    }
+    return isDrained;
   }
 
   private void refuseRegistration(
@@ -244,6 +282,7 @@ public final class WorkerManager {
       nextTickMillis = nowMillis + WorkerRegistry.TICK_INTERVAL_MILLIS / 2;
       registry.advanceTime(nowMillis);
       workerLog.advanceTime(nowMillis);
+      terminatingWorkerIds.removeIf(this::tryFinishDrain);
       sessions.setSuspectTimeout(registry.getSuspectTimeoutMillis());
       scheduler.setOverloadDelayMillis(registry.getOverloadDelayMillis());
     }

@@ -75,10 +75,6 @@ final class WorkerSessions {
     }
   }
 
-  boolean hasSession(String workerId) {
-    return sessionsByWorkerId.containsKey(workerId);
-  }
-
   /** Returns the session on {@code connection}, unless a later registration has replaced it. */
   @Nullable Session findSession(WorkerChannel connection) {
     Session session = sessionsByWorkerId.get(connection.getPeerId());

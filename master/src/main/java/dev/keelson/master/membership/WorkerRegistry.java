@@ -148,6 +148,13 @@ public final class WorkerRegistry {
     updateStatus(workerId, status -> status.withLifecycle(lifecycle));
   }
 
+  /** Records that the worker's process drains and stops by {@code deadlineMillis}. */
+  public void recordTermination(String workerId, long deadlineMillis) {
+    updateStatus(
+        workerId,
+        status -> status.withLifecycle(Lifecycle.TERMINATING).withDrainDeadline(deadlineMillis));
+  }
+
   /**
    * Starts or extends an exclusion that ends by itself. Returns false if too many workers are
    * excluded already.

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param unresponsiveSinceMillis when the worker became SILENT or, if later, DISCONNECTED
  * @param lastContactMillis when the leader had last heard from the worker at the latest change of
  *     {@code liveness}
+ * @param drainDeadlineMillis when a TERMINATING worker stops; otherwise {@code Long.MAX_VALUE}
  */
 public record WorkerStatus(
     int index,
@@ -21,6 +22,7 @@ public record WorkerStatus(
     long unresponsiveSinceMillis,
     long lastContactMillis,
     Lifecycle lifecycle,
+    long drainDeadlineMillis,
     Optional<Exclusion> exclusion) {
   static WorkerStatus createForRegistration(
       int index, WorkerDescriptor descriptor, long nowMillis) {
@@ -31,6 +33,7 @@ public record WorkerStatus(
         nowMillis,
         nowMillis,
         Lifecycle.ACTIVE,
+        Long.MAX_VALUE,
         Optional.empty());
   }
 
@@ -82,7 +85,14 @@ public record WorkerStatus(
             ? nowMillis
             : unresponsiveSinceMillis;
     return new WorkerStatus(
-        index, descriptor, newLiveness, sinceMillis, newLastContactMillis, lifecycle, exclusion);
+        index,
+        descriptor,
+        newLiveness,
+        sinceMillis,
+        newLastContactMillis,
+        lifecycle,
+        drainDeadlineMillis,
+        exclusion);
   }
 
   WorkerStatus withLifecycle(Lifecycle newLifecycle) {
@@ -93,6 +103,19 @@ public record WorkerStatus(
         unresponsiveSinceMillis,
         lastContactMillis,
         Comparators.max(lifecycle, newLifecycle),
+        drainDeadlineMillis,
+        exclusion);
+  }
+
+  WorkerStatus withDrainDeadline(long deadlineMillis) {
+    return new WorkerStatus(
+        index,
+        descriptor,
+        liveness,
+        unresponsiveSinceMillis,
+        lastContactMillis,
+        lifecycle,
+        deadlineMillis,
         exclusion);
   }
 
@@ -104,6 +127,7 @@ public record WorkerStatus(
         unresponsiveSinceMillis,
         lastContactMillis,
         lifecycle,
+        drainDeadlineMillis,
         newExclusion);
   }
 }

@@ -73,4 +73,25 @@ final class Attempt {
   boolean isReliable() {
     return isProducer() && worker.canServeOutputs() && !isSlow;
   }
+
+  /**
+   * Returns the share of the outputs that this blocked attempt lacks and that are still
+   * unavailable. It is 1 or 0, except for a reader that has started early; see {@link
+   * EarlyReadPolicy}.
+   */
+  double getUnrecoveredShare() {
+    if (task.findUnavailableInput() != null) {
+      return 1;
+    }
+    AttemptStatus status = blockedStatus;
+    ScheduledStage producer =
+        status == null ? null : task.stage.job.findStage(status.getMissingStage());
+    if (status == null || producer == null || !producer.allowsEarlyReads) {
+      return 0;
+    }
+    return status.getMissingMapIndexesList().stream()
+        .mapToInt(index -> producer.tasks[index].isOutputAvailable() ? 0 : 1)
+        .average()
+        .orElse(0);
+  }
 }

@@ -32,19 +32,22 @@ final class AttemptMonitor {
 
   /**
    * Makes blocked readers ask again once all their inputs are available. Waiting for that keeps the
-   * messages and requests of a recovery independent of the number of recomputed maps.
+   * messages and requests of a recovery independent of the number of recomputed maps. An early
+   * reader asks again each time that half of its missing maps are available.
    */
   void announceOutputs() {
     Set<ScheduledStage> announcedStages = new HashSet<>();
     for (Attempt attempt : attempts.listBlockedAttempts()) {
-      if (attempt.kind != Assignment.Kind.COMPUTE || attempt.task.findUnavailableInput() != null) {
+      if (attempt.kind != Assignment.Kind.COMPUTE || attempt.getUnrecoveredShare() > 0.5) {
         attempt.needsAnnouncement = true;
         continue;
       }
       if (attempt.needsAnnouncement) {
         attempt.needsAnnouncement = false;
         for (ScheduledStage producer : attempt.task.stage.getProducers()) {
-          if (announcedStages.add(producer)) {
+          if (producer.allowsEarlyReads) {
+            producer.sourceRecipients.clear(attempt.worker.index);
+          } else if (announcedStages.add(producer)) {
             producer.sourceRecipients.clear();
           }
         }
@@ -91,12 +94,17 @@ final class AttemptMonitor {
           if (attempt.isReliable()
               && nowMillis - attempt.assignmentMillis > SMALL_JOB_STRAGGLER_MILLIS
               && allowsBackup(task)) {
-            markSlow(attempt);
-            task.isBackupUrgent = true;
+            requestUrgentBackup(attempt);
           }
         }
       }
     }
+  }
+
+  /** Gives the task a backup attempt that does not wait for an idle slot. */
+  static void requestUrgentBackup(Attempt attempt) {
+    markSlow(attempt);
+    attempt.task.isBackupUrgent = true;
   }
 
   private static void markSlow(Attempt attempt) {
@@ -118,9 +126,6 @@ final class AttemptMonitor {
     return elapsedSeconds > MIN_STRAGGLER_SECONDS
         && allowsBackup(task)
         && 2 * stage.statistics.getFinishedTaskCount() >= stage.tasks.length
-        && elapsedSeconds
-            > STRAGGLER_FACTOR
-                * stage.getMeanTaskSeconds()
-                * Math.max(1, stage.getRelativeSize(task));
+        && elapsedSeconds > STRAGGLER_FACTOR * task.estimateRunSeconds();
   }
 }

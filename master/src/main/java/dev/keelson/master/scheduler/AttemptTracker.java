@@ -111,7 +111,9 @@ final class AttemptTracker {
       attempt.hasMissedBroadcast = true;
       stage.job.isLineageStale = true;
     }
-    attempt.needsAnnouncement |= !attempt.hasBeenBlocked;
+    attempt.needsAnnouncement |=
+        !attempt.hasBeenBlocked
+            || stage.getProducers().stream().anyMatch(producer -> producer.allowsEarlyReads);
     if (!attempt.hasBeenBlocked) {
       attempt.hasBeenBlocked = true;
       stage.job.isLineageStale = true;

@@ -15,7 +15,6 @@ import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,13 +52,13 @@ public final class BatchScheduler {
   private final Dispatcher dispatcher;
   private final AttemptMonitor monitor;
   private final StuckReaderResolver stuckReaders;
-  private final OutputCopier copier;
+  private final AttemptEvacuator attemptEvacuator;
+  private final OutputEvacuator outputEvacuator;
   private final OutputEvictor evictor;
   private final PrefetchPlanner prefetchPlanner;
   private final LineageCheckpointer checkpointer;
   private final ProgressReporter progressReporter;
 
-  private final BitSet drainedWorkers = new BitSet();
   // The largest cluster size that a registering worker remembers.
   private int expectedWorkerCount = 1;
   private boolean isAwaitingRegistrations = true;
@@ -84,9 +83,11 @@ public final class BatchScheduler {
     dispatcher = new Dispatcher(workers, attempts);
     monitor = new AttemptMonitor(workers, attempts, outbox);
     stuckReaders = new StuckReaderResolver(workers, attempts, failurePolicy, outbox);
-    copier = new OutputCopier(workers, attempts);
+    OutputCopier copier = new OutputCopier(workers, attempts);
     prefetchPlanner = new PrefetchPlanner(workers, outbox);
     checkpointer = new LineageCheckpointer(workers, copier, outbox);
+    attemptEvacuator = new AttemptEvacuator(workers, attempts);
+    outputEvacuator = new OutputEvacuator(workers, copier, checkpointer);
     progressReporter = new ProgressReporter(workers, dispatcher);
   }
 
@@ -170,7 +171,7 @@ public final class BatchScheduler {
       registrationDeadlineMillis =
           Math.max(registrationDeadlineMillis, nowMillis + REGISTRATION_GAP_MILLIS);
     }
-    drainedWorkers.clear(status.index());
+
     reports.registerWorker(
         status,
         inheritedJobs.deferRegistration(status.index(), registration.getBatchState()),
@@ -207,7 +208,8 @@ public final class BatchScheduler {
 
   /** Returns whether a draining worker can stop without causing a recomputation. */
   public boolean isWorkerDrained(int workerIndex) {
-    return drainedWorkers.get(workerIndex);
+    ScheduledWorker worker = workers.findWorker(workerIndex);
+    return worker != null && worker.isDrained;
   }
 
   /** Returns the number of unfinished attempts on the worker, queued ones included. */
@@ -250,7 +252,9 @@ public final class BatchScheduler {
       workers.avoidFullWorkers();
       stuckReaders.resolveStuckAttempts(nowMillis);
       monitor.markStragglers(nowMillis);
+      attemptEvacuator.evacuateAttempts(nowMillis);
       jobs.values().forEach(this::logFailures);
+      jobs.values().forEach(job -> EarlyReadPolicy.updateStages(job, workers, nowMillis));
     }
     boolean hasAnalyzed = advanceJobs(List.copyOf(jobs.values()));
     if (isMaintenanceDue) {
@@ -268,12 +272,7 @@ public final class BatchScheduler {
       jobs.values().forEach(job -> FinishedTaskLog.logProgress(job, outbox, nowMillis));
       jobs.values().forEach(prefetchPlanner::advancePrefetches);
       jobs.values().forEach(job -> checkpointer.advanceCheckpoints(job, nowMillis));
-      for (ScheduledWorker worker : workers.getWorkers()) {
-        if (worker.isPartlyReachable()) {
-          jobs.values().forEach(job -> copier.relayOutputs(job, worker, nowMillis));
-        }
-      }
-      advanceDrains();
+      outputEvacuator.evacuateOutputs(jobs.values(), nowMillis);
     }
     return outbox.drainCommands();
   }
@@ -393,22 +392,5 @@ public final class BatchScheduler {
     outbox.addCommand(
         new SchedulerCommand.CompleteJob(
             job.id, sinkOutputs, resultOutputs, progressReporter.createProgress(job)));
-  }
-
-  private void advanceDrains() {
-    List<ScheduledWorker> drainingWorkers =
-        workers.getWorkers().stream()
-            .filter(worker -> worker.status.isLeaving() && worker.isAlive())
-            .toList();
-    if (drainingWorkers.isEmpty()) {
-      return;
-    }
-    BitSet undrainedWorkers = new BitSet();
-    jobs.values().forEach(job -> copier.evacuateOutputs(job, undrainedWorkers, nowMillis));
-    jobs.values().forEach(job -> checkpointer.logDrainingSinkResults(job, undrainedWorkers));
-    for (ScheduledWorker worker : drainingWorkers) {
-      drainedWorkers.set(
-          worker.index, worker.attempts.isEmpty() && !undrainedWorkers.get(worker.index));
-    }
   }
 }

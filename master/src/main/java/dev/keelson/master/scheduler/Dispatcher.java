@@ -37,7 +37,6 @@ final class Dispatcher {
   private static final double MAX_LOCAL_SHARE_FACTOR = 2;
   // It gets more if they take less than this time, besides that of fetching their input elsewhere.
   private static final double MAX_LOCAL_QUEUE_SECONDS = 0.1;
-  static final int ISOLATION_CRASH_COUNT = 2;
 
   private static final int TINY_PRIORITY = 0;
   private static final int FAIR_SHARE_PRIORITY = 1;
@@ -342,7 +341,7 @@ final class Dispatcher {
         .anyMatch(other -> other.isProducer() && other.worker.equals(target))) {
       return true;
     }
-    if (task.countPossibleCrashes() >= ISOLATION_CRASH_COUNT) {
+    if (task.requiresIsolation()) {
       // A reservation for a straggler's backup would keep a further worker from all other tasks.
       if (task.attempts.stream()
           .noneMatch(other -> other.isProducer() && other.worker.canRunTasks())) {

@@ -1,12 +1,20 @@
 package dev.keelson.master.scheduler;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 
 /** The failures of one task, counted by cause. */
 final class FailureHistory {
+  /**
+   * The crash of a worker, with one job's tasks that may have caused it and have not succeeded
+   * since.
+   */
+  record Crash(long timeMillis, Set<FailureHistory> suspects) {}
+
   // In the order of their latest failures.
   final SequencedSet<ScheduledWorker> failedWorkers = new LinkedHashSet<>();
   // Those of them whose latest failure was an unreachable service.
@@ -16,6 +24,8 @@ final class FailureHistory {
   int crashCount;
   // The ids of those workers, which a restart does not change.
   final Set<String> crashedWorkerIds = new LinkedHashSet<>();
+  // Those of the crashes that this leader has seen.
+  final List<Crash> crashes = new ArrayList<>();
   // Further crashes of those workers that did not count, because another worker remained untried.
   int inconclusiveCrashCount;
   // Whether an earlier leader ran the task alone on its worker.

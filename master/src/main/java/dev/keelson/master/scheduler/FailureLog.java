@@ -1,7 +1,10 @@
 package dev.keelson.master.scheduler;
 
+import com.google.common.math.IntMath;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.TaskFailures;
+import java.math.RoundingMode;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +14,16 @@ import java.util.Set;
 
 /** Keeps the failure counts of one job's tasks in the log, so that a failover resets no limit. */
 final class FailureLog {
+  private static final int MAX_EXTRA_CRASH_COUNT = 12;
+
   private final Set<ScheduledTask> changedTasks = new LinkedHashSet<>();
   // The workers of an earlier leader's isolated attempts, until they report them.
   private final Map<ScheduledTask, String> unreportedWorkerIds = new LinkedHashMap<>();
+  private final Set<Long> unrelatedBurstIndexes = new HashSet<>();
   private boolean isDecisionDue;
   private int crashRestartCount;
   private boolean hasCrashSinceRestart;
+  private int unrelatedCrashCount;
 
   /** Records a new failure of {@code task}, or the start or end of an isolated attempt. */
   void recordChange(ScheduledTask task) {
@@ -35,6 +42,24 @@ final class FailureLog {
     recordChange(task);
     hasCrashSinceRestart = true;
     return ++task.getOrCreateFailures().crashCount;
+  }
+
+  /** Counts a crash that no task has caused. The crashes of one burst count once. */
+  void recordUnrelatedCrash(FailureHistory.Crash crash) {
+    if (countExtraCrashes() < MAX_EXTRA_CRASH_COUNT
+        && unrelatedBurstIndexes.add(crash.timeMillis() / WorkerLossRate.BURST_MILLIS)) {
+      unrelatedCrashCount++;
+    }
+  }
+
+  /**
+   * Returns how many more crashes a task may have because workers also end without a task's fault:
+   * two after 3 such crashes, and two more each time their number doubles. Otherwise chance alone
+   * would fail one of many tasks on machines that are often reclaimed.
+   */
+  int countExtraCrashes() {
+    int doublingCount = IntMath.log2(unrelatedCrashCount + 1, RoundingMode.FLOOR) - 1;
+    return Math.clamp(2L * doublingCount, 0, MAX_EXTRA_CRASH_COUNT);
   }
 
   /** Records that stages are discarded, and returns how often that has followed a crash. */
@@ -66,6 +91,7 @@ final class FailureLog {
     decision
         .getTaskFailuresBuilder()
         .setCrashRestartCount(crashRestartCount)
+        .setUnrelatedCrashCount(unrelatedCrashCount)
         .setHasCrashSinceRestart(hasCrashSinceRestart);
     for (ScheduledTask task : changedTasks) {
       TaskFailures.Entry.Builder entry =
@@ -97,6 +123,7 @@ final class FailureLog {
   /** Applies a decision of an earlier leader. */
   void restoreFailures(ScheduledJob job, TaskFailures failures) {
     crashRestartCount = failures.getCrashRestartCount();
+    unrelatedCrashCount = failures.getUnrelatedCrashCount();
     hasCrashSinceRestart = failures.getHasCrashSinceRestart();
     for (TaskFailures.Entry entry : failures.getEntriesList()) {
       ScheduledStage stage = job.findStage(entry.getStageId(), entry.getGeneration());

@@ -12,6 +12,7 @@ import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.ScanSplit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -170,13 +171,28 @@ final class FailurePolicy {
     return failure.toBuilder().setMessage(message).build();
   }
 
-  /** Handles an attempt whose worker has ended or become LOST. */
-  void recordCrash(Attempt attempt) {
+  /** Handles the attempts of a worker that has ended or become LOST. */
+  void recordCrash(ScheduledWorker worker, Collection<Attempt> attempts) {
+    for (ScheduledJob job : jobs) {
+      FailureHistory.Crash crash =
+          new FailureHistory.Crash(worker.status.lastContactMillis(), new HashSet<>());
+      attempts.stream()
+          .filter(attempt -> attempt.task.stage.job.equals(job))
+          .forEach(attempt -> recordCrash(attempt, crash));
+      if (crash.suspects().isEmpty() && !worker.status.isLeaving()) {
+        job.failureLog.recordUnrelatedCrash(crash);
+      }
+    }
+  }
+
+  private void recordCrash(Attempt attempt, FailureHistory.Crash crash) {
     recordLoss(attempt);
     if (!attempt.mayHaveStoppedWorker()) {
       return;
     }
     ScheduledTask task = attempt.task;
+    crash.suspects().add(task.getOrCreateFailures());
+    task.getOrCreateFailures().crashes.add(crash);
     if (attempt.isIsolated
         && task.hasCrashedOn(attempt.worker)
         && workers.hasUncrashedWorker(task)) {
@@ -186,8 +202,10 @@ final class FailurePolicy {
     }
     task.stage.job.failureLog.recordCrash(task);
     task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.status.getWorkerId());
+
     int crashCount = task.countCrashes();
-    if (crashCount >= MAX_CRASH_COUNT && attempt.isIsolated) {
+    if (crashCount >= MAX_CRASH_COUNT + task.stage.job.failureLog.countExtraCrashes()
+        && attempt.isIsolated) {
       WorkerStatus status = attempt.worker.status;
       boolean isSilent = status.liveness() == Liveness.LOST_AFTER_SILENCE;
       String message =
@@ -214,7 +232,8 @@ final class FailurePolicy {
     for (ScheduledTask task : job.failureLog.removeUnreportedTasks()) {
       job.isLineageStale = true;
       int crashCount = job.failureLog.recordCrash(task);
-      if (crashCount > MAX_CRASH_COUNT && task.isOutstanding()) {
+      if (crashCount > MAX_CRASH_COUNT + job.failureLog.countExtraCrashes()
+          && task.isOutstanding()) {
         failJob(
             task,
             FailureCodec.createFailure(
@@ -270,6 +289,11 @@ final class FailurePolicy {
     }
     task.failures = null;
     task.stage.job.failureLog.recordSuccess(task);
+    for (FailureHistory.Crash crash : history.crashes) {
+      if (crash.suspects().remove(history) && crash.suspects().isEmpty()) {
+        task.stage.job.failureLog.recordUnrelatedCrash(crash);
+      }
+    }
     for (ScheduledWorker worker : history.failedWorkers) {
       if (worker.equals(successfulWorker)) {
         continue;

@@ -9,15 +9,17 @@ import dev.keelson.protocol.control.SinkCheckpoint;
 import dev.keelson.protocol.control.StoredOutput;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Decides which stages get a lineage checkpoint, and when a checkpoint is obsolete.
  *
  * <pre>
  * NONE -> COPYING -> LOGGING -> LOGGED
- * COPYING -> PAUSED -> COPYING
+ * NONE, COPYING -> PAUSED -> COPYING
  * any but NONE -> OBSOLETE
  * </pre>
  */
@@ -29,8 +31,6 @@ final class LineageCheckpointer {
   private static final double MAX_COST_SHARE_AFTER_EVICTION = 0.5;
   // The cost of a copy besides its bytes, in task time. See journal/lineage-checkpoints.md.
   private static final double COPY_SECONDS_PER_TASK = 0.001;
-  // Recomputation is serial across stages, so each stage costs at least this much wall time.
-  private static final double STAGE_LATENCY_SECONDS = 0.1;
 
   private final WorkerPool workers;
   private final OutputCopier copier;
@@ -75,6 +75,7 @@ final class LineageCheckpointer {
   }
 
   private void chooseCheckpoints(ScheduledJob job, long nowMillis) {
+    Set<ScheduledStage> urgentStages = startUrgentCheckpoints(job, nowMillis);
     // Uploads would take the store's bandwidth from the scan for which the whole job waits.
     boolean isRescanning =
         job.stages.stream().anyMatch(stage -> stage.hasScans && stage.hasReruns());
@@ -83,6 +84,7 @@ final class LineageCheckpointer {
             .filter(
                 stage ->
                     stage.checkpointState == CheckpointState.COPYING && !stage.needsChosenOutputs())
+            .filter(stage -> !urgentStages.contains(stage))
             .toList();
     if (isRescanning || !isWorthCheckpointing(job, copyingStages, nowMillis)) {
       for (ScheduledStage stage : copyingStages) {
@@ -244,49 +246,83 @@ final class LineageCheckpointer {
    * them have one, no earlier stage is needed.
    */
   private static List<ScheduledStage> findCut(ScheduledJob job) {
-    BitSet readStageIds = new BitSet();
-    for (ScheduledStage stage : job.stages) {
-      if (stage.outstandingTaskCount > 0) {
-        stage.producerIds.forEach(readStageIds::set);
-      }
-    }
-    return job.stages.stream()
-        .filter(stage -> job.isRetained(stage) || readStageIds.get(stage.id))
-        .filter(
-            stage ->
-                stage.checkpointState == CheckpointState.NONE
-                    || stage.checkpointState == CheckpointState.PAUSED)
-        .filter(stage -> stage.hasExchanges() && stage.outputs.countUnavailableOutputs() == 0)
+    return findReadStages(job).stream()
+        .mapToObj(job.stages::get)
+        .filter(stage -> canStartCheckpoint(stage) && stage.outputs.countUnavailableOutputs() == 0)
         .toList();
   }
 
-  /** Returns whether the stage has, or will soon have, a checkpoint that covers its ancestors. */
-  private static boolean endsLineage(ScheduledStage stage) {
-    return switch (stage.checkpointState) {
-      case NONE, PAUSED, OBSOLETE -> false;
-      case COPYING -> !stage.hasEvictedOutputs;
-      case LOGGING, LOGGED -> true;
-    };
+  /** Returns the ids of the stages that an unfinished stage or a later plan step reads. */
+  private static BitSet findReadStages(ScheduledJob job) {
+    BitSet stageIds = new BitSet();
+    for (ScheduledStage stage : job.stages) {
+      stageIds.set(stage.id, job.isRetained(stage));
+      if (stage.outstandingTaskCount > 0) {
+        stage.producerIds.forEach(stageIds::set);
+      }
+    }
+    return stageIds;
+  }
+
+  private static boolean canStartCheckpoint(ScheduledStage stage) {
+    return stage.hasExchanges()
+        && (stage.checkpointState == CheckpointState.NONE
+            || stage.checkpointState == CheckpointState.PAUSED);
+  }
+
+  /**
+   * Starts the checkpoints that frequent losses of workers justify, also those of unfinished stages
+   * and during a recovery, and returns their stages. A recovery that takes longer than the time
+   * between two losses is interrupted, so its expected duration grows exponentially with the loss
+   * rate. So does the share of a stage's lineage that its copy may cost. See
+   * journal/preemptible-workers.md.
+   */
+  private Set<ScheduledStage> startUrgentCheckpoints(ScheduledJob job, long nowMillis) {
+    double lossesPerSecond = workers.getLossRate().getLossesPerSecond(nowMillis);
+    Set<ScheduledStage> stages = new HashSet<>();
+    if (lossesPerSecond == 0) {
+      return stages;
+    }
+    RecoveryCosts costs = new RecoveryCosts(job, workers);
+    BitSet readStageIds = findReadStages(job);
+    for (ScheduledStage stage : job.stages) {
+      costs.updateStage(stage);
+      if ((stage.outstandingTaskCount > 0 || readStageIds.get(stage.id))
+          && (canStartCheckpoint(stage) || stage.checkpointState == CheckpointState.COPYING)
+          && stage.statistics.getFinishedTaskCount() > 0
+          && estimateCopySeconds(stage, nowMillis)
+              <= Math.expm1(lossesPerSecond * costs.getWallSeconds(stage))
+                  * costs.getLineageSeconds(stage)) {
+        stage.checkpointState = CheckpointState.COPYING;
+        stages.add(stage);
+      }
+    }
+    return stages;
+  }
+
+  /** Returns the task time of the uploads that the checkpoint of {@code stage} still needs. */
+  private double estimateCopySeconds(ScheduledStage stage, long nowMillis) {
+    long missingCount =
+        Arrays.stream(stage.tasks).filter(task -> task.storedOutput == null).count();
+    return stage.estimateOutputBytes(missingCount)
+            / workers.getUploadRate().getBytesPerSecond(nowMillis)
+        + missingCount * COPY_SECONDS_PER_TASK;
   }
 
   private boolean isWorthCheckpointing(ScheduledJob job, List<ScheduledStage> cut, long nowMillis) {
-    double bytesPerSecond = workers.getUploadRate().getBytesPerSecond(nowMillis);
+
     double copySeconds = 0;
     int[] depths = new int[job.stages.size()];
     for (ScheduledStage stage : cut) {
       depths[stage.id] = 1;
-      long missingCount =
-          Arrays.stream(stage.tasks).filter(task -> task.storedOutput == null).count();
-      copySeconds +=
-          stage.estimateOutputBytes(missingCount) / bytesPerSecond
-              + missingCount * COPY_SECONDS_PER_TASK;
+      copySeconds += estimateCopySeconds(stage, nowMillis);
     }
     double lineageSeconds = 0;
     int maxDepth = 0;
     double maxCostShare = MAX_COST_SHARE;
     for (ScheduledStage stage : job.stages.reversed()) {
       int depth = depths[stage.id];
-      if (depth > 0 && (cut.contains(stage) || !endsLineage(stage))) {
+      if (depth > 0 && (cut.contains(stage) || !stage.endsLineage())) {
         if (stage.hasEvictedOutputs) {
           maxCostShare = MAX_COST_SHARE_AFTER_EVICTION;
         }
@@ -297,7 +333,8 @@ final class LineageCheckpointer {
     }
     // A copy that takes longer than the rest of the job would only compete with its sinks.
     maxCostShare = Math.min(maxCostShare, 1 - job.estimateFinishedFraction());
-    double wallSeconds = lineageSeconds / workers.getSlotCount() + maxDepth * STAGE_LATENCY_SECONDS;
+    double wallSeconds =
+        lineageSeconds / workers.getSlotCount() + maxDepth * RecoveryCosts.STAGE_LATENCY_SECONDS;
     double minSeconds = job.options.minRecomputationSeconds();
     return minSeconds == 0
         || (wallSeconds >= minSeconds && copySeconds <= maxCostShare * lineageSeconds);

@@ -3,16 +3,12 @@ package dev.keelson.master.scheduler;
 import dev.keelson.protocol.control.Assignment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/**
- * Copies outputs in the background: for lineage checkpoints, and off workers that drain or that
- * some readers cannot reach.
- */
+/** Starts the attempts that copy outputs in the background, to storage or to other workers. */
 final class OutputCopier {
   // Outputs share an object up to these limits, because an object costs milliseconds of CPU time.
   private static final long MAX_OBJECT_BYTES = 64 << 20;
@@ -30,52 +26,6 @@ final class OutputCopier {
   }
 
   /**
-   * Starts copying the outputs that only draining workers hold. It omits those that only a recovery
-   * would read, if their target would evict them.
-   *
-   * @param undrainedWorkers receives the indexes of the workers that still hold such an output
-   */
-  void evacuateOutputs(ScheduledJob job, BitSet undrainedWorkers, long nowMillis) {
-    Predicate<ScheduledTask> isLive = Lineage.findLiveOutputs(job);
-    boolean hasSpace =
-        workers.getUsableWorkers().stream().anyMatch(worker -> !worker.disk.isUnderPressure());
-    for (ScheduledStage stage : job.stages) {
-      if (!stage.mayBeNeeded) {
-        continue;
-      }
-      for (ScheduledTask task : stage.tasks) {
-        OutputCopy copy = task.findReachableCopy();
-        if (copy != null
-            && (isLive.test(task) || (hasSpace && !stage.hasEvictedOutputs))
-            && !hasCopyOn(task, worker -> !worker.status.isLeaving())) {
-          task.getCopies().forEach(other -> undrainedWorkers.set(other.worker().index));
-          startReplication(
-              task, copy, worker -> !hasSpace || !worker.disk.isUnderPressure(), nowMillis);
-        }
-      }
-    }
-  }
-
-  /** Replaces each needed output on a partly reachable worker with a replica on another worker. */
-  void relayOutputs(ScheduledJob job, ScheduledWorker source, long nowMillis) {
-    for (ScheduledStage stage : job.stages) {
-      for (int index = 0; stage.outputs.isSource(source) && index < stage.tasks.length; index++) {
-        ScheduledTask task = stage.tasks[index];
-        OutputCopy copy = task.findReachableCopy();
-        if (copy == null || !copy.worker().equals(source) || !task.isOutputNeeded) {
-          continue;
-        }
-        if (hasCopyOn(task, worker -> !worker.isPartlyReachable())) {
-          stage.outputs.removeCopies(task, copy::equals);
-        } else {
-          startReplication(
-              task, copy, worker -> !source.disconnectedReaders.get(worker.index), nowMillis);
-        }
-      }
-    }
-  }
-
-  /**
    * Starts an upload of {@code stage} on each worker that has none, and returns whether the stage
    * is complete.
    */
@@ -90,11 +40,7 @@ final class OutputCopier {
       }
     }
     taskIndexesByWorker.forEach(
-        (worker, taskIndexes) -> {
-          if (!isUploading(worker, stage)) {
-            startUpload(stage, worker, taskIndexes, nowMillis);
-          }
-        });
+        (worker, taskIndexes) -> startUpload(stage, worker, taskIndexes, nowMillis));
     return isComplete;
   }
 
@@ -104,8 +50,12 @@ final class OutputCopier {
             attempt -> attempt.kind == Assignment.Kind.UPLOAD && attempt.task.stage.equals(stage));
   }
 
-  private void startUpload(
+  /** Uploads the first of {@code taskIndexes}, unless {@code worker} has an upload of the stage. */
+  void startUpload(
       ScheduledStage stage, ScheduledWorker worker, List<Integer> taskIndexes, long nowMillis) {
+    if (isUploading(worker, stage)) {
+      return;
+    }
     long meanBytes = stage.estimateOutputBytes(1);
     long objectBytes =
         workers.getUploadRate().isMeasured(nowMillis) || stage.needsChosenOutputs()
@@ -127,7 +77,10 @@ final class OutputCopier {
         .forEach(attempts::cancelAttempt);
   }
 
-  private void startReplication(
+  /**
+   * Copies an output to a worker that satisfies {@code condition}, unless a copy is in progress.
+   */
+  void startReplication(
       ScheduledTask task, OutputCopy source, Predicate<ScheduledWorker> condition, long nowMillis) {
     if (isReplicating(task)) {
       return;
@@ -148,11 +101,6 @@ final class OutputCopier {
       attempts.startAttempt(
           task, worker, AttemptReason.FIRST_RUN, assignment.setPriority(COPY_PRIORITY), nowMillis);
     }
-  }
-
-  private static boolean hasCopyOn(ScheduledTask task, Predicate<ScheduledWorker> condition) {
-    return task.getCopies().stream()
-        .anyMatch(copy -> copy.isReachable() && condition.test(copy.worker()));
   }
 
   private static boolean isReplicating(ScheduledTask task) {

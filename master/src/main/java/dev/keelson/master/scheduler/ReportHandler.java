@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +44,13 @@ final class ReportHandler {
   void registerWorker(WorkerStatus status, BatchReport state, long nowMillis) {
     ScheduledWorker worker = workers.getOrAddWorker(status);
     if (!worker.status.hasIncarnationOf(status.descriptor())) {
-      endAttempts(
-          worker,
-          status.descriptor().getFollowsOrderlyStop()
-              ? failurePolicy::recordLoss
-              : failurePolicy::recordCrash);
+      endAttempts(worker, status.descriptor().getFollowsOrderlyStop());
       worker.disconnectedReaders.clear();
     }
-    worker.status = status;
+    setStatus(worker, status);
     worker.registrationNumber++;
+    worker.isDrained = false;
+    worker.hasEnded = false;
     workers.recordChange();
     workers.getUploadRate().recordUpload(state.getSlowUpload(), nowMillis);
     outbox.discardWorkerCommands(worker.index);
@@ -98,12 +95,13 @@ final class ReportHandler {
   void updateWorker(WorkerStatus status) {
     ScheduledWorker worker = workers.getOrAddWorker(status);
     WorkerStatus previous = worker.status;
-    worker.status = status;
+    setStatus(worker, status);
     if (previous.isExcluded() && !status.isExcluded()) {
       worker.disconnectedReaders.clear();
     }
     if (status.liveness().hasExited() || status.isLost()) {
-      endAttempts(worker, failurePolicy::recordCrash);
+
+      endAttempts(worker, false);
     }
     if (status.isLost()) {
       worker.registrationNumber++;
@@ -112,6 +110,19 @@ final class ReportHandler {
     if (!previous.isAvailable() || !status.isAvailable()) {
       workers.recordChange();
     }
+  }
+
+  private void setStatus(ScheduledWorker worker, WorkerStatus status) {
+    if (worker.isAlive() && !status.isAlive() && !worker.isDrained) {
+      worker.lossMillis = status.lastContactMillis();
+      workers.getLossRate().recordLoss(worker.lossMillis);
+    } else if (status.isAlive() && worker.lossMillis != Attempt.NEVER) {
+      if (status.hasIncarnationOf(worker.status.descriptor())) {
+        workers.getLossRate().retractLoss(worker.lossMillis);
+      }
+      worker.lossMillis = Attempt.NEVER;
+    }
+    worker.status = status;
   }
 
   void applyReport(
@@ -181,10 +192,14 @@ final class ReportHandler {
     return stage.tasks[id.getTaskIndex()];
   }
 
-  private void endAttempts(ScheduledWorker worker, Consumer<Attempt> policy) {
-    for (Attempt attempt : List.copyOf(worker.attempts.values())) {
-      policy.accept(attempt);
-      attempts.removeAttempt(attempt);
+  private void endAttempts(ScheduledWorker worker, boolean isOrderlyStop) {
+    List<Attempt> endedAttempts = List.copyOf(worker.attempts.values());
+    if (isOrderlyStop) {
+      endedAttempts.forEach(failurePolicy::recordLoss);
+    } else if (!worker.hasEnded || !endedAttempts.isEmpty()) {
+      failurePolicy.recordCrash(worker, endedAttempts);
     }
+    worker.hasEnded = true;
+    endedAttempts.forEach(attempts::removeAttempt);
   }
 }

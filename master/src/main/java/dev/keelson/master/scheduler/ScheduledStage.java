@@ -57,6 +57,8 @@ final class ScheduledStage {
   int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
+  // See EarlyReadPolicy.
+  boolean allowsEarlyReads;
 
   // Whether an output was deleted for lack of disk space although a recovery could read it.
   boolean hasEvictedOutputs;
@@ -134,6 +136,22 @@ final class ScheduledStage {
   /** Returns whether the log must fix each task's rows before another task reads them. */
   boolean needsChosenOutputs() {
     return definition.getIsNondeterministic() && hasExchanges();
+  }
+
+  /** Returns whether the stage has, or will soon have, a checkpoint that covers its ancestors. */
+  boolean endsLineage() {
+    return switch (checkpointState) {
+      case NONE, PAUSED, OBSOLETE -> false;
+      case COPYING -> !hasEvictedOutputs;
+      case LOGGING, LOGGED -> true;
+    };
+  }
+
+  /** Returns an unavailable output in {@code [start, end)} for which a reader has to wait. */
+  @Nullable ScheduledTask findAwaitedOutput(int start, int end) {
+    return allowsEarlyReads && end - start > AttemptTracker.MAX_HINTED_MAP_COUNT
+        ? null
+        : outputs.findUnavailableOutput(start, end);
   }
 
   boolean isFinished() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The scheduler's state of one task. A stage may have 300,000, so the lists are immutable. */
 final class ScheduledTask {
 
+  private static final int ISOLATION_CRASH_COUNT = 2;
+
   final ScheduledStage stage;
   final int index;
   List<Attempt> attempts = List.of();
@@ -55,6 +57,11 @@ final class ScheduledTask {
     return stage.definition.getTasks(index);
   }
 
+  /** Returns the mean run time of the stage's tasks, or more for a task with more input. */
+  double estimateRunSeconds() {
+    return stage.getMeanTaskSeconds() * Math.max(1, stage.getRelativeSize(this));
+  }
+
   FailureHistory getOrCreateFailures() {
     if (failures == null) {
       failures = new FailureHistory();
@@ -66,6 +73,7 @@ final class ScheduledTask {
   int countCrashes() {
     boolean hasFormerWorkerFailed =
         formerWorker != null
+            && !formerWorker.status.lifecycle().isExitAnnounced()
             && (!formerWorker.isAlive()
                 || formerWorker.registrationNumber != formerRegistrationNumber);
     return (failures == null ? 0 : failures.crashCount) + (hasFormerWorkerFailed ? 1 : 0);
@@ -82,10 +90,17 @@ final class ScheduledTask {
       }
     }
     if (failures != null && failures.requiresIsolation) {
-      return Math.max(crashCount, Dispatcher.ISOLATION_CRASH_COUNT);
+      return Math.max(crashCount, ISOLATION_CRASH_COUNT);
     }
     // A moved task can crash two workers at once, and their disconnections arrive one by one.
     return crashCount == 1 && formerWorker != null ? 2 : crashCount;
+  }
+
+  /** Returns whether the next attempt must run alone on its worker. */
+  boolean requiresIsolation() {
+    return (failures != null && failures.requiresIsolation)
+        || countPossibleCrashes()
+            >= ISOLATION_CRASH_COUNT + stage.job.failureLog.countExtraCrashes();
   }
 
   boolean hasFailedOn(ScheduledWorker worker) {
@@ -172,20 +187,17 @@ final class ScheduledTask {
     return null;
   }
 
-  /** Returns an input task whose output this task reads and that is unavailable, if any. */
+  /** Returns a task with an unavailable output for which this task has to wait before it starts. */
   @Nullable ScheduledTask findUnavailableInput() {
     for (ScheduledStage producer : stage.getRequiredBroadcastProducers()) {
-      ScheduledTask input = producer.outputs.findUnavailableOutput(0, producer.tasks.length);
+      ScheduledTask input = producer.findAwaitedOutput(0, producer.tasks.length);
       if (input != null) {
         return input;
       }
     }
     for (ExchangeSlice slice : getDefinition().getSlicesList()) {
       ScheduledTask input =
-          stage
-              .getProducer(slice)
-              .outputs
-              .findUnavailableOutput(slice.getMapStart(), slice.getMapEnd());
+          stage.getProducer(slice).findAwaitedOutput(slice.getMapStart(), slice.getMapEnd());
       if (input != null) {
         return input;
       }

@@ -38,6 +38,12 @@ final class ScheduledWorker {
   // Whether the tasks that write exchanges go to other workers, which have disk space left.
   boolean isAvoidedForDiskSpace;
 
+  // Whether the worker is leaving, and can stop without causing a recomputation.
+  boolean isDrained;
+  // Whether the exit or loss since its latest registration has been handled.
+  boolean hasEnded;
+  // The time with which the loss rate counts this worker while it is not alive.
+  long lossMillis = Attempt.NEVER;
   // Whether the worker is left to the stream tasks that it hosts.
   boolean isReserved;
 
@@ -66,6 +72,11 @@ final class ScheduledWorker {
   /** Returns whether other workers copy this one's needed outputs, and serve them in its place. */
   boolean isPartlyReachable() {
     return status.getOutputAccess() == Exclusion.OutputAccess.COPIED;
+  }
+
+  /** Returns whether the worker's outputs need no copy on another worker. */
+  boolean retainsOutputs() {
+    return !status.isLeaving() && !isPartlyReachable();
   }
 
   boolean canRunTasks() {

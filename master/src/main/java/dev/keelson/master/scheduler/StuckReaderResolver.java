@@ -60,7 +60,7 @@ final class StuckReaderResolver {
       }
       boolean isEvidence = attempt.isProducer() && !attempt.isBlockExplained;
       if (!attempt.worker.isAlive()
-          || (attempt.isProducer() && attempt.task.findUnavailableInput() != null)) {
+          || (attempt.isProducer() && attempt.getUnrecoveredShare() > 0)) {
         attempt.stuckSinceMillis = Attempt.NEVER;
         attempt.isBlockExplained = true;
       } else if (attempt.stuckSinceMillis == Attempt.NEVER) {

@@ -23,6 +23,7 @@ final class WorkerPool {
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
   private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
   private final UploadRate uploadRate = new UploadRate();
+  private final WorkerLossRate lossRate = new WorkerLossRate();
   private Set<String> streamWorkerIds = Set.of();
   private int slotCount;
   private int cursor;
@@ -53,6 +54,10 @@ final class WorkerPool {
 
   UploadRate getUploadRate() {
     return uploadRate;
+  }
+
+  WorkerLossRate getLossRate() {
+    return lossRate;
   }
 
   long getVersion() {

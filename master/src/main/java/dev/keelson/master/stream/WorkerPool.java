@@ -25,7 +25,7 @@ final class WorkerPool {
     UNREGISTERED,
     SUSPECT,
     DISCONNECTED,
-    /** The worker has announced an orderly shutdown. */
+    /** The worker has announced its exit, and has ended or become silent. */
     STOPPED,
     RESTARTED,
     DRAINING
@@ -55,7 +55,8 @@ final class WorkerPool {
   }
 
   private static Health getHealth(WorkerStatus worker) {
-    if (worker.lifecycle() == Lifecycle.STOPPED) {
+    if (worker.lifecycle() == Lifecycle.STOPPED
+        || (worker.lifecycle().isExitAnnounced() && !worker.isResponsive())) {
       return Health.STOPPED;
     }
     return switch (worker.liveness()) {

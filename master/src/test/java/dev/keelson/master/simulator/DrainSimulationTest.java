@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.WorkerMessage;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drains and orderly stops of workers. All durations are simulated. */
 class DrainSimulationTest {
@@ -63,5 +65,88 @@ class DrainSimulationTest {
     }
 
     cluster.waitForSuccess(job);
+  }
+
+  @Test
+  void copiesTheMostValuableOutputsFirstAndRecomputesTheRest() {
+    JobShape shape = new JobShape();
+    int cheap = shape.addStage(60, 100, 400_000_000);
+    int expensive = shape.addStage(60, 2_000, 100_000_000);
+    shape.addStage(600, 500, 0, JobShape.shuffle(cheap), JobShape.shuffle(expensive));
+    SimulatedJob job = cluster.submitJob(shape, Map.of("batch.lineage-checkpoint.mode", "off"));
+    cluster.waitForProgress(job, 0.4);
+
+    cluster.hosts.getFirst().worker.terminateProcess(25_000);
+    cluster.advanceTime(4_000);
+    cluster.destroyWorker(cluster.hosts.getFirst(), false);
+    cluster.waitForSuccess(job);
+
+    job.finishedRunCounts.values().removeIf(count -> count == 1);
+    assertThat(job.finishedRunCounts.keySet())
+        .map(SimulatedJob.TaskKey::stageId)
+        .containsOnly(cheap);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsATerminatingWorkerOnceItsOutputsAreCopied(boolean hasFailover) {
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(3, 60, 1_000));
+    SimulatedHost host = cluster.hosts.getFirst();
+    cluster.waitForProgress(job, 0.5);
+
+    host.worker.terminateProcess(600_000);
+    if (hasFailover) {
+      cluster.killLeader();
+    }
+    cluster.advanceTime(10_000);
+
+    assertThat(host.worker.isKilled()).isTrue();
+    cluster.waitForSuccess(job);
+    assertThat(job.rerunMillis).isZero();
+    cluster.advanceTime(6_000);
+    assertThat(cluster.leader.findWorkerState(host)).contains("REMOVED");
+  }
+
+  @Test
+  void restartsATaskThatCannotFinishBeforeTheDeadlineAtOnce() {
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 100_000));
+    cluster.advanceTime(1_000);
+
+    cluster.hosts.stream()
+        .filter(host -> !host.worker.isIdle())
+        .forEach(host -> host.worker.terminateProcess(25_000));
+    cluster.advanceTime(500);
+
+    assertThat(cluster.hosts).filteredOn(host -> !host.worker.isIdle()).hasSize(2);
+  }
+
+  @Test
+  void keepsTheOutputsInStorageIfAllWorkersAreReclaimed() {
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(3, 30, 1_000));
+    cluster.waitForProgress(job, 0.5);
+
+    cluster.hosts.forEach(host -> host.worker.terminateProcess(600_000));
+    cluster.advanceTime(25_000);
+    assertThat(cluster.hosts).allMatch(host -> host.worker.isKilled());
+    cluster.addHost("new");
+    cluster.waitForSuccess(job);
+
+    assertThat(job.rerunMillis).isZero();
+  }
+
+  @Test
+  void handsAStreamOverWhileEachOfItsWorkersIsReclaimed() {
+    SimulatedStream stream = new SimulatedStream(cluster, 3);
+    cluster.advanceTime(5_000);
+
+    for (int index = 0; index < 20; index++) {
+      cluster.addHost("new");
+      cluster.hosts.get(index).worker.terminateProcess(25_000);
+      for (int count = 0; count < 15; count++) {
+        cluster.advanceTime(100);
+        assertThat(stream.computeLagMillis()).isLessThan(1_000);
+      }
+      assertThat(cluster.hosts.get(index).worker.isKilled()).isTrue();
+    }
   }
 }

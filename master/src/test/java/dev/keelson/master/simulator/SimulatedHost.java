@@ -40,6 +40,8 @@ final class SimulatedHost {
   long highestEpoch;
   long disconnectedUntilMillis;
   double slowdownFactor = 1;
+  double networkBytesPerMilli = 400_000;
+  private long networkIdleMillis;
   boolean failsEveryTask;
   // Every task fails with this error a few milliseconds after its start.
   ErrorCode storageError;
@@ -54,6 +56,15 @@ final class SimulatedHost {
   SimulatedHost(String workerId, String rack) {
     this.workerId = workerId;
     this.rack = rack;
+  }
+
+  /**
+   * Returns the milliseconds until {@code byteCount} bytes are sent, after those of earlier calls.
+   */
+  long reserveNetwork(long byteCount, long nowMillis) {
+    networkIdleMillis =
+        Math.max(networkIdleMillis, nowMillis) + (long) (byteCount / networkBytesPerMilli);
+    return networkIdleMillis - nowMillis + 5;
   }
 
   DiskUsage measureDiskUsage() {

@@ -12,6 +12,7 @@ import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.AttemptStatus;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
+import dev.keelson.protocol.control.DrainRequest;
 import dev.keelson.protocol.control.ExchangeSize;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
@@ -73,6 +74,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private AttemptResult lastUpload = AttemptResult.getDefaultInstance();
   private Connection connection;
   private int knownWorkerCount;
+  private long drainDeadlineMillis = Long.MAX_VALUE;
 
   SimulatedWorker(SimulatedCluster cluster, SimulatedHost host) {
     super(cluster);
@@ -84,6 +86,22 @@ final class SimulatedWorker extends SimulatedProcess {
             new WorkerStreamEnvironment(this, host.workerId.hashCode()), host.workerId);
     postAction(cluster.random.nextInt(50), this::connectToLeader);
     repeatAction(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+  }
+
+  /** Models SIGTERM on a machine that is reclaimed with its disk once the process has stopped. */
+  void terminateProcess(long timeoutMillis) {
+    postAction(
+        0,
+        () -> {
+          drainDeadlineMillis = cluster.events.getNowMillis() + timeoutMillis;
+          sendMessage(WorkerMessage.newBuilder().setDrainRequest(createDrainRequest()));
+          postAction(timeoutMillis, () -> cluster.destroyWorker(host, false));
+        });
+  }
+
+  private DrainRequest.Builder createDrainRequest() {
+    return DrainRequest.newBuilder()
+        .setTimeoutMillis(drainDeadlineMillis - cluster.events.getNowMillis());
   }
 
   void resetConnection() {
@@ -151,6 +169,7 @@ final class SimulatedWorker extends SimulatedProcess {
       case STREAM_COMMAND -> streamTasks.handleCommand(message.getStreamCommand());
       case PUBLISH_COMMAND ->
           publishers.handleCommand(message.getEpoch(), message.getPublishCommand());
+      case IS_DRAINED -> cluster.destroyWorker(host, false);
       case JOB_RETENTION -> message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
       default -> throw new AssertionError("unexpected message of kind " + message.getKindCase());
     }
@@ -201,7 +220,7 @@ final class SimulatedWorker extends SimulatedProcess {
     host.outputs.values().stream()
         .flatMap(List::stream)
         .forEach(output -> results.put(output.result.getAttempt(), output.result));
-    Registration registration =
+    Registration.Builder registration =
         Registration.newBuilder()
             .setWorker(
                 WorkerDescriptor.newBuilder()
@@ -213,8 +232,10 @@ final class SimulatedWorker extends SimulatedProcess {
                     .setSlotCount(cluster.slotsPerWorker))
             .setBatchState(state.addAllResults(results.values()))
             .addAllStreamState(streamTasks.getState())
-            .setKnownWorkerCount(knownWorkerCount)
-            .build();
+            .setKnownWorkerCount(knownWorkerCount);
+    if (drainDeadlineMillis != Long.MAX_VALUE) {
+      registration.setDrainRequest(createDrainRequest());
+    }
     opened.sendToLeader(WorkerMessage.newBuilder().setRegistration(registration).build());
   }
 
@@ -254,11 +275,19 @@ final class SimulatedWorker extends SimulatedProcess {
                 && prefetch.getTaskIndex() == assignment.getAttempt().getTaskIndex())) {
       cluster.metrics.usedPrefetchCount++;
     }
+    if (assignment.getKind() == Assignment.Kind.REPLICATE) {
+      SimulatedHost source = connection.leader.getHost(assignment.getSourceWorkerIndexes(0));
+      long byteCount = getJob(run).getOutputBytes(stage.getStage().getStageId());
+      postAction(
+          source.reserveNetwork(byteCount, cluster.events.getNowMillis()), () -> finishCopy(run));
+      return;
+    }
     if (assignment.getKind() != Assignment.Kind.COMPUTE) {
       boolean isUpload = assignment.getKind() == Assignment.Kind.UPLOAD;
       long copyMillis =
           getJob(run)
               .getCopyMillis(stage.getStage(), Math.max(1, assignment.getUploadTaskIndexesCount()));
+
       postAction(
           copyMillis, isUpload ? () -> finishUpload(run, copyMillis) : () -> finishCopy(run));
       return;
@@ -309,7 +338,8 @@ final class SimulatedWorker extends SimulatedProcess {
     }
     boolean hasChanged =
         status.getState() != run.status.getState()
-            || !status.getMissingStage().equals(run.status.getMissingStage());
+            || !status.getMissingStage().equals(run.status.getMissingStage())
+            || !status.getMissingMapIndexesList().equals(run.status.getMissingMapIndexesList());
     run.status = status.build();
     if (hasChanged) {
       sendReport(BatchReport.newBuilder().addStatuses(run.status));

@@ -146,6 +146,10 @@ public final class BatchRuntime implements AutoCloseable {
     return reporter.createState(attempts.values(), outputs.listResults());
   }
 
+  public boolean hasWork() {
+    return !attempts.isEmpty() || outputs.getStoredBytes() > 0;
+  }
+
   public void addMetrics(MetricsPage page) {
     page.addGauge("keelson_worker_attempts", "Unfinished batch attempts", attempts.size());
     page.addGauge(

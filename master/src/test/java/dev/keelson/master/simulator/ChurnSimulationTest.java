@@ -1,0 +1,83 @@
+package dev.keelson.master.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.columnar.ErrorCode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Workers are replaced all the time, with and without notice. All durations are simulated. */
+class ChurnSimulationTest {
+  private static final JobShape CHAIN = JobShape.createChain(5, 180, 20_000);
+  private static final long FAILURE_FREE_MILLIS = 5 * 3 * 20_000 * 115 / 100;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(5, 3, 20, 1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "NOTICE, 30, 1.2",
+    "NOTICE, 240, 1.2",
+    "CRASH, 30, 1.6",
+    "SILENCE, 30, 1.6",
+    "CRASH, 240, 3",
+    "SILENCE, 240, 3"
+  })
+  void finishesAJobWithinABoundOfItsFailureFreeDuration(
+      WorkerChurn.Departure departure, int replacementCount, double maxRatio) {
+    SimulatedJob job = cluster.submitJob(CHAIN);
+    long timeoutMillis = (long) (maxRatio * FAILURE_FREE_MILLIS);
+
+    long durationMillis =
+        WorkerChurn.runJob(
+            cluster,
+            job,
+            departure,
+            (double) FAILURE_FREE_MILLIS / replacementCount,
+            timeoutMillis);
+
+    assertThat(job.failure).isNull();
+    assertThat(durationMillis).isLessThan(timeoutMillis);
+    assertThat(job.rerunMillis).isLessThan(job.firstRunMillis / 10);
+  }
+
+  @Test
+  void finishesAlthoughSomeInputIsMissingAtEveryMoment() {
+    SimulatedJob job =
+        cluster.submitJob(
+            JobShape.createChain(2, 180, 20_000), Map.of("batch.lineage-checkpoint.mode", "off"));
+
+    assertThat(WorkerChurn.runJob(cluster, job, WorkerChurn.Departure.CRASH, 5_000, 600_000))
+        .isLessThan(600_000);
+  }
+
+  @Test
+  void failsAPoisonedTaskAlsoWhileWorkersAreReplaced() {
+    SimulatedJob job = cluster.submitJob(CHAIN);
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(2, 7), ErrorCode.WORKER_CRASHED);
+
+    var _ = WorkerChurn.runJob(cluster, job, WorkerChurn.Departure.CRASH, 10_000, 3_600_000);
+
+    assertThat(job.failure.getMessage()).contains("task 7 of stage 2");
+    assertThat(job.poisonedStartCount).isLessThanOrEqualTo(15);
+  }
+
+  @Test
+  void uploadsNothingBecauseOfOneBurstOfLossesOrManyPauses() {
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(2, 600, 5_000));
+    for (int count = 0; count < 6; count++) {
+      cluster.hosts.get(count).worker.pauseProcess(4_000);
+      cluster.advanceTime(5_000);
+    }
+    for (SimulatedHost host : cluster.chooseLiveHosts(6)) {
+      cluster.destroyWorker(host, false);
+      cluster.advanceTime(500);
+    }
+
+    while (!job.hasEnded()) {
+      assertThat(job.hasUploads()).isFalse();
+      cluster.advanceTime(500);
+    }
+  }
+}
