@@ -24,6 +24,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Cutting stages from measured sizes](stage-planning.md)
 - [Rounds of joins in one stage](join-chains.md)
 - [A budget for planning](planning-budget.md)
+- [Planning a scan of a million files](scan-manifests.md)
+- [Whatever SQL is accepted takes effect](accepted-sql.md)
 
 ## Batch operators
 
@@ -77,6 +79,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The scan, the sinks and the commit on an object store](object-store-requests.md)
 - [The outcome of an abandoned commit](commit-outcomes.md)
 - [Request ids and refusals](request-ids.md)
+- [What INSERT OVERWRITE does with partitions that it does not write](overwrite-contract.md)
+- [DELETE, UPDATE and REPLACE WHERE on Delta tables](row-changes.md)
 - [Delta: concurrent writers](delta-conflicts.md)
 - [Delta: deleting log files without losing the fence](delta-cleanup.md)
 - [Delta: a million files in bounded memory](delta-large-tables.md)
@@ -84,6 +88,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Kafka source: fetching without KafkaConsumer](kafka-source.md)
 - [One version of a bounded topic](bounded-topics.md)
 - [PostgreSQL reads on workers, and writes that change nothing else](postgresql-connector.md)
+- [PostgreSQL sinks are verified by a checksum](postgresql-checksums.md)
 
 ## Streams
 
@@ -94,6 +99,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Event time: watermarks per partition](event-time.md)
 - [Watermarks follow arrival times](arrival-times.md)
 - [Resuming a stream job across versions](resuming-streams.md)
+- [The identity of stream state](state-identity.md)
+- [Upgrades that change a job's meaning](upgrade-changes.md)
+- [A stream job detects changes of the bounded tables that it joins](changing-joined-tables.md)
 - [A warm standby against a restart of all tasks](stream-standby.md)
 - [CPU time and state size per event](stream-cpu.md)
 - [Three million events per second, and the Kafka sink](stream-rate.md)

@@ -15,5 +15,17 @@ The SDK's own retry strategies count attempts, and its adaptive mode has one rat
 **Result**, from one run on MinIO: the throttled job takes 27 s and 14 HEAD requests. Its 2,724 PUT requests alone need 27 s at that rate. The listing removed the HEAD requests;
 the limiter's own gain was not measured. A submission waits through 45 s of throttling.
 
-**Not done.** All requests have one priority, so a large scan still delays a stream job's commits under a rate limit. A 503 response to HEAD has no body, so it counts as
+**Priorities.** With that limiter alone, a node always keeps one request in flight, so enough nodes keep the server throttling, and each of a checkpoint's serial requests fails as often as a scan's.
+Batch tasks and planning therefore have `AdaptiveRateLimiter`, which paces requests. Checkpoints and commits keep the concurrency limiter.
+
+| Option | Verdict |
+|---|---|
+| The leader divides a rate among the workers | Not built. S3 does not publish its limit, which depends on the key prefix, and other clients share it. |
+| Each node raises its rate by a constant per second | Rejected by calculation: the throttled fraction grows with the square of the node count. |
+| Each success raises the rate by 3% of its square root; throttling lowers it to 70% | Chosen |
+
+In `AdaptiveRateLimiterTest`, 1 to 1,000 simulated nodes use all of the server's rate, and 1.5% to 4.1% of the checkpoint requests are throttled. Shares are uneven: the slowest node gets a quarter of the mean.
+With a minimum of 0.5 requests/s instead of 1, it got 19%.
+
+**Not done.** Garbage collection has the normal priority, and a batch job's status does not name throttling. A 503 response to HEAD has no body, so it counts as
 throttling, and such an outage is reported after 60 s instead of about 2 s.

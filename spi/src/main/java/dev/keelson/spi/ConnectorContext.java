@@ -47,6 +47,18 @@ public record ConnectorContext(
         objectStore, storageUri, environment, pins, Optional.of(jobId), memory, inputVersions);
   }
 
+  /** See {@link ObjectStore#withLowPriority}. */
+  public ConnectorContext withLowPriority() {
+    return new ConnectorContext(
+        objectStore.withLowPriority(),
+        storageUri,
+        environment,
+        pins,
+        plannedJobId,
+        memory,
+        inputVersions);
+  }
+
   public ConnectorContext withPins(TablePins newPins) {
     return new ConnectorContext(
         objectStore, storageUri, environment, newPins, plannedJobId, memory, inputVersions);

@@ -15,6 +15,11 @@ public record GuardedObjectStore(ObjectStore delegate, Consumer<String> guard)
   }
 
   @Override
+  public ObjectStore withLowPriority() {
+    return new GuardedObjectStore(delegate.withLowPriority(), guard);
+  }
+
+  @Override
   public Optional<ObjectMetadata> getMetadata(String uri) {
     return getDelegateFor(uri).getMetadata(uri);
   }

@@ -17,6 +17,14 @@ public interface ObjectStore {
   /** How many URIs a caller that finds them one by one passes to {@link #deleteObjects}. */
   int DELETION_CHUNK_SIZE = 10_000;
 
+  /**
+   * Returns a view for batch work. While the server throttles, its requests leave room for
+   * checkpoints and commits.
+   */
+  default ObjectStore withLowPriority() {
+    return this;
+  }
+
   Optional<ObjectMetadata> getMetadata(String uri);
 
   /** Lists the objects below {@code directoryUri}, recursively, ordered by URI. */

@@ -9,14 +9,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Serves every supported URI scheme. The S3 client is created by the first {@code s3://} call. */
 public final class ObjectStores implements ObjectStore, AutoCloseable {
-  private final Map<String, String> environment;
+
   private final ObjectStore fileStore = new FileObjectStore();
-  private final S3CredentialMonitor credentialMonitor = new S3CredentialMonitor();
-  private @Nullable S3ObjectStore s3Store;
+  private final S3Connection s3Connection;
+  private final boolean hasLowPriority;
 
   /** Configures S3 from the {@code AWS_*} variables of this process. */
   public ObjectStores() {
@@ -25,12 +24,22 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   /** Configures S3 from the {@code AWS_*} variables in {@code environment}. */
   public ObjectStores(Map<String, String> environment) {
-    this.environment = Map.copyOf(environment);
+    this(new S3Connection(environment), false);
+  }
+
+  private ObjectStores(S3Connection s3Connection, boolean hasLowPriority) {
+    this.s3Connection = s3Connection;
+    this.hasLowPriority = hasLowPriority;
+  }
+
+  @Override
+  public ObjectStore withLowPriority() {
+    return new ObjectStores(s3Connection, true);
   }
 
   /** Makes rejected S3 keys an outage, even if the server has accepted no request of this store. */
   public void assumeAuthenticated() {
-    credentialMonitor.assumeAuthenticated();
+    s3Connection.assumeAuthenticated();
   }
 
   @Override
@@ -101,11 +110,8 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    if (s3Store != null) {
-      s3Store.close();
-      s3Store = null;
-    }
+  public void close() {
+    s3Connection.close();
   }
 
   private ObjectStore selectStore(String uri) {
@@ -113,19 +119,10 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
       return fileStore;
     }
     if (uri.startsWith(ObjectUris.S3_PREFIX)) {
-      return getS3Store();
+      return s3Connection.getStore(hasLowPriority);
     }
     throw new KeelsonException(
         ErrorCode.INVALID_OPTION,
         "URI '%s' has an unsupported scheme; expected file:// or s3://".formatted(uri));
-  }
-
-  private synchronized ObjectStore getS3Store() {
-    if (s3Store == null) {
-      s3Store =
-          new S3ObjectStore(
-              S3Clients.createClient(environment, credentialMonitor, S3Clients.THROTTLING_TIMEOUT));
-    }
-    return s3Store;
   }
 }

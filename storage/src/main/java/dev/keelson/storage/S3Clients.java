@@ -47,7 +47,7 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  static S3Client createClient(
+  static BackpressureClient createClient(
       Map<String, String> environment,
       S3CredentialMonitor credentialMonitor,
       Duration throttlingTimeout) {

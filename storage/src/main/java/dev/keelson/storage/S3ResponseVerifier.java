@@ -52,7 +52,9 @@ final class S3ResponseVerifier implements ExecutionInterceptor {
             "the body with status %d has over %d bytes; expected an S3 document"
                 .formatted(context.httpResponse().statusCode(), MAX_DOCUMENT_BYTES));
       }
-      if (requiresDocument && !isCompleteDocument(new String(content, ISO_8859_1))) {
+      if (requiresDocument
+          && !mayLackDigest(context, content)
+          && !isCompleteDocument(new String(content, ISO_8859_1))) {
         throw new EOFException(
             "the body of %d bytes with status %d is not a complete S3 document"
                 .formatted(content.length, context.httpResponse().statusCode()));
@@ -61,6 +63,16 @@ final class S3ResponseVerifier implements ExecutionInterceptor {
     } catch (IOException | UncheckedIOException e) {
       throw RetryableException.create("Cannot read the response: " + e, e);
     }
+  }
+
+  /**
+   * {@link S3Writes} repeats an upload with its digest if the server gave no reason to refuse it.
+   */
+  private static boolean mayLackDigest(Context.ModifyHttpResponse context, byte[] content) {
+    return content.length == 0
+        && context.httpResponse().statusCode() == HttpURLConnection.HTTP_BAD_REQUEST
+        && context.httpRequest().method() == SdkHttpMethod.PUT
+        && context.httpRequest().firstMatchingHeader("Content-MD5").isEmpty();
   }
 
   private static boolean requiresDocument(Context.ModifyHttpResponse context) {

@@ -60,8 +60,9 @@ final class S3Writes {
                 if (hasDigest || !isMissingDigestError(e)) {
                   throw e;
                 }
+                T response = request.apply(configureRequest(body, true));
                 bucketsRequiringDigest.add(location.bucket());
-                return request.apply(configureRequest(body, true));
+                return response;
               }
             });
     Thread.ofVirtual().name("s3-write").start(task);
@@ -84,8 +85,11 @@ final class S3Writes {
 
   /** The JDK discards the body of a response that arrives before the request's body is sent. */
   private static boolean isUnnamedRefusal(S3Exception response) {
-    return response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN
-        && (response.awsErrorDetails() == null || response.awsErrorDetails().errorCode() == null);
+    return response.statusCode() == HttpURLConnection.HTTP_FORBIDDEN && lacksErrorName(response);
+  }
+
+  private static boolean lacksErrorName(S3Exception response) {
+    return response.awsErrorDetails() == null || response.awsErrorDetails().errorCode() == null;
   }
 
   /** Sends a GET, and throws its error if that is an outage, such as expired credentials. */
@@ -104,7 +108,8 @@ final class S3Writes {
   /** S3 uses the general code InvalidRequest, so only the message names the missing header. */
   private static boolean isMissingDigestError(S3Exception response) {
     return response.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST
-        && String.valueOf(response.getMessage()).matches("(?is).*content-md5.*");
+        && (lacksErrorName(response)
+            || String.valueOf(response.getMessage()).matches("(?is).*content-md5.*"));
   }
 
   static <T> T awaitResponse(S3Location location, Future<T> task) {

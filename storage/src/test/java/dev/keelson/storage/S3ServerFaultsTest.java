@@ -233,18 +233,21 @@ class S3ServerFaultsTest extends FakeS3Fixture {
     assertThat(deletions).containsExactly("/bucket/job/a?uploadId=7");
   }
 
-  @Test
-  void sendsDigestToBucketWithObjectLock() throws IOException {
+  /** The JDK discards the body of a refusal that precedes a large upload. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<Error><Code>InvalidRequest</Code><Message>Content-MD5 is required</Message></Error>",
+        ""
+      })
+  void sendsDigestToBucketWithObjectLock(String refusal) throws IOException {
     List<String> digests = new CopyOnWriteArrayList<>();
     startServer(
         exchange -> {
           String digest = exchange.getRequestHeaders().getFirst("Content-MD5");
           digests.add(digest);
           if (digest == null) {
-            sendResponse(
-                exchange,
-                400,
-                "<Error><Code>InvalidRequest</Code><Message>Content-MD5 is required</Message></Error>");
+            sendResponse(exchange, 400, refusal);
           } else {
             sendResponse(exchange, 200, "");
           }

@@ -18,6 +18,7 @@ import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.StorageMarker;
+import dev.keelson.storage.throttling.BackpressureClient;
 import dev.keelson.worker.batch.BatchRuntime;
 import dev.keelson.worker.control.LeaderSession;
 import dev.keelson.worker.control.ShutdownDrain;
@@ -124,7 +125,7 @@ public final class WorkerNode implements AutoCloseable {
     batchRuntime =
         addResource(
             new BatchRuntime(
-                services,
+                services.withLowPriority(),
                 configuration.slotCount(),
                 configuration.getMemoryBudget(),
                 report ->
@@ -201,6 +202,11 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private void addMetrics(MetricsPage page) {
+    page.addCounter(
+        "keelson_storage_throttled_requests_total",
+        "S3 requests that the server has throttled",
+        Map.of(),
+        BackpressureClient.getThrottledCount());
     page.addGauge(
         "keelson_worker_registered",
         "1 if a leader has this worker's state",

@@ -236,7 +236,7 @@ final class SubmissionPlanner {
     ConnectorContext shared = context.connectorContext();
     ConnectorContext observed =
         new ConnectorContext(
-            new ObservedObjectStore(shared.objectStore(), session::beginRead),
+            new ObservedObjectStore(shared.objectStore().withLowPriority(), session::beginRead),
             shared.storageUri(),
             shared.environment(),
             session.observePins(pins));

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.AbortedException;
@@ -16,25 +18,32 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Request;
 
 /**
- * Treats throttling as backpressure: it lowers the concurrency of a bucket's requests, and repeats
- * a throttled request for as long as the bucket serves others.
+ * Treats throttling as backpressure: it limits a bucket's requests, and repeats a throttled request
+ * for as long as the bucket serves others.
  */
 public final class BackpressureClient extends DelegatingS3Client {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackpressureClient.class);
-  private static final Backoff BACKOFF = new Backoff(50, 2_000);
+  private static final Backoff BACKOFF = new Backoff(20, 2_000);
   private static final Duration MAX_PERMIT_WAIT = Duration.ofSeconds(2);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
   /** In stall timeouts, the limit for a request whose key alone is throttled. */
   private static final int REQUEST_TIMEOUT_FACTOR = 5;
 
+  private static final LongAdder THROTTLED_COUNT = new LongAdder();
+
   private final Duration stallTimeout;
+  private final Supplier<RequestLimiter> limiterFactory;
   private final Map<String, Bucket> bucketsByName = new ConcurrentHashMap<>();
 
   private static final class Bucket {
-    final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_PERMIT_WAIT);
+    final RequestLimiter limiter;
     volatile long lastSuccessNanos = System.nanoTime();
     volatile long nextWarningNanos = System.nanoTime();
+
+    Bucket(RequestLimiter limiter) {
+      this.limiter = limiter;
+    }
   }
 
   /**
@@ -43,14 +52,32 @@ public final class BackpressureClient extends DelegatingS3Client {
    * @param stallTimeout how long a request is repeated while none to its bucket succeeds
    */
   public BackpressureClient(S3Client client, Duration stallTimeout) {
+    this(client, stallTimeout, () -> new ConcurrencyLimiter(MAX_PERMIT_WAIT));
+  }
+
+  private BackpressureClient(
+      S3Client client, Duration stallTimeout, Supplier<RequestLimiter> limiterFactory) {
     super(client);
     this.stallTimeout = stallTimeout;
+    this.limiterFactory = limiterFactory;
+  }
+
+  /** Returns the throttled requests of all clients in this process. */
+  public static long getThrottledCount() {
+    return THROTTLED_COUNT.sum();
+  }
+
+  /** Returns a client on the same connections, whose requests yield to those of this one. */
+  public BackpressureClient createLowPriorityClient() {
+    return new BackpressureClient(
+        (S3Client) delegate(), stallTimeout, () -> new AdaptiveRateLimiter(System::nanoTime));
   }
 
   @Override
   protected <T extends S3Request, R> R invokeOperation(T request, Function<T, R> operation) {
     String bucketName = request.getValueForField("Bucket", String.class).orElse("");
-    Bucket bucket = bucketsByName.computeIfAbsent(bucketName, _ -> new Bucket());
+    Bucket bucket =
+        bucketsByName.computeIfAbsent(bucketName, _ -> new Bucket(limiterFactory.get()));
     long startNanos = System.nanoTime();
     try {
       for (int retryIndex = 0; ; retryIndex++) {
@@ -83,10 +110,7 @@ public final class BackpressureClient extends DelegatingS3Client {
     long nowNanos = System.nanoTime();
     if (nowNanos - bucket.nextWarningNanos >= 0) {
       bucket.nextWarningNanos = nowNanos + WARNING_INTERVAL.toNanos();
-      LOGGER.warn(
-          "The server throttles requests to bucket {}; limiting their concurrency to {}",
-          bucketName,
-          bucket.limiter.getLimit());
+      LOGGER.warn("The server throttles requests to bucket {}; sending fewer", bucketName);
     }
   }
 

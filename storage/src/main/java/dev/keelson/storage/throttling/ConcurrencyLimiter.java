@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Limits the concurrent requests to one bucket by additive increase and multiplicative decrease.
  * There is no limit until the server throttles a request. Thread-safe.
  */
-final class ConcurrencyLimiter {
+final class ConcurrencyLimiter implements RequestLimiter {
   /** A limit that has grown to this value is removed. */
   private static final int MAX_LIMIT = 256;
 
@@ -23,8 +23,8 @@ final class ConcurrencyLimiter {
     this.maxWait = maxWait;
   }
 
-  /** Waits for a permit, and returns its generation. The caller must release the permit. */
-  synchronized long acquirePermit() throws InterruptedException {
+  @Override
+  public synchronized long acquirePermit() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
     while (runningCount >= getLimit() && deadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
@@ -33,17 +33,19 @@ final class ConcurrencyLimiter {
     return generation;
   }
 
-  synchronized void releasePermit() {
+  @Override
+  public synchronized void releasePermit() {
     runningCount--;
     notifyAll();
   }
 
-  synchronized void increaseLimit() {
+  @Override
+  public synchronized void increaseLimit() {
     limit = limit >= MAX_LIMIT ? Double.POSITIVE_INFINITY : limit + 1 / limit;
   }
 
-  /** The throttled request, whose permit has {@code permitGeneration}, must still hold it. */
-  synchronized void decreaseLimit(long permitGeneration) {
+  @Override
+  public synchronized void decreaseLimit(long permitGeneration) {
     if (permitGeneration == generation) {
       generation++;
       limit = Math.clamp(Math.min(limit, runningCount), 2, MAX_LIMIT) / 2;

@@ -27,6 +27,23 @@ public record WorkerServices(
     ConnectorRegistry connectors,
     MemoryManager memoryManager,
     JobClassLoaders classLoaders) {
+  /** Returns the services for batch tasks, whose storage requests have a low priority. */
+  public WorkerServices withLowPriority() {
+    ConnectorContext context = connectorContext.withLowPriority();
+    return new WorkerServices(
+        workerId,
+        incarnation,
+        directory,
+        temporaryDirectory,
+        eventLoop,
+        workers,
+        dataTransport,
+        context,
+        new ConnectorRegistry(context),
+        memoryManager,
+        classLoaders);
+  }
+
   /** Creates the context of one batch or stream task. It may download the job's JARs. */
   public TaskContext createTaskContext(
       String jobId, JobSettings settings, MemoryManager.TaskKind kind) {

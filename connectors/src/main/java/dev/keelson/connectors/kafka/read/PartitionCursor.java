@@ -126,8 +126,17 @@ final class PartitionCursor {
     return hasOffsetGap;
   }
 
+  /** Excludes the time for which a quota forbids requests, and so can be negative. */
   Duration getTimeSinceResponse() {
     return Duration.ofNanos(System.nanoTime() - responseTimeNanos);
+  }
+
+  void recordThrottling(long endNanos) {
+    responseTimeNanos = endNanos;
+  }
+
+  boolean isThrottled() {
+    return getTimeSinceResponse().isNegative();
   }
 
   /** Returns the unread offsets at the last response, including those of open transactions. */

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import com.google.common.math.IntMath;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.BrokerClient;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionFetcher implements AutoCloseable {
   private static final int IDLE_WAIT_MILLIS = 200;
+  private static final int MIN_THROTTLED_FETCH_BYTES = 32 << 10;
+  private static final int MAX_THROTTLED_FETCH_BYTES = 1 << 20;
   private static final long LOG_END_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
@@ -117,6 +120,10 @@ final class PartitionFetcher implements AutoCloseable {
     @Nullable ClientResponse response;
     long retryNanos = System.nanoTime();
     int requestCount;
+
+    /** A quota discards the whole response that exceeds it, so throttling lowers this. */
+    int maxFetchBytes = Integer.MAX_VALUE;
+
     boolean isIdle;
     long requestTimeMillis;
     boolean canDetectTruncation;
@@ -313,7 +320,11 @@ final class PartitionFetcher implements AutoCloseable {
                 maxVersion, broker.isProbing ? 0 : waitMillis, minBytes, offsets)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(
-                broker.isProbing ? 1 : configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
+                broker.isProbing
+                    ? 1
+                    : Math.min(
+                        broker.maxFetchBytes,
+                        configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
     broker.requestedPartitions = states;
     broker.hasQueriedLogEnds = false;
     broker.requestTimeMillis = System.currentTimeMillis();
@@ -357,6 +368,7 @@ final class PartitionFetcher implements AutoCloseable {
       broker.requestedPartitions.forEach(PartitionState::requireVerification);
     }
     broker.requestedPartitions.forEach(state -> state.isInFlight = false);
+    List<PartitionState> requestedPartitions = broker.requestedPartitions;
     broker.requestedPartitions = List.of();
     if (response.versionMismatch() != null) {
       throw response.versionMismatch();
@@ -380,6 +392,23 @@ final class PartitionFetcher implements AutoCloseable {
     if (needsRetry) {
       client.getMetadata().requestUpdate(false);
       broker.retryNanos = System.nanoTime() + (broker.isIdle ? RETRY_BACKOFF_NANOS : 0);
+    }
+    if (response.hasResponse()) {
+      followQuota(broker, requestedPartitions, response.responseBody().throttleTimeMs());
+    }
+  }
+
+  private static void followQuota(
+      BrokerState broker, List<PartitionState> states, int throttleMillis) {
+    if (throttleMillis > 0) {
+      broker.maxFetchBytes =
+          Math.clamp(
+              broker.maxFetchBytes / 2, MIN_THROTTLED_FETCH_BYTES, MAX_THROTTLED_FETCH_BYTES);
+      // Before its throttle time has ended, the connection would look like a new one.
+      broker.retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(throttleMillis + 1L);
+      states.forEach(state -> state.cursor.recordThrottling(broker.retryNanos));
+    } else if (!broker.isIdle) {
+      broker.maxFetchBytes = IntMath.saturatedAdd(broker.maxFetchBytes, broker.maxFetchBytes / 16);
     }
   }
 

@@ -87,6 +87,8 @@ public final class RecordScanner implements AutoCloseable {
     if (batches != null && scan != null) {
       readBatches(scan, batches, output);
       progressNanos = System.nanoTime();
+    } else if (unfinishedScans.values().stream().anyMatch(other -> other.cursor().isThrottled())) {
+      progressNanos = System.nanoTime();
     } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
       throw createTimeoutError(unfinishedScans.firstEntry().getValue().cursor());
     }

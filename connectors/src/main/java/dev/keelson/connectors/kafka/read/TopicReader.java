@@ -146,6 +146,10 @@ public final class TopicReader implements AutoCloseable {
                     table,
                     cursor.getTimeSinceResponse().toSeconds(),
                     table.getRefusedResponseNote());
+      } else if (cursor.isThrottled()) {
+        blockingCause =
+            "a quota of the broker throttles the reads of partition %d of %s"
+                .formatted(cursor.getPartition().partition(), table);
       } else if (cursor.isBlockedByTransaction()
           && cursor.getCompleteTimeMillis()
               < System.currentTimeMillis() - MIN_REPORTED_TRANSACTION_MILLIS) {

@@ -1,0 +1,41 @@
+package dev.keelson.storage;
+
+import dev.keelson.storage.throttling.BackpressureClient;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The S3 client of an {@link ObjectStores}, which the first request creates. Thread-safe. */
+final class S3Connection implements AutoCloseable {
+  private record Stores(S3ObjectStore normalPriority, S3ObjectStore lowPriority) {}
+
+  private final Map<String, String> environment;
+  private final S3CredentialMonitor credentialMonitor = new S3CredentialMonitor();
+  private @Nullable Stores stores;
+
+  S3Connection(Map<String, String> environment) {
+    this.environment = Map.copyOf(environment);
+  }
+
+  void assumeAuthenticated() {
+    credentialMonitor.assumeAuthenticated();
+  }
+
+  synchronized ObjectStore getStore(boolean hasLowPriority) {
+    if (stores == null) {
+      BackpressureClient client =
+          S3Clients.createClient(environment, credentialMonitor, S3Clients.THROTTLING_TIMEOUT);
+      stores =
+          new Stores(
+              new S3ObjectStore(client), new S3ObjectStore(client.createLowPriorityClient()));
+    }
+    return hasLowPriority ? stores.lowPriority() : stores.normalPriority();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (stores != null) {
+      stores.normalPriority().close();
+      stores = null;
+    }
+  }
+}
