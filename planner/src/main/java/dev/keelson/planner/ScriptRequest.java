@@ -1,5 +1,6 @@
 package dev.keelson.planner;
 
+import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import java.util.List;
@@ -17,8 +18,9 @@ public record ScriptRequest(
     String script,
     Session session,
     long submissionTimeMicros,
-    Optional<ResumeContext> resume) {
-  /** Creates a request that resumes no job. */
+    Optional<ResumeContext> resume,
+    Catalog catalog) {
+  /** Creates a request that resumes no job and has an empty catalog. */
   public ScriptRequest(
       String jobId,
       String script,
@@ -26,11 +28,21 @@ public record ScriptRequest(
       String baseDirectory,
       long submissionTimeMicros) {
     this(
-        jobId, script, new Session(options, baseDirectory), submissionTimeMicros, Optional.empty());
+        jobId,
+        script,
+        new Session(options, baseDirectory),
+        submissionTimeMicros,
+        Optional.empty(),
+        Catalog.EMPTY);
   }
 
   public ScriptRequest withResume(ResumeContext context) {
-    return new ScriptRequest(jobId, script, session, submissionTimeMicros, Optional.of(context));
+    return new ScriptRequest(
+        jobId, script, session, submissionTimeMicros, Optional.of(context), catalog);
+  }
+
+  public ScriptRequest withCatalog(Catalog newCatalog) {
+    return new ScriptRequest(jobId, script, session, submissionTimeMicros, resume, newCatalog);
   }
 
   /** Returns whether the job resumes one that had the same script. */

@@ -1,11 +1,14 @@
 package dev.keelson.planner;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.LeafReader;
@@ -189,6 +192,20 @@ public final class LocalJobRunner {
   }
 
   private JobResult runJob(JobPlan plan, UnaryOperator<ExchangeStatistics> reportStatistics) {
+    if (plan.hasComputedResults()) {
+      for (ByteString file : plan.getComputedResults().getFilesList()) {
+        List<DataType> types =
+            Lists.transform(
+                TypeCodec.decodeFields(plan.getResults(results.size()).getColumnsList()),
+                Field::type);
+        results.put(
+            results.size(),
+            ResultFile.decode(file.toByteArray()).stream()
+                .flatMap(batch -> ColumnValues.getRows(types, batch).stream())
+                .toList());
+      }
+      return new JobResult(plan, results, sinks, sinkInputs, stages, List.of(), 0);
+    }
     plan.getTableCopiesList().forEach(this::copyTable);
     List<Stage> pendingStages = new ArrayList<>();
     List<ExchangeStatistics> statistics = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -47,6 +48,16 @@ public interface Connector {
   /** Returns whether {@code uri} names table metadata, which planning reads also for a sink. */
   default boolean isMetadataUri(String uri) {
     return false;
+  }
+
+  /** Returns whether the catalog must encrypt and hide the value of the option {@code key}. */
+  default boolean mayHoldSecret(String key) {
+    return true;
+  }
+
+  /** Returns, without I/O, the storage of {@code table} if that determines its schema. */
+  default Optional<StoredTable> findStoredTable(TableDefinition table, ConnectorContext context) {
+    return Optional.empty();
   }
 
   TableSource createSource(TableDefinition table, ConnectorContext context);

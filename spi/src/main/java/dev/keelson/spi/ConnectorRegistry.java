@@ -3,6 +3,7 @@ package dev.keelson.spi;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
+import java.util.Optional;
 
 /** Creates the source or sink that a table's {@code connector} option selects, without I/O. */
 public final class ConnectorRegistry {
@@ -28,5 +29,10 @@ public final class ConnectorRegistry {
   /** See {@link Connector#resolveReadIdentities}. */
   public List<String> resolveReadIdentities(TableDefinition table) {
     return Connectors.getConnector(table).resolveReadIdentities(table, context);
+  }
+
+  /** See {@link Connector#findStoredTable}. */
+  public Optional<StoredTable> findStoredTable(TableDefinition table) {
+    return Connectors.getConnector(table).findStoredTable(table, context);
   }
 }

@@ -93,6 +93,38 @@ public final class Connectors {
         .build();
   }
 
+  public static boolean hasConnector(TableDefinition table) {
+    return table.containsOptions(TableOptions.CONNECTOR);
+  }
+
+  /** See {@link Connector#mayHoldSecret}. */
+  public static boolean mayHoldSecret(TableDefinition table, String key) {
+    return !key.equals(TableOptions.CONNECTOR)
+        && findConnector(table)
+            .map(connector -> connector.mayHoldSecret(key))
+            .orElse(hasConnector(table));
+  }
+
+  /**
+   * Returns {@code table}, which has no connector, in the format of the catalog's managed tables.
+   */
+  public static TableDefinition locateManagedTable(TableDefinition table, String uri) {
+    return table.toBuilder()
+        .putOptions(TableOptions.CONNECTOR, "delta")
+        .putOptions(TableOptions.PATH, uri)
+        .build();
+  }
+
+  /** Returns {@code table} with the options that read the JSON lines at {@code uri}. */
+  public static TableDefinition locateJsonFile(TableDefinition table, String uri) {
+    return table.toBuilder()
+        .clearOptions()
+        .putOptions(TableOptions.CONNECTOR, "filesystem")
+        .putOptions("format", "json")
+        .putOptions(TableOptions.PATH, uri)
+        .build();
+  }
+
   private static Optional<Connector> findConnector(TableDefinition table) {
     return Optional.ofNullable(CONNECTORS_BY_NAME.get(getConnectorName(table)));
   }

@@ -4,9 +4,13 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.analysis.StatementRegistry;
+import dev.keelson.planner.script.CatalogStatement;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CreatedColumns;
+import dev.keelson.planner.script.MetadataQuery;
 import dev.keelson.planner.script.Statement;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,6 +54,10 @@ final class ShellScript {
   private final Map<String, String> commandOptions;
   private final Map<String, String> sessionOptions = new HashMap<>();
   private final List<Definition> definitions = new ArrayList<>();
+
+  /** The schema that was in use when each local view was entered, by the view's text. */
+  private final Map<String, String> schemaNamesByView = new HashMap<>();
+
   private long definitionLineCount;
 
   /** The number of leading definitions that existed when a table was last replaced. */
@@ -84,7 +92,7 @@ final class ShellScript {
     if (isReplacingDeclaration(statement)) {
       // The planner accepts OR REPLACE only together with an INSERT.
       precedingDefinitions = List.of();
-      lastStatement = StatementText.extractDeclaration(text);
+      lastStatement = keepMeaning(StatementText.extractDeclaration(text));
     }
     StringBuilder script = new StringBuilder();
     for (Definition definition : precedingDefinitions) {
@@ -92,9 +100,10 @@ final class ShellScript {
           definition.isReplacementPending() && definition.hasName(findInsertTarget(statement));
       script
           .append(
-              isReplaced
-                  ? definition.text().replaceFirst("CREATE", "CREATE OR REPLACE")
-                  : definition.text())
+              keepMeaning(
+                  isReplaced
+                      ? definition.text().replaceFirst("CREATE", "CREATE OR REPLACE")
+                      : definition.text()))
           .append('\n');
     }
     definitionLineCount = script.toString().lines().count();
@@ -176,6 +185,7 @@ final class ShellScript {
             });
     Map<String, String> options = new HashMap<>(sessionOptions);
     options.putAll(commandOptions);
+    findSchemaName().ifPresent(name -> options.put(CommonOptions.SCHEMA.key(), name));
     options
         .keySet()
         .removeIf(key -> !JobOptions.hasOptionPrefix(key) && !variableNames.contains(key));
@@ -212,6 +222,14 @@ final class ShellScript {
     String name = statement.subject().value();
     if (statement instanceof Statement.SetOption option) {
       sessionOptions.put(name, option.value());
+    } else if (statement instanceof Statement.Use) {
+      sessionOptions.put(CommonOptions.SCHEMA.key(), name);
+      staleDefinitionCount = definitions.size();
+    } else if (changesCatalog(statement) || dropsLocalName(statement)) {
+      if (dropsLocalName(statement)) {
+        definitions.removeIf(definition -> definition.hasName(name));
+      }
+      staleDefinitionCount = definitions.size();
     } else if (statement instanceof Statement.CreateTableAs || isReplacingDeclaration(statement)) {
       // The table takes the index of its predecessor, because later views may read it.
       int index = (int) definitions.stream().takeWhile(earlier -> !earlier.hasName(name)).count();
@@ -234,6 +252,9 @@ final class ShellScript {
       boolean isRelation =
           statement instanceof Statement.CreateTable || statement instanceof Statement.CreateView;
       Definition definition = new Definition(text, isRelation ? name : null, false);
+      if (statement instanceof Statement.CreateView) {
+        findSchemaName().ifPresent(schemaName -> schemaNamesByView.put(text, schemaName));
+      }
       List<Definition> predecessors =
           definitions.stream().filter(earlier -> earlier.hasName(name)).toList();
       if (statement instanceof Statement.CreateTable
@@ -297,6 +318,50 @@ final class ShellScript {
         && view.conflictPolicy() == Statement.ConflictPolicy.REPLACE;
   }
 
+  /** USE overrides the {@code -D} option, which only gives the session's first schema. */
+  private Optional<String> findSchemaName() {
+    return CommonOptions.SCHEMA
+        .getValue(sessionOptions)
+        .or(() -> CommonOptions.SCHEMA.getValue(commandOptions));
+  }
+
+  /**
+   * Keeps the local definition {@code text} out of the schema that is now in use, and in its own.
+   */
+  private String keepMeaning(String text) {
+    String schemaName = findSchemaName().orElse(null);
+    if (schemaName == null) {
+      return text;
+    }
+    String ownSchemaName = schemaNamesByView.getOrDefault(text, schemaName);
+    String temporary = StatementText.addTemporaryKeyword(text);
+    return ownSchemaName.equals(schemaName)
+        ? temporary
+        : StatementText.formatUse(ownSchemaName) + temporary + StatementText.formatUse(schemaName);
+  }
+
+  private boolean changesCatalog(Statement statement) {
+    boolean hasSchema =
+        findSchemaName().isPresent() || statement.subject().getTableName().isQualified();
+    return switch (statement) {
+      case Statement.CreateTable table -> hasSchema && !table.isTemporary();
+      case Statement.CreateTableAs table -> changesCatalog(table.declaration());
+      case Statement.CreateView view -> hasSchema && !view.isTemporary();
+      case CatalogStatement _ -> !dropsLocalName(statement);
+      default -> false;
+    };
+  }
+
+  private boolean dropsLocalName(Statement statement) {
+    return statement instanceof CatalogStatement.Drop drop
+        && drop.kind() != CatalogEntry.Kind.SCHEMA
+        && !drop.subject().getTableName().isQualified()
+        && definitions.stream()
+            .anyMatch(
+                definition ->
+                    definition.hasName(drop.subject().value()) && !definition.text().isEmpty());
+  }
+
   private Statement parseStatement(String text) {
     List<Statement> statements = StatementRegistry.parseScript(text, this::findVariable);
     if (statements.size() != 1 || StatementText.startsStatementSet(text)) {
@@ -310,8 +375,9 @@ final class ShellScript {
     return Optional.ofNullable(commandOptions.get(name));
   }
 
-  private static boolean isReplacingDeclaration(Statement statement) {
+  private boolean isReplacingDeclaration(Statement statement) {
     return statement instanceof Statement.CreateTable table
+        && !changesCatalog(table)
         && table.conflictPolicy() == Statement.ConflictPolicy.REPLACE;
   }
 
@@ -366,7 +432,7 @@ final class ShellScript {
   /** Returns whether {@code text} changes neither a table nor the session. */
   boolean isQuery(String text) {
     return switch (parseStatement(text)) {
-      case Statement.Select _ -> true;
+      case Statement.Select _, MetadataQuery _ -> true;
       case Statement.Explain explain ->
           !explain.isAnalysis() || explain.statement() instanceof Statement.Select;
       default -> false;
@@ -374,9 +440,10 @@ final class ShellScript {
   }
 
   boolean isDefinition(String text) {
-    return switch (parseStatement(text)) {
-      case Statement.Executable _, Statement.Explain _ -> false;
-      default -> true;
+    Statement statement = parseStatement(text);
+    return switch (statement) {
+      case Statement.Executable _, Statement.Explain _, MetadataQuery _ -> false;
+      default -> !changesCatalog(statement);
     };
   }
 }

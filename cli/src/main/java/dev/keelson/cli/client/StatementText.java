@@ -77,4 +77,17 @@ final class StatementText {
         ? head + columnList.replaceFirst("\\)$", ", ") + declaration.substring(next.getEnd())
         : head + columnList + declaration.substring(name.getEnd());
   }
+
+  /** Makes {@code text} TEMPORARY if it creates a table or a view. */
+  static String addTemporaryKeyword(String text) {
+    List<Lexeme> lexemes = Lexeme.listLexemes(text);
+    Lexeme kind = lexemes.get(lexemes.get(1).matches("OR") ? 3 : 1);
+    return kind.matches("TABLE") || kind.matches("VIEW")
+        ? text.substring(0, kind.start()) + "TEMPORARY " + text.substring(kind.start())
+        : text;
+  }
+
+  static String formatUse(String schemaName) {
+    return "USE \"%s\";".formatted(schemaName.replace("\"", "\"\""));
+  }
 }

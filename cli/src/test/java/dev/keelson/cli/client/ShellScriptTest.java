@@ -46,6 +46,27 @@ class ShellScriptTest {
   }
 
   @Test
+  void sendsCatalogStatementsOnceAndKeepsLocalNamesOutOfCatalog() {
+    ShellScript script = new ShellScript(Map.of());
+    StatementText.splitStatements(
+            """
+      CREATE VIEW a AS SELECT 1; CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS id; USE s;
+      CREATE OR REPLACE TABLE u (id INT); CREATE TEMP VIEW b AS TABLE t; CREATE TEMP VIEW c AS TABLE t;
+      DROP VIEW c; DROP TABLE u; USE other;""")
+        .forEach(statement -> script.recordStatement(statement.strip()));
+
+    SubmitJobRequest request = script.buildRequest("SELECT * FROM a, b, c;").orElseThrow();
+
+    assertThat(request.options()).isEqualTo(Map.of("sql.schema", "other"));
+    assertThat(request.script().lines())
+        .containsExactly(
+            "CREATE TEMPORARY VIEW a AS SELECT 1;",
+            "USE \"s\";CREATE TEMP VIEW b AS TABLE t;USE \"other\";",
+            "SELECT * FROM a, b, c;");
+    assertThat(buildScript(script, "SHOW TABLES;")).isEqualTo("SHOW TABLES;");
+  }
+
+  @Test
   void ignoresSemicolonsInQuotesAndComments() {
     assertThat(StatementText.isComplete("SELECT 'a;")).isFalse();
     assertThat(StatementText.isComplete("SELECT 1 -- done;")).isFalse();

@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
@@ -12,6 +13,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.StoredTable;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
@@ -19,6 +21,7 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Delta Lake tables in object storage. */
@@ -56,6 +59,11 @@ public final class DeltaConnector implements Connector {
   }
 
   @Override
+  public boolean mayHoldSecret(String key) {
+    return false;
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTableDuringPlanning(ObjectUris.resolveCanonicalUri(options.tableUri));
@@ -63,7 +71,23 @@ public final class DeltaConnector implements Connector {
   }
 
   @Override
+  public Optional<StoredTable> findStoredTable(TableDefinition table, ConnectorContext context) {
+    Options options = parseOptions(table, context);
+    SinkDefinition creation =
+        SinkDefinition.newBuilder().setTable(table).setMode(SinkDefinition.Mode.CREATE).build();
+    return Optional.of(
+        new StoredDeltaTable(
+            () -> new DeltaLog(context, options.format, options.tableUri),
+            () -> createDeltaSink(creation, context),
+            options.retention));
+  }
+
+  @Override
   public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
+    return createDeltaSink(sink, context);
+  }
+
+  private static DeltaSink createDeltaSink(SinkDefinition sink, ConnectorContext context) {
     TableDefinition table = sink.getTable();
     Options options = parseOptions(table, context);
     TableLayout layout = TableLayout.createLayout(table);

@@ -5,6 +5,7 @@ import dev.keelson.connectors.delta.integrity.DetachedCommits;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.publish.DeltaCommitter;
@@ -101,6 +102,11 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
       ColumnProperties.checkNestedConstraints(schema, target);
       return ColumnProperties.adoptLengths(schema, resolved);
     }
+  }
+
+  /** Refuses, without I/O, a definition from which no table can be created. */
+  void validateCreation() {
+    ColumnNameCheck.checkNames(target, DeltaSchema.encodeColumns(List.of()));
   }
 
   @Override

@@ -68,6 +68,11 @@ public final class FileSystemConnector implements Connector {
   }
 
   @Override
+  public boolean mayHoldSecret(String key) {
+    return false;
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     ObjectStore store = context.objectStore();

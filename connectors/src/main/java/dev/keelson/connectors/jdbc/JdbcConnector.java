@@ -76,6 +76,11 @@ public final class JdbcConnector implements Connector {
   }
 
   @Override
+  public boolean mayHoldSecret(String key) {
+    return Set.of("url", "username", "password").contains(key);
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     return new PostgresSource(

@@ -55,6 +55,11 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
+  public boolean mayHoldSecret(String key) {
+    return key.startsWith("properties.");
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     KafkaTable topic = new KafkaTable(options);

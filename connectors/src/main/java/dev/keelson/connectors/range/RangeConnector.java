@@ -31,6 +31,11 @@ public final class RangeConnector implements Connector {
   }
 
   @Override
+  public boolean mayHoldSecret(String key) {
+    return false;
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     long start = options.findLong("start").orElse(0L);

@@ -36,7 +36,7 @@ public final class JobIds {
     this.clusterId = clusterId;
   }
 
-  String getClusterId() {
+  public String getClusterId() {
     return clusterId;
   }
 

@@ -63,7 +63,7 @@ public final class PinnedTables {
   }
 
   /** Returns the earliest time at which each table was pinned. */
-  Map<String, Long> getOldestPinMillisByTable() {
+  public Map<String, Long> getOldestPinMillisByTable() {
     Map<String, Long> pins = new HashMap<>();
     BiConsumer<String, Long> collector =
         (table, pinMillis) -> pins.merge(table, pinMillis, Math::min);

@@ -8,6 +8,7 @@ import dev.keelson.master.request.RequestArchive;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.TableOutcomes;
+import dev.keelson.planner.catalog.CatalogExport;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.Garbage;
@@ -70,6 +71,7 @@ public final class GarbageCollector {
   private final LongPredicate deletionGate;
   private final SweepSchedule garbageSweeps;
   private final SweepSchedule jobSweeps;
+  private final DroppedTableSweeper droppedTables;
   private final Executor garbageExecutor;
   private CompletableFuture<Void> archiving = CompletableFuture.completedFuture(null);
   private final SweepSchedule expirySweeps;
@@ -96,6 +98,8 @@ public final class GarbageCollector {
     this.deletionGate = deletionGate;
     this.garbageExecutor = garbageExecutor;
     this.garbageSweeps = new SweepSchedule(garbageExecutor, Integer.MAX_VALUE);
+    this.droppedTables =
+        new DroppedTableSweeper(context, garbageSweeps, DIRECTORY_SWEEP_DELAYS_MILLIS);
     this.jobSweeps = new SweepSchedule(jobExecutor, MAX_JOB_FAILURE_COUNT);
     this.expirySweeps = new SweepSchedule(jobExecutor, 1);
     this.nextScanMillis = nowMillis + FIRST_SCAN_DELAY_MILLIS;
@@ -118,6 +122,7 @@ public final class GarbageCollector {
   public void collectGarbage(long nowMillis) {
     expireQueries(nowMillis);
     boolean canArchive = archiving.isDone();
+    CatalogExport.Content catalog = context.state().getCatalog().getContent();
     List<Garbage> garbageEntries = context.state().getGarbage().listGarbage();
     List<JobRecord> finishedJobs =
         context.state().getJobs().listJobs().stream().filter(JobRecords::isFinished).toList();
@@ -134,6 +139,7 @@ public final class GarbageCollector {
     if (!deletionGate.test(nowMillis)) {
       return;
     }
+    droppedTables.sweepTables(catalog, nowMillis);
     Sweep.Builder sweep = Sweep.newBuilder();
     for (Garbage garbage : garbageEntries) {
       List<Long> delaysMillis =

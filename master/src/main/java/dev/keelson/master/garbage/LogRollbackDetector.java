@@ -76,6 +76,11 @@ public final class LogRollbackDetector {
     return isLogCurrent;
   }
 
+  /** Returns the last result of {@link #allowsDeletions}. */
+  public boolean isLogCurrent() {
+    return isLogCurrent;
+  }
+
   private void compareWithStorage(EpochProgress ownProgress) {
     Map<String, Long> decisionCountsByUri =
         context.state().getCluster().listEpochs().stream()

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.catalog.CatalogAdmission;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.planning.PlanningSupervisor;
@@ -8,15 +9,18 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobPlan;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -33,6 +37,7 @@ public final class JobSubmitter {
   private final RequestDigests digests;
   private final RequestGate gate;
   private final StreamAdmission streamAdmission;
+  private final CatalogAdmission catalogAdmission;
   private final SubmissionPlanner planner;
 
   JobSubmitter(
@@ -48,6 +53,7 @@ public final class JobSubmitter {
     this.gate = new RequestGate(context);
     this.loop = loop;
     this.jobs = jobs;
+    this.catalogAdmission = new CatalogAdmission(context);
     this.streamAdmission = new StreamAdmission(context);
     this.planner =
         new SubmissionPlanner(
@@ -117,31 +123,54 @@ public final class JobSubmitter {
               .formatted(unfinishedJobCount, maxUnfinishedJobCount));
     }
 
+    catalogAdmission.runAttempts(() -> tryCreateJob(request, requester));
+  }
+
+  private Optional<CatalogConflict> tryCreateJob(
+      SubmitJobRequest request, SubmissionRequester requester) throws InterruptedException {
     Instant now = Instant.now();
     try (PlannedSubmission planned = planner.planSubmission(request, now, requester)) {
-      logAndStartJob(planned);
+      CatalogTransaction transaction = planned.catalogTransaction();
+      if (catalogAdmission.findConflict(transaction).isPresent() || !tryLogSubmission(planned)) {
+        // The conflicting job may have finished since.
+        return catalogAdmission
+            .findConflict(transaction)
+            .or(
+                () ->
+                    Optional.of(
+                        new CatalogConflict(
+                            "Other jobs keep changing the script's catalog entries", "", false)));
+      }
+      startJob(planned);
       logger.info(
           "Job {} is submitted after {} ms",
           planned.jobId(),
           ChronoUnit.MILLIS.between(now, Instant.now()));
+      return Optional.empty();
     }
   }
 
-  private void logAndStartJob(PlannedSubmission planned) {
-    String jobId = planned.jobId();
-    JobPlan plan = planned.plan();
+  /**
+   * Returns false if the record has no effect, because the catalog or the resumed job has changed.
+   */
+  private boolean tryLogSubmission(PlannedSubmission planned) {
     LogRecord.Builder record =
-        LogRecord.newBuilder().setJobId(jobId).setSubmission(planned.submission());
-    if (plan.hasStream()) {
+        LogRecord.newBuilder()
+            .setJobId(planned.jobId())
+            .setSubmission(
+                catalogAdmission.attachTransaction(
+                    planned.jobId(), planned.submission(), planned.catalogTransaction()));
+    if (planned.plan().hasStream()) {
       streamAdmission.appendSubmission(record);
     } else {
       context.log().appendRecord(record);
     }
-    if (context.state().getJobs().findJob(jobId).isEmpty()) {
-      throw new RequestRefusedException(
-          Reason.NOT_FOUND,
-          "Job %s has left the history".formatted(planned.submission().getResumedJobId()));
-    }
+    return context.state().getJobs().findJob(planned.jobId()).isPresent();
+  }
+
+  private void startJob(PlannedSubmission planned) {
+    String jobId = planned.jobId();
+    JobPlan plan = planned.plan();
     try {
       plan.getWarningsList()
           .forEach(

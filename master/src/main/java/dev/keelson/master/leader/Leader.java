@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.master.catalog.CatalogMaintainer;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.garbage.GarbageCollector;
@@ -54,6 +55,7 @@ public final class Leader {
           new ThreadPoolExecutor.DiscardPolicy());
   private final LeaderCore core;
   private final JobManager jobs;
+  private final LogRollbackDetector rollbackDetector;
   private final GarbageCollector garbageCollector;
   private final JobSubmitter submitter;
   private final StatusReporter statusReporter;
@@ -82,13 +84,14 @@ public final class Leader {
     ReadIsolation readIsolation = new ReadIsolation(ISOLATED_READ_TIMEOUT, context.state());
     core = new LeaderCore(context, settings, environment, readIsolation, this::requestSweeps);
     jobs = core.getJobs();
+    rollbackDetector = new LogRollbackDetector(context);
     garbageCollector =
         new GarbageCollector(
             context,
             garbageDeletionThreads,
             jobDeletionThreads,
             jobs.getCommits()::deleteStagedData,
-            new LogRollbackDetector(context)::allowsDeletions,
+            rollbackDetector::allowsDeletions,
             settings.maxHistoryJobCount(),
             loop.getNowMillis());
     WorkerManager workers = core.getWorkers();
@@ -164,10 +167,14 @@ public final class Leader {
   }
 
   private void collectGarbage() {
+    CatalogMaintainer catalog = new CatalogMaintainer(context);
     try {
       while (true) {
         Thread.sleep(GARBAGE_INTERVAL);
         try {
+          if (rollbackDetector.isLogCurrent()) {
+            catalog.maintainCatalog();
+          }
           garbageCollector.collectGarbage(loop.getNowMillis());
         } catch (LeadershipLostException _) {
           return;

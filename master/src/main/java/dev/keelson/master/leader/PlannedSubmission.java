@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.List;
 record PlannedSubmission(
     String jobId,
     Submission submission,
+    CatalogTransaction catalogTransaction,
     JobPlan plan,
     List<PlanStep> steps,
     StreamCheckpoint resumedCheckpoint,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.catalog.CatalogAdmission;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.master.migration.stream.StoredStreams;
@@ -67,7 +68,9 @@ final class StreamAdmission {
     String resumedJobId = request.resumeJobId();
     return resumedJobId != null
         && new RequestDigests(context.blobs().getKey())
-            .hasSameScript(request, getResumableJob(resumedJobId).getSubmission());
+            .hasSameScript(request, getResumableJob(resumedJobId).getSubmission())
+        && new CatalogAdmission(context)
+            .hasUnchangedDependencies(getResumableJob(resumedJobId).getSubmission());
   }
 
   /** Plans {@code request}, which resumes {@code checkpoint}. */

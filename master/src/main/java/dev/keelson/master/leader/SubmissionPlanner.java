@@ -20,9 +20,16 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.Session;
+import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.BatchCommit;
+import dev.keelson.protocol.log.Blob;
+import dev.keelson.protocol.log.Commit;
+import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.CatalogTransaction;
+import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.SourcePositions;
@@ -101,19 +108,22 @@ final class SubmissionPlanner {
             request.script(),
             new Session(request.options(), getBaseDirectory(request)),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
-            Optional.empty());
+            Optional.empty(),
+            new Catalog(context.state().getCatalog().getSnapshot(), context.blobs().getKey()));
     PlannedResume resume =
         request.resumeJobId() == null
             ? null
             : planResume(request, script, checkpoint, pins, requester);
     JobPlan plan = resume == null ? planAndPinInputs(script, pins, requester) : resume.plan();
+    CatalogTransaction transaction = plan.getCatalogTransaction();
+    plan = plan.toBuilder().clearCatalogTransaction().build();
     if (!plan.hasStream()) {
       plan = addRandomSeed(plan);
     }
     PlanSizes.checkPlan(plan, shape.map(ClusterShape::workerCount).orElse(1));
     // Without a step, the plan of a scan with a manifest would not show its size.
     boolean needsStep =
-        !plan.hasStream() && (shape.isPresent() || refersToJobDirectory(plan, jobId));
+        plan.hasBatchPlannerState() && (shape.isPresent() || refersToJobDirectory(plan, jobId));
     List<PlanStep> steps =
         needsStep
             ? planning
@@ -156,13 +166,25 @@ final class SubmissionPlanner {
       checkpoint = resumed.checkpoint();
     }
     commits.verifySinks(jobId, submission.build(), checkpoint);
-    storePlan(jobId, plan, steps, submission);
+    if (plan.hasComputedResults()) {
+      submission
+          .setImmediateCommit(storeResults(jobId, plan))
+          .addAllWarnings(plan.getWarningsList());
+    } else {
+      storePlan(jobId, plan, steps, submission);
+    }
     submission.setHasNoFiles(
         plan.getSinksCount() == 0
             && submission.getPlan().getUri().isEmpty()
             && !refersToJobDirectory(plan, jobId));
     return new PlannedSubmission(
-        jobId, submission.build(), plan, steps, checkpoint, () -> releaseReservations(jobId, pins));
+        jobId,
+        submission.build(),
+        transaction,
+        plan,
+        steps,
+        checkpoint,
+        () -> releaseReservations(jobId, pins));
   }
 
   /** Returns whether {@code plan} names a file that planning has stored, such as a table copy. */
@@ -214,6 +236,25 @@ final class SubmissionPlanner {
         .setSettings(
             plan.getSettings().toBuilder()
                 .setRandomSeed(ByteString.copyFromUtf8(UUID.randomUUID().toString())))
+        .build();
+  }
+
+  private CommitDecision storeResults(String jobId, JobPlan plan) {
+    ComputedResults results = plan.getComputedResults();
+    BatchCommit.Builder commit = BatchCommit.newBuilder();
+    for (int index = 0; index < results.getFilesCount(); index++) {
+      commit
+          .addResultsBuilder()
+          .setResultIndex(index)
+          .setRowCount(results.getRowCounts(index))
+          .setContent(results.getFiles(index));
+    }
+    Blob content =
+        context.blobs().writeBlob(jobId, commit.build(), BlobStore.MAX_RETAINED_INLINE_BYTES);
+    return CommitDecision.newBuilder()
+        .setCommit(Commit.newBuilder().setCheckpointId(1).setContent(content))
+        .setSummaryJson(JobSummary.EMPTY.encode())
+        .setHasNoFiles(content.getUri().isEmpty() && !refersToJobDirectory(plan, jobId))
         .build();
   }
 

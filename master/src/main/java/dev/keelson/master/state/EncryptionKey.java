@@ -7,6 +7,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.catalog.SecretCipher;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -21,12 +22,13 @@ import javax.crypto.spec.SecretKeySpec;
  * Encrypts the stored messages that hold table options, which can be passwords. A ciphertext is a
  * random nonce followed by the output of AES-256-GCM. Thread-safe.
  */
-public final class EncryptionKey {
+public final class EncryptionKey implements SecretCipher {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
   private static final SecureRandom random = new SecureRandom();
 
   private final HashFunction hmac;
+  private final long keyId;
   private final SecretKeySpec cipherKey;
   private final List<EncryptionKey> previousKeys;
 
@@ -39,6 +41,7 @@ public final class EncryptionKey {
     previousKeys = previousSecrets.stream().map(EncryptionKey::new).toList();
     hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
     cipherKey = new SecretKeySpec(computeDigest("cipher key", "").asBytes(), "AES");
+    keyId = computeDigest("key id", "").asLong();
   }
 
   /** Returns this key and the previous ones. */
@@ -51,7 +54,18 @@ public final class EncryptionKey {
     return hmac.hashString(purpose + "\0" + text, UTF_8);
   }
 
-  byte[] encryptBytes(byte[] plaintext) {
+  @Override
+  public long getKeyId() {
+    return keyId;
+  }
+
+  @Override
+  public boolean hasKey(long id) {
+    return listKeys().stream().anyMatch(key -> key.keyId == id);
+  }
+
+  @Override
+  public byte[] encryptBytes(byte[] plaintext) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     try {
@@ -65,7 +79,8 @@ public final class EncryptionKey {
     }
   }
 
-  byte[] decryptBytes(byte[] ciphertext) {
+  @Override
+  public byte[] decryptBytes(byte[] ciphertext) {
     try {
       return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(ciphertext, NONCE_BYTES))
           .doFinal(ciphertext, NONCE_BYTES, ciphertext.length - NONCE_BYTES);

@@ -32,7 +32,7 @@ public final class JobRecords {
 
   public static String getName(JobRecord job) {
     return job.getSubmission().getSinksCount() == 0
-        ? "query"
+        ? (job.getSubmission().getHasDdl() ? "catalog" : "query")
         : job.getSubmission().getSinksList().stream()
             .map(sink -> sink.getTable().getName())
             .collect(Collectors.joining(", "));
@@ -47,9 +47,11 @@ public final class JobRecords {
         .toList();
   }
 
-  /** Returns whether the job writes no table. */
+  /** Returns whether the job changes neither a table nor the catalog. */
   public static boolean isQuery(JobRecord job) {
-    return !isStream(job) && job.getSubmission().getSinksCount() == 0;
+    return !isStream(job)
+        && job.getSubmission().getSinksCount() == 0
+        && !job.getSubmission().getHasDdl();
   }
 
   public static boolean isStream(JobRecord job) {

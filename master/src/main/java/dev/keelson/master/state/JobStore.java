@@ -27,6 +27,7 @@ public final class JobStore implements StateComponent {
   private final SequenceCounter sequence;
   private final GarbageStore garbage;
   private final RequestStore requests;
+  private final CatalogStore catalog;
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
@@ -35,7 +36,9 @@ public final class JobStore implements StateComponent {
   private Consumer<JobRecord> outcomeListener = _ -> {};
   private Consumer<String> changeListener = _ -> {};
 
-  JobStore(SequenceCounter sequence, GarbageStore garbage, RequestStore requests) {
+  JobStore(
+      SequenceCounter sequence, GarbageStore garbage, RequestStore requests, CatalogStore catalog) {
+    this.catalog = catalog;
     this.sequence = sequence;
     this.garbage = garbage;
     this.requests = requests;
@@ -133,6 +136,12 @@ public final class JobStore implements StateComponent {
     }
     JobRecord job = JobTransitions.createJob(record, sequence.getLastNumber());
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
+    if (predecessor == null && record.getSubmission().hasResumedCommit()) {
+      return; // The resumed job has expired, so its state files are garbage.
+    }
+    if (!catalog.tryBeginTransaction(record)) {
+      return;
+    }
     if (predecessor != null) {
       putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
       changeListener.accept(predecessor.getJobId());
@@ -142,9 +151,8 @@ public final class JobStore implements StateComponent {
               .addPredecessorJobIds(predecessor.getJobId())
               .setRejectedRowCount(predecessor.getRejectedRowCount())
               .build();
-    } else if (record.getSubmission().hasResumedCommit()) {
-      return; // The resumed job has expired, so its state files are garbage.
     }
+    catalog.handleJobChange(job);
     putJob(job);
     changeListener.accept(job.getJobId());
   }
@@ -155,6 +163,7 @@ public final class JobStore implements StateComponent {
     if (next == job) {
       return;
     }
+    catalog.handleJobChange(next);
     putJob(next);
     changeListener.accept(job.getJobId());
     garbage.addGarbage(

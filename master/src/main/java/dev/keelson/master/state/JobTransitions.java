@@ -38,6 +38,9 @@ final class JobTransitions {
             .setSubmission(
                 submission.toBuilder()
                     .clearResumedCommit()
+                    .clearCatalogTransaction()
+                    .clearImmediateCommit()
+                    .clearWarnings()
                     .clearPlanSteps()
                     .clearUnpublishedCommits())
             .addAllPendingCommits(
@@ -61,7 +64,27 @@ final class JobTransitions {
           "Resumes job %s from checkpoint %d"
               .formatted(submission.getResumedJobId(), job.getLastCommit().getCheckpointId()));
     }
+    if (submission.hasImmediateCommit()) {
+      finishImmediately(job, record, sequenceNumber);
+    }
     return job.build();
+  }
+
+  private static void finishImmediately(
+      JobRecord.Builder job, LogRecord record, long sequenceNumber) {
+    for (String warning : record.getSubmission().getWarningsList()) {
+      addEvent(job.addWarnings(warning), record, "WARN", warning);
+    }
+    decideCommit(
+        job,
+        record.toBuilder().setCommitDecision(record.getSubmission().getImmediateCommit()).build(),
+        sequenceNumber);
+    finishJob(job, record);
+  }
+
+  private static void finishJob(JobRecord.Builder job, LogRecord record) {
+    job.setEndTimeMillis(record.getTimeMillis());
+    addEvent(job, record, "INFO", "Finished as " + job.getOutcome());
   }
 
   /** Returns the changed job, or {@code job} itself if {@code record} has no effect. */
@@ -133,8 +156,7 @@ final class JobTransitions {
               "record kind " + record.getKindCase() + " does not change a job");
     }
     if (!JobRecords.isFinished(job) && JobRecords.isFinished(next.build())) {
-      next.setEndTimeMillis(record.getTimeMillis());
-      addEvent(next, record, "INFO", "Finished as " + next.getOutcome());
+      finishJob(next, record);
     }
     return next.build();
   }

@@ -27,11 +27,12 @@ public final class ReplicatedState implements LogApplication {
   private final WorkerStore workers = new WorkerStore();
   private final GarbageStore garbage = new GarbageStore(sequence);
   private final RequestStore requests = new RequestStore();
-  private final JobStore jobs = new JobStore(sequence, garbage, requests);
+  private final CatalogStore catalog = new CatalogStore();
+  private final JobStore jobs = new JobStore(sequence, garbage, requests, catalog);
   // The order is part of the log's format, because garbage ids derive from it. `cluster` precedes
   // `jobs`, so that a decision is counted before its garbage can be deleted.
   private final List<StateComponent> components =
-      List.of(sequence, cluster, workers, garbage, requests, jobs);
+      List.of(sequence, cluster, workers, garbage, requests, catalog, jobs);
 
   public ClusterStore getCluster() {
     return cluster;
@@ -47,6 +48,10 @@ public final class ReplicatedState implements LogApplication {
 
   public RequestStore getRequests() {
     return requests;
+  }
+
+  public CatalogStore getCatalog() {
+    return catalog;
   }
 
   public JobStore getJobs() {

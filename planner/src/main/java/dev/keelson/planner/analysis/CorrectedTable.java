@@ -2,6 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
@@ -32,17 +33,7 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
    * declared.
    */
   TableDefinition getSinkDefinition() {
-    TableDefinition.Builder definition = table.getSinkDefinition().toBuilder();
-    if (table.isStored()) {
-      TableDefinition stored = table.getStoredDefinition();
-      if (definition.getPartitionColumnsCount() == 0) {
-        definition.addAllPartitionColumns(stored.getPartitionColumnsList());
-      }
-      if (definition.getPrimaryKeyCount() == 0) {
-        definition.addAllPrimaryKey(stored.getPrimaryKeyList());
-      }
-    }
-    return definition.build();
+    return table.getSinkDefinitionWithStoredLayout();
   }
 
   /**
@@ -52,7 +43,7 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     return getExpressions()
         .filterRows(
             table.addRowIds().getNode(),
-            new Alias(alias.getTableName(), table.getColumns(), 0),
+            new Alias(getQualifier(alias), table.getColumns(), 0),
             condition);
   }
 
@@ -71,7 +62,9 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
   }
 
   void removeRows(LogicalNode rowIds, WritePlanner writes) {
-    writes.addRemoval(name, table.getStoredDefinition(), rowIds);
+    if (!table.isNew()) {
+      writes.addRemoval(name, table.getStoredDefinition(), rowIds);
+    }
   }
 
   /**
@@ -92,7 +85,7 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
     LogicalNode extended =
         getExpressions()
             .appendColumns(
-                rows, List.of(new Alias(alias.getTableName(), visibleColumns, 0)), values);
+                rows, List.of(new Alias(getQualifier(alias), visibleColumns, 0)), values);
     if (SinkOrdering.hasUnlimitedOrder(rows) && !SinkOrdering.hasUnlimitedOrder(extended)) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
@@ -111,5 +104,15 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
 
   RowExpressions getExpressions() {
     return new RowExpressions(analysis.getScope(), queries, name);
+  }
+
+  /**
+   * Returns the name by which expressions refer to the table. Without an alias, {@code alias} is
+   * the table's own token.
+   */
+  TableName getQualifier(Token alias) {
+    return alias.equals(name)
+        ? analysis.getScope().resolveName(name.getTableName())
+        : alias.getTableName();
   }
 }

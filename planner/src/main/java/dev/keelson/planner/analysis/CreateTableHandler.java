@@ -1,17 +1,29 @@
 package dev.keelson.planner.analysis;
 
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Statement.ConflictPolicy;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
+import java.util.Optional;
 
-/** Declares a table for the later statements of the script. */
+/** Adds a table to the catalog, or declares it for the later statements of the script. */
 record CreateTableHandler(ScriptAnalysis analysis)
     implements StatementHandler<Statement.CreateTable> {
   @Override
   public void handleStatement(Statement.CreateTable statement, WritePlanner writes) {
+    Optional<TableName> catalogName =
+        Declarations.findCatalogName(
+            analysis.getScope(), statement.subject(), statement.isTemporary());
+    if (catalogName.isPresent()) {
+      statement
+          .subject()
+          .runAction(
+              () -> new CatalogTableCreator(analysis, catalogName.get(), statement).createTable());
+      return;
+    }
     if (!Declarations.acceptRelationName(
         analysis.getScope(), statement.subject(), statement.conflictPolicy())) {
       return;
@@ -20,7 +32,7 @@ record CreateTableHandler(ScriptAnalysis analysis)
     Table table =
         new Table(
             statement.subject(),
-            addRequestedColumns(Declarations.resolvePaths(statement, request)),
+            addRequestedColumns(Declarations.resolveLocalTable(statement, request)),
             statement.conflictPolicy() == ConflictPolicy.REPLACE
                 && !request.resumesUnchangedScript(),
             analysis.getConnectors(),

@@ -1,10 +1,6 @@
 package dev.keelson.planner.analysis;
 
-import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.Field;
-import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalPlan;
-import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.PlanPrinter;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.sql.Relation.View;
@@ -39,12 +35,7 @@ record ExplainHandler(
     // The optimizer changes nodes in place, and the job may also use the statement's views.
     LogicalPlan plan = analysis.getScans().copyPlan(explained.getPlan());
     optimizer.accept(analysis, plan);
-    return new View(
-        List.of(new Field("plan", DataType.VARCHAR)),
-        Nodes.createValues(
-            List.of(Expressions.VARCHAR),
-            PlanPrinter.printPlan(plan).stream()
-                .map(line -> List.of(Expressions.createString(line).getLiteral()))
-                .toList()));
+    return View.createText(
+        List.of("plan"), PlanPrinter.printPlan(plan).stream().map(List::of).toList());
   }
 }

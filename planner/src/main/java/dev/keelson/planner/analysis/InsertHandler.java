@@ -12,7 +12,7 @@ record InsertHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   @Override
   public void handleStatement(Statement.Insert statement, WritePlanner writes) {
     Token name = statement.subject();
-    Table table = analysis.getTable(name);
+    Table table = analysis.getInsertTarget(name);
     Mode mode = table.getSinkMode(statement.isOverwrite());
     TableDefinition definition = table.getSinkDefinition();
     writes.addSink(

@@ -51,7 +51,8 @@ final class MergePlanner {
     this.target = target;
     this.definition = target.getSinkDefinition();
     this.source = source;
-    this.targetAlias = new Alias(statement.alias().getTableName(), target.table().getColumns(), 0);
+    this.targetAlias =
+        new Alias(target.getQualifier(statement.alias()), target.table().getColumns(), 0);
     this.sourceAlias =
         new Alias(
             statement

@@ -1,15 +1,27 @@
 package dev.keelson.planner.analysis;
 
+import com.google.common.base.Splitter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.SqlException;
+import dev.keelson.planner.catalog.CatalogEditor;
+import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.planner.metadata.InformationScans;
+import dev.keelson.planner.metadata.TableDescriber;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.planner.sql.StreamFindings;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScriptAnalysis {
   private final ScriptRequest request;
+  private final ConnectorContext context;
   private final ConnectorRegistry connectors;
+  private final CatalogRelations catalog;
+  private final TableDescriber describer;
+  private final InformationScans informationScans;
   private final ScriptScope scope;
   private final WritePlanner writes;
   private final TableScans scans = new TableScans();
@@ -31,12 +47,60 @@ public final class ScriptAnalysis {
   private List<String> jarUris = List.of();
   private @Nullable Token profiledStatement;
   private boolean hasExplain;
+  private boolean readsMetadata;
+  private Token position = new Token(Token.Kind.END, "", "", 1, 1);
 
-  ScriptAnalysis(ScriptRequest request, ConnectorRegistry connectors) {
+  ScriptAnalysis(ScriptRequest request, ConnectorContext context) {
     this.request = request;
-    this.connectors = connectors;
+    this.context = context;
+    this.connectors = new ConnectorRegistry(context);
     this.scope = new ScriptScope(scans::readsUnboundedTable, request.getRules());
     this.writes = new WritePlanner(connectors);
+    Warehouse warehouse = new Warehouse(context.storageUri());
+    this.describer = new TableDescriber(connectors, warehouse, request.catalog().cipher());
+    this.informationScans = new InformationScans(context, describer, scans);
+    this.catalog = new CatalogRelations(this, new CatalogEditor(request.catalog()), warehouse);
+    scope.setCatalogResolver(catalog::findRelation);
+  }
+
+  ConnectorContext getContext() {
+    return context;
+  }
+
+  CatalogRelations getCatalog() {
+    return catalog;
+  }
+
+  /** Follows the addition of the job's last sink. */
+  public CatalogTransaction buildCatalogTransaction(boolean isStream) {
+    return catalog.buildTransaction(writes.getSinks(), isStream);
+  }
+
+  public InformationScans getInformationScans() {
+    return informationScans;
+  }
+
+  /** Returns whether a query of the script describes the catalog. */
+  public boolean readsMetadata() {
+    return readsMetadata;
+  }
+
+  void markMetadataRead() {
+    readsMetadata = true;
+  }
+
+  /** Returns the subject of the statement that is being handled. */
+  Token getPosition() {
+    return position;
+  }
+
+  void setPosition(Token subject) {
+    position = subject;
+  }
+
+  void useSchema(String schemaName) {
+    catalog.getEditor().requireSchema(schemaName);
+    scope.setSchemaName(schemaName);
   }
 
   public ScriptRequest getRequest() {
@@ -73,29 +137,88 @@ public final class ScriptAnalysis {
     return List.copyOf(tables);
   }
 
+  /** Includes a table of the catalog in the checks of {@link #getTables}. */
+  void trackTable(Table table) {
+    tables.add(table);
+  }
+
   void addTable(Table table) {
     tables.add(table);
     scope.putRelation(table.getName().value(), table);
   }
 
-  /** Returns the declared table that {@code name} now refers to. */
-  public Optional<Table> findTable(String name) {
-    return findTable(TableName.createUnqualified(name));
+  public Optional<Table> findDeadLetterTable() {
+    return findDeadLetterName().flatMap(name -> findTarget(name, false));
   }
 
-  private Optional<Table> findTable(TableName name) {
-    return scope.findRelation(name).filter(Table.class::isInstance).map(Table.class::cast);
+  Optional<TableName> findDeadLetterName() {
+    return StreamOptions.DEAD_LETTER_TABLE
+        .getValue(options.getValues())
+        .map(
+            name ->
+                scope.findLocalRelation(name).isPresent()
+                    ? TableName.createUnqualified(name)
+                    : TableName.parseParts(Splitter.on('.').splitToList(name)));
   }
 
   /** Returns the target of a statement that changes a table. */
   Table getTable(Token name) {
-    return name.reportErrors(() -> findTable(name.getTableName()))
+    return getTarget(name, false);
+  }
+
+  /**
+   * Like {@link #getTable}, for an INSERT, which supplies the rows of an earlier CREATE OR REPLACE.
+   */
+  Table getInsertTarget(Token name) {
+    return getTarget(name, true);
+  }
+
+  private Table getTarget(Token name, boolean isInsert) {
+    return name.reportErrors(() -> findTarget(name.getTableName(), isInsert))
         .orElseThrow(
             () ->
                 name.createError(
                     ErrorCode.INVALID_SQL,
-                    "%s is not a table that CREATE TABLE ... WITH has declared"
+                    "%s is not a table of the catalog, nor one that CREATE TABLE ... WITH has declared"
                         .formatted(name.value())));
+  }
+
+  private Optional<Table> findTarget(TableName name, boolean isInsert) {
+    return scope.isLocal(name)
+        ? scope.findRelation(name).filter(Table.class::isInstance).map(Table.class::cast)
+        : scope.qualifyName(name).flatMap(qualified -> catalog.findTarget(qualified, isInsert));
+  }
+
+  /**
+   * Returns the catalog's name for the subject of a statement that applies only to entries of the
+   * catalog.
+   */
+  Optional<TableName> findCatalogName(Token name) {
+    if (scope.isLocal(name.getTableName())) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "%s exists only in this script; expected a table or a view of the catalog"
+              .formatted(name.value()));
+    }
+    return scope.qualifyName(name.getTableName());
+  }
+
+  CatalogEntry getCatalogEntry(Token name) {
+    return findCatalogName(name)
+        .flatMap(catalog.getEditor()::findEntry)
+        .orElseThrow(() -> createNotFoundError(name));
+  }
+
+  static SqlException createNotFoundError(Token name) {
+    return name.createError(ErrorCode.INVALID_SQL, "Table '%s' not found".formatted(name.value()));
+  }
+
+  /** Describes {@code entry} as the script's earlier statements leave it. */
+  TableDefinition describeEntry(CatalogEntry entry) {
+    return catalog
+        .findPendingSchema(entry)
+        .map(table -> TableDescriber.addComments(table, CatalogEntries.readPublicDefinition(entry)))
+        .orElseGet(() -> describer.describeEntry(entry));
   }
 
   void setJarUris(List<String> uris) {

@@ -1,13 +1,13 @@
 package dev.keelson.planner.analysis;
 
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
-import dev.keelson.spi.option.StreamOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Parses a script, and passes each statement to its handler. The classes of the script's JARs can
@@ -33,8 +34,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
       BiConsumer<ScriptAnalysis, LogicalPlan> optimizer) {
     this.request = request;
     this.environment = context.environment();
-    this.analysis =
-        new ScriptAnalysis(request, new ConnectorRegistry(context.withPlannedJob(request.jobId())));
+    this.analysis = new ScriptAnalysis(request, context.withPlannedJob(request.jobId()));
     this.handlerContext =
         new HandlerContext(
             analysis,
@@ -62,16 +62,27 @@ public final class ScriptAnalyzer implements AutoCloseable {
       LocationVariableCheck.checkStatements(statements, overrides, environment);
     }
 
-    statements.forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
-    StreamOptions.DEAD_LETTER_TABLE
+    // An option applies to the whole script, also to the statements before its SET.
+    Predicate<Statement> isOption = Statement.SetOption.class::isInstance;
+    statements.stream()
+        .filter(isOption)
+        .forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
+    // Unlike with USE, the schema need not exist, so a session can create its own.
+    CommonOptions.SCHEMA
         .getValue(analysis.getOptions().getValues())
-        .flatMap(analysis::findTable)
-        .ifPresent(Table::markUsed);
+        .ifPresent(
+            name -> analysis.getScope().setSchemaName(TableName.ofSchema(name).schemaName()));
+    statements.stream()
+        .filter(isOption.negate())
+        .forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
+    analysis.getCatalog().emptyReplacedTables(analysis.getWrites());
+    analysis.findDeadLetterTable().ifPresent(Table::markUsed);
     analysis.getTables().forEach(Table::validateIfUnused);
     return analysis;
   }
 
   private void dispatchStatement(Statement statement, WritePlanner writes) {
+    analysis.setPosition(statement.subject());
     StatementRegistry.handleStatement(statement, handlerContext, writes);
   }
 

@@ -2,6 +2,8 @@ package dev.keelson.planner.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.planner.script.CatalogParser;
+import dev.keelson.planner.script.CatalogStatement;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CorrectionParser;
 import dev.keelson.planner.script.CreateParser;
@@ -9,6 +11,8 @@ import dev.keelson.planner.script.ExplainParser;
 import dev.keelson.planner.script.FamilyParser;
 import dev.keelson.planner.script.InsertParser;
 import dev.keelson.planner.script.MergeParser;
+import dev.keelson.planner.script.MetadataParser;
+import dev.keelson.planner.script.MetadataQuery;
 import dev.keelson.planner.script.SelectParser;
 import dev.keelson.planner.script.SettingParser;
 import dev.keelson.planner.script.Statement;
@@ -42,6 +46,17 @@ public final class StatementRegistry {
         .addHandler(Correction.Replace.class, ReplaceHandler::new);
     addFamily((cursor, _) -> new MergeParser(cursor))
         .addHandler(Correction.Merge.class, MergeHandler::new);
+    addFamily((cursor, _) -> new CatalogParser(cursor))
+        .addHandler(
+            Statement.Use.class,
+            context ->
+                (use, _) ->
+                    use.subject()
+                        .runAction(() -> context.analysis().useSchema(use.subject().value())))
+        .addHandler(
+            CatalogStatement.class, context -> new CatalogStatementHandler(context.analysis()));
+    addFamily((cursor, _) -> new MetadataParser(cursor))
+        .addHandler(MetadataQuery.class, MetadataQueryHandler::new);
     addFamily((cursor, _) -> new CreateParser(cursor))
         .addHandler(
             Statement.CreateTable.class, context -> new CreateTableHandler(context.analysis()))
@@ -94,13 +109,17 @@ public final class StatementRegistry {
     return addHandler(type, context -> factory.apply(context.analysis(), context.queries()));
   }
 
+  /** The handler of a sealed interface handles all its records. */
   private <S extends Statement> StatementRegistry addHandler(
       Class<S> type, Function<HandlerContext, StatementHandler<S>> factory) {
-    handlers.put(
-        type,
-        context ->
-            (statement, writes) ->
-                factory.apply(context).handleStatement(type.cast(statement), writes));
+    for (Class<?> recordType :
+        type.isSealed() ? type.getPermittedSubclasses() : new Class<?>[] {type}) {
+      handlers.put(
+          recordType,
+          context ->
+              (statement, writes) ->
+                  factory.apply(context).handleStatement(type.cast(statement), writes));
+    }
     return this;
   }
 }

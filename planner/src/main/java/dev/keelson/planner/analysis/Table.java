@@ -10,8 +10,6 @@ import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation;
 import dev.keelson.protocol.TypeCodec;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorRegistry;
@@ -39,6 +37,8 @@ public final class Table implements Relation {
   private boolean isUsed;
   private boolean isRead;
   private boolean isWritten;
+  private boolean isNew;
+  private boolean usesStoredLayout;
 
   /** Creates a table that records the source of each of its scans in {@code scans}. */
   Table(
@@ -78,14 +78,7 @@ public final class Table implements Relation {
     isRead = true;
     // A scan's definition is part of the identity of stream state, which a comment must not change.
     TableDefinition scanned = definition.toBuilder().clearComment().clearColumnComments().build();
-    ScanNode.Builder scan =
-        ScanNode.newBuilder()
-            .setTable(TableDefinitions.withColumns(scanned, getColumns()))
-            .addAllColumns(Nodes.listRange(0, getColumns().size()));
-    LogicalNode node =
-        LogicalNode.create(
-            PlanNode.newBuilder().setScan(scan),
-            TypeCodec.encodeTypes(getColumns().stream().map(Field::type).toList()));
+    LogicalNode node = Nodes.createScan(TableDefinitions.withColumns(scanned, getColumns()));
     scans.addScan(node, getSource());
     return node.setName(name.value());
   }
@@ -97,7 +90,7 @@ public final class Table implements Relation {
   /**
    * PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0.
    */
-  private void validateDecimalScale() {
+  void validateDecimalScale() {
     boolean isText = hasCapability(TableCapability.HAS_TEXT_VALUES);
     if (decimalWithoutPrecision != null && isText) {
       throw decimalWithoutPrecision.createError(
@@ -129,6 +122,22 @@ public final class Table implements Relation {
     return Connectors.hasCapability(definition, capability);
   }
 
+  /**
+   * Tells that the script adds the table to the catalog, so that it has no rows and no storage yet.
+   */
+  void markNew() {
+    isNew = true;
+  }
+
+  boolean isNew() {
+    return isNew;
+  }
+
+  /** Lets every write omit the stored partitioning and key, as a catalog entry does. */
+  void useStoredLayout() {
+    usesStoredLayout = true;
+  }
+
   void markUsed() {
     isUsed = true;
   }
@@ -148,7 +157,7 @@ public final class Table implements Relation {
   private TableSource getSource() {
     isUsed = true;
     if (source == null) {
-      source = connectors.createSource(definition);
+      source = isNew ? new EmptySource(definition) : connectors.createSource(definition);
     }
     return source;
   }
@@ -158,6 +167,28 @@ public final class Table implements Relation {
    * table, or none if the table does not exist yet or cannot infer them.
    */
   public TableDefinition getSinkDefinition() {
+    return usesStoredLayout ? getSinkDefinitionWithStoredLayout() : getDeclaredSinkDefinition();
+  }
+
+  /**
+   * Returns the definition for new rows, with the stored partitioning and key unless they are
+   * declared.
+   */
+  TableDefinition getSinkDefinitionWithStoredLayout() {
+    TableDefinition.Builder table = getDeclaredSinkDefinition().toBuilder();
+    if (isStored()) {
+      TableDefinition stored = getStoredDefinition();
+      if (table.getPartitionColumnsCount() == 0) {
+        table.addAllPartitionColumns(stored.getPartitionColumnsList());
+      }
+      if (table.getPrimaryKeyCount() == 0) {
+        table.addAllPrimaryKey(stored.getPrimaryKeyList());
+      }
+    }
+    return table.build();
+  }
+
+  private TableDefinition getDeclaredSinkDefinition() {
     isUsed = true;
     if (isReplaced
         || definition.getColumnsCount() > 0
@@ -203,8 +234,10 @@ public final class Table implements Relation {
   Relation addRowIds() {
     TableDefinition extended =
         TableDefinitions.withColumns(definition, Nodes.concatenate(getColumns(), RowIds.COLUMNS));
-    return new Table(
-        name, extended.toBuilder().setHasRowIds(true).build(), false, connectors, scans);
+    Table table =
+        new Table(name, extended.toBuilder().setHasRowIds(true).build(), false, connectors, scans);
+    table.isNew = isNew;
+    return table;
   }
 
   /**

@@ -2,14 +2,17 @@ package dev.keelson.planner.catalog;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.CatalogEntryOrBuilder;
+import dev.keelson.protocol.plan.CatalogRead;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The name of a table or a view.
  *
  * @param schemaName is empty if the name is not qualified
  */
-public record TableName(String schemaName, String simpleName) {
+public record TableName(String schemaName, String simpleName) implements Comparable<TableName> {
   public static final String CATALOG_NAME = "keelson";
 
   public static TableName createUnqualified(String simpleName) {
@@ -42,6 +45,32 @@ public record TableName(String schemaName, String simpleName) {
     }
   }
 
+  /**
+   * Returns the name under which the catalog keeps a schema. It precedes the names of its tables.
+   */
+  public static TableName ofSchema(String schemaName) {
+    return new TableName(schemaName, "").toLowerCase();
+  }
+
+  public static TableName ofEntry(CatalogEntryOrBuilder entry) {
+    return new TableName(entry.getSchemaName(), entry.getTableName());
+  }
+
+  public static TableName ofRead(CatalogRead read) {
+    return new TableName(read.getSchemaName(), read.getTableName());
+  }
+
+  /** Returns the spelling that the catalog uses. */
+  public TableName toLowerCase() {
+    return new TableName(schemaName.toLowerCase(Locale.ROOT), simpleName.toLowerCase(Locale.ROOT));
+  }
+
+  @Override
+  public int compareTo(TableName other) {
+    int order = schemaName.compareTo(other.schemaName);
+    return order != 0 ? order : simpleName.compareTo(other.simpleName);
+  }
+
   public boolean isQualified() {
     return !schemaName.isEmpty();
   }
@@ -53,6 +82,6 @@ public record TableName(String schemaName, String simpleName) {
 
   @Override
   public String toString() {
-    return isQualified() ? schemaName + "." + simpleName : simpleName;
+    return schemaName + (isQualified() && !simpleName.isEmpty() ? "." : "") + simpleName;
   }
 }

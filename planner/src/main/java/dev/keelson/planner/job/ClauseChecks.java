@@ -68,7 +68,9 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
     Set<TableSource> scannedSources = Set.copyOf(analysis.getScans().listSources(plan));
     for (Table table : analysis.getTables()) {
       Token name = table.getName();
-      if (table.isReadAsSnapshot(scannedSources) && !snapshotNames.contains(name.value())) {
+      if (table.isReadAsSnapshot(scannedSources)
+          && !snapshotNames.contains(name.value())
+          && !snapshotNames.contains(name.getTableName().simpleName())) {
         throw name.createError(
             ErrorCode.UNSUPPORTED,
             ("A stream job reads the bounded table %s once, at submission, and never sees a later change. "

@@ -36,6 +36,7 @@ record OptimizedPlan(
     new CallVersions(analysis.getScope().getRules()).markPlan(plan);
 
     Optimizer.simplifyPlan(plan, scans.readsUnboundedTable());
+    analysis.getInformationScans().resolveScans(plan);
     boolean checksOverwrites =
         !scans.readsUnboundedTable()
             && BatchOptions.UNWRITTEN_PARTITIONS.getValue(analysis.getOptions().getValues())

@@ -9,6 +9,8 @@ import dev.keelson.planner.analysis.ScriptAnalyzer;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.CatalogTransaction;
+import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.ConnectorContext;
 
@@ -26,7 +28,12 @@ public final class ScriptPlanner {
     try (ScriptAnalyzer analyzer =
         new ScriptAnalyzer(
             request, context.withSharedInputVersions(), OptimizedPlan::optimizePlan)) {
-      return planJob(analyzer.analyzeScript());
+      ScriptAnalysis analysis = analyzer.analyzeScript();
+      JobPlan plan = planJob(analysis);
+      CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
+      return transaction.getSerializedSize() == 0
+          ? plan
+          : plan.toBuilder().setCatalogTransaction(transaction).build();
     }
   }
 
@@ -54,6 +61,15 @@ public final class ScriptPlanner {
         JobPlan.newBuilder().setSettings(analysis.getSettings()).addAllResults(writes.getResults());
     job.addAllWarnings(new ClauseChecks(analysis, optimized.plan()).checkClauses(isStream));
     job.addAllWarnings(SplitListing.listWarnings(optimized.splits().keySet(), analysis.getScans()));
+    job.addAllWarnings(analysis.getInformationScans().listWarnings());
+    boolean mayNeedNoWorker =
+        analysis.getProfiledStatement().isEmpty()
+            && (analysis.readsMetadata() || optimized.plan().roots().isEmpty());
+    if (mayNeedNoWorker
+        && MetadataExecution.computeResults(optimized.plan()).orElse(null)
+            instanceof ComputedResults results) {
+      return job.setComputedResults(results).build();
+    }
     return isStream
         ? new StreamJobPlanner(analysis, optimized).planJob(job)
         : new BatchJobPlanner(analysis, optimized).planJob(job);

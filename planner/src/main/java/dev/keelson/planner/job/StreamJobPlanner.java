@@ -57,7 +57,7 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
     }
     WritePlanner writes = analysis.getWrites();
     int sinkCount = writes.getSinks().size();
-    if (analysis.findTable(name).orElse(null) instanceof Table table
+    if (analysis.findDeadLetterTable().orElse(null) instanceof Table table
         && table.getSinkDefinition().getPrimaryKeyCount() == 0
         && List.of(List.of(), SourceFilter.DEAD_LETTER_COLUMNS)
             .contains(TypeCodec.decodeFields(table.getSinkDefinition().getColumnsList()))) {

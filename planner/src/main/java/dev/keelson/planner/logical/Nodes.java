@@ -3,10 +3,13 @@ package dev.keelson.planner.logical;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.Literal;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SortKey;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.plan.UnionNode;
 import dev.keelson.protocol.plan.ValuesNode;
@@ -41,6 +44,15 @@ public final class Nodes {
       elements.add(element);
     }
     return index < 0 ? elements.size() - 1 : index;
+  }
+
+  /** Returns a scan of all columns of {@code table}. */
+  public static LogicalNode createScan(TableDefinition table) {
+    ScanNode.Builder scan =
+        ScanNode.newBuilder().setTable(table).addAllColumns(listRange(0, table.getColumnsCount()));
+    return LogicalNode.create(
+        PlanNode.newBuilder().setScan(scan),
+        table.getColumnsList().stream().map(FieldDescriptor::getType).toList());
   }
 
   public static LogicalNode createValues(List<TypeDescriptor> types, List<List<Literal>> rows) {

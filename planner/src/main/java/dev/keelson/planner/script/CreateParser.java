@@ -1,5 +1,6 @@
 package dev.keelson.planner.script;
 
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.script.Statement.ConflictPolicy;
 import java.util.List;
 import java.util.Optional;
@@ -18,23 +19,24 @@ public record CreateParser(TokenCursor cursor) implements FamilyParser {
 
   private Statement parseCreate() {
     boolean isReplacing = cursor.accept("OR", "REPLACE");
-    if (!cursor.accept("TEMPORARY")) {
-      cursor.accept("TEMP");
-    }
+    boolean isTemporary = cursor.accept("TEMPORARY") || cursor.accept("TEMP");
     if (cursor.accept("TABLE")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
-      Token name = cursor.readIdentifier();
-      Statement.CreateTable declaration = new TableParser(cursor).parseTable(name, policy);
+      Token name = parseName(isTemporary);
+      Statement.CreateTable declaration =
+          new TableParser(cursor).parseTable(name, policy, isTemporary);
       return cursor.accept("AS")
           ? new Statement.CreateTableAs(declaration, cursor.readQuery())
           : declaration;
     }
     if (cursor.accept("VIEW")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
-      Token name = cursor.readIdentifier();
+      Token name = parseName(isTemporary);
       List<Token> columnNames = cursor.readColumnNames();
+      Optional<String> comment = cursor.readComment();
       cursor.expect("AS");
-      return new Statement.CreateView(name, policy, columnNames, cursor.readQuery());
+      return new Statement.CreateView(
+          name, policy, isTemporary, columnNames, comment, cursor.readQuery());
     }
     if (cursor.accept("FUNCTION") || cursor.accept("SYSTEM", "FUNCTION")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
@@ -45,6 +47,16 @@ public record CreateParser(TokenCursor cursor) implements FamilyParser {
       return new Statement.CreateFunction(name, policy, className, cursor.accept("DETERMINISTIC"));
     }
     throw cursor.createSyntaxError("TABLE, VIEW or FUNCTION");
+  }
+
+  private Token parseName(boolean isTemporary) {
+    Token name = cursor.readTableName();
+    if (isTemporary && name.getTableName().isQualified()) {
+      throw name.createError(
+          ErrorCode.INVALID_SQL,
+          "The TEMPORARY name %s cannot have a schema".formatted(name.value()));
+    }
+    return name;
   }
 
   private ConflictPolicy parseConflictPolicy(boolean isReplacing) {

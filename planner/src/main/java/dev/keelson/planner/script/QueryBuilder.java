@@ -24,6 +24,10 @@ public final class QueryBuilder {
     return addSyntax(Lexer.addQuotes(name, "\""));
   }
 
+  public QueryBuilder addString(String value) {
+    return addSyntax(Lexer.addQuotes(value, "'"));
+  }
+
   public QueryBuilder addToken(Token token) {
     tokens.add(token);
     return addSpace();

@@ -39,6 +39,14 @@ public final class QueryText {
     sql = text.toString();
   }
 
+  /**
+   * Creates the query of a result of {@link #getSql}. Its errors are reported at {@code position}.
+   */
+  public static QueryText restoreQuery(String sql, Token position) {
+    return new QueryText(
+        List.of(new Token(Token.Kind.SYMBOL, sql, sql, position.line(), position.column())));
+  }
+
   public String getSql() {
     return sql;
   }

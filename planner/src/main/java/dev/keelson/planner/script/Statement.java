@@ -32,10 +32,11 @@ public interface Statement {
   /** {@code SET 'subject' = 'value'}. */
   record SetOption(Token subject, String value) implements Statement {}
 
-  /** {@code CREATE TABLE}, which declares a table for this script and changes no data. */
+  /** {@code CREATE TABLE} without a query. */
   record CreateTable(
       Token subject,
       ConflictPolicy conflictPolicy,
+      boolean isTemporary,
       TableDefinition table,
       Optional<Token> decimalWithoutPrecision)
       implements Statement {}
@@ -50,7 +51,12 @@ public interface Statement {
 
   /** {@code CREATE VIEW}. Without {@code columnNames}, the query names the columns. */
   record CreateView(
-      Token subject, ConflictPolicy conflictPolicy, List<Token> columnNames, QueryText query)
+      Token subject,
+      ConflictPolicy conflictPolicy,
+      boolean isTemporary,
+      List<Token> columnNames,
+      Optional<String> comment,
+      QueryText query)
       implements Statement {}
 
   /** {@code INSERT INTO} or {@code INSERT OVERWRITE}. */
@@ -62,6 +68,9 @@ public interface Statement {
 
   /** {@code EXPLAIN [ANALYZE]}, of a statement that has a query. */
   record Explain(Token subject, boolean isAnalysis, Statement statement) implements Statement {}
+
+  /** {@code USE subject}. */
+  record Use(Token subject) implements Statement {}
 
   /** {@code ADD JAR 'subject'}. */
   record AddJar(Token subject) implements Statement {}

@@ -74,7 +74,7 @@ public final class StatementParser {
       }
     }
     List<String> keywords =
-        families.stream().flatMap(family -> family.listKeywords().stream()).toList();
+        families.stream().flatMap(family -> family.listKeywords().stream()).distinct().toList();
     throw cursor.createSyntaxError(
         String.join(", ", keywords.subList(0, keywords.size() - 1)) + " or " + keywords.getLast());
   }

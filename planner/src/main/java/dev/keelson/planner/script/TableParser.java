@@ -39,25 +39,29 @@ final class TableParser {
     this.cursor = cursor;
   }
 
-  Statement.CreateTable parseTable(Token name, Statement.ConflictPolicy policy) {
+  Statement.CreateTable parseTable(
+      Token name, Statement.ConflictPolicy policy, boolean isTemporary) {
     if (cursor.accept("(")) {
       do {
         parseElement();
       } while (cursor.accept(","));
       cursor.expect(")");
     }
-    parseComment().ifPresent(table::setComment);
+    cursor.readComment().ifPresent(table::setComment);
     if (cursor.accept("PARTITIONED", "BY")) {
       table.addAllPartitionColumns(resolveColumns(readColumnNames()));
     }
     watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
-    cursor.expect("WITH", "(");
-    cursor.parseConfidentially(this::parseOptions);
+    if (cursor.accept("WITH")) {
+      cursor.expect("(");
+      cursor.parseConfidentially(this::parseOptions);
+    }
     table
         .setName(name.value())
         .addAllColumns(TypeCodec.encodeFields(columns))
         .addAllPrimaryKey(resolveColumns(primaryKey));
-    return new Statement.CreateTable(name, policy, table.build(), decimalWithoutPrecision);
+    return new Statement.CreateTable(
+        name, policy, isTemporary, table.build(), decimalWithoutPrecision);
   }
 
   private void parseOptions() {
@@ -101,7 +105,7 @@ final class TableParser {
       if (cursor.accept("PRIMARY", "KEY")) {
         setPrimaryKey(List.of(name));
       }
-      parseComment().ifPresent(comment -> table.putColumnComments(name.value(), comment));
+      cursor.readComment().ifPresent(comment -> table.putColumnComments(name.value(), comment));
     }
   }
 
@@ -237,11 +241,12 @@ final class TableParser {
 
   private DataType parseCollection(TypeKind kind, List<String> fieldNames, int depth) {
     List<Field> fields = new ArrayList<>();
+    boolean hasParentheses = cursor.isAt("(");
     for (String fieldName : fieldNames) {
-      cursor.expect(fields.isEmpty() ? "<" : ",");
+      cursor.expect(!fields.isEmpty() ? "," : hasParentheses ? "(" : "<");
       fields.add(new Field(fieldName, parseType(depth + 1)));
     }
-    cursor.expect(">");
+    cursor.expect(hasParentheses ? ")" : ">");
     return new DataType(kind, 0, 0, fields);
   }
 
@@ -253,10 +258,6 @@ final class TableParser {
             () -> new Field(cursor.readIdentifier().value(), parseType(depth + 1)),
             hasParentheses ? ")" : ">");
     return new DataType(TypeKind.ROW, 0, 0, fields);
-  }
-
-  private Optional<String> parseComment() {
-    return cursor.accept("COMMENT") ? Optional.of(cursor.readString().value()) : Optional.empty();
   }
 
   private List<Token> readColumnNames() {

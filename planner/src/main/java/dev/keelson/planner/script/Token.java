@@ -63,6 +63,16 @@ public record Token(Kind kind, String value, String sqlText, int line, int colum
     return new SqlException(errorCode, line, column, reason, null);
   }
 
+  /** Like {@link #reportErrors}, for an action without a result. */
+  public void runAction(Runnable action) {
+    var _ =
+        reportErrors(
+            () -> {
+              action.run();
+              return true;
+            });
+  }
+
   /** Runs {@code action}, and adds this token's position to an error in the request. */
   public <T> T reportErrors(Supplier<T> action) {
     try {

@@ -8,6 +8,7 @@ import dev.keelson.planner.script.Token.Kind;
 import dev.keelson.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -101,7 +102,21 @@ public final class TokenCursor {
         : start.withTableName(start.reportErrors(() -> TableName.parseParts(parts)));
   }
 
-  private List<String> readNameParts() {
+  /** Reads {@code [keelson.]schema}, and returns the schema in lower case. */
+  Token readSchemaName() {
+    Token start = peekToken();
+    List<String> parts = readNameParts();
+    return start.withTableName(
+        TableName.createUnqualified(start.reportErrors(() -> TableName.parseSchemaName(parts)))
+            .toLowerCase());
+  }
+
+  /** Reads an optional COMMENT clause. */
+  Optional<String> readComment() {
+    return accept("COMMENT") ? Optional.of(readString().value()) : Optional.empty();
+  }
+
+  List<String> readNameParts() {
     List<String> parts = new ArrayList<>();
     do {
       parts.add(readIdentifier().value());

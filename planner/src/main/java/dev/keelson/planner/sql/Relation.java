@@ -1,12 +1,15 @@
 package dev.keelson.planner.sql;
 
 import com.google.common.collect.Lists;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -34,6 +37,18 @@ public interface Relation {
       return new View(
           TypeCodec.decodeTypes(node.getTypes()).stream().map(type -> new Field("", type)).toList(),
           node);
+    }
+
+    public static View createText(List<String> columnNames, List<List<String>> rows) {
+      return new View(
+          columnNames.stream().map(name -> new Field(name, DataType.VARCHAR)).toList(),
+          Nodes.createValues(
+              Collections.nCopies(columnNames.size(), Expressions.VARCHAR),
+              Lists.transform(
+                  rows,
+                  row ->
+                      Lists.transform(
+                          row, value -> Expressions.createString(value).getLiteral()))));
     }
 
     public static View createEmpty(List<Field> columns) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlOperator;
@@ -30,6 +31,15 @@ public final class ScriptScope implements Environment {
   /** Distinguishes a function from a relation among the inputs of a view. */
   private static final String CALL_SUFFIX = "()";
 
+  /** How the query that is being compiled treats the relations that exist only in the script. */
+  public enum LocalNames {
+    VISIBLE,
+    /** For a view that the script stores, which would not find them later. */
+    REFUSED,
+    /** For a stored view, whose meaning does not depend on its reader. */
+    HIDDEN
+  }
+
   private final Map<String, Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, SqlOperator> functions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -39,6 +49,9 @@ public final class ScriptScope implements Environment {
   private final int sqlVersion;
   private final Release kernelRelease;
   private final boolean usesFirstReleaseLayout;
+  private Function<TableName, Optional<Relation>> catalogResolver = _ -> Optional.empty();
+  private String schemaName = "";
+  private LocalNames localNames = LocalNames.VISIBLE;
   private long lastRecursionId;
   private int modifiedStarCount;
   private int plainStarCount;
@@ -58,7 +71,81 @@ public final class ScriptScope implements Environment {
 
   /** Returns what {@code name} refers to in a statement. */
   public Optional<Relation> findRelation(TableName name) {
-    return name.isQualified() ? Optional.empty() : findLocalRelation(name.simpleName());
+    return isLocal(name)
+        ? findLocalRelation(name.simpleName())
+        : qualifyName(name).flatMap(catalogResolver);
+  }
+
+  /**
+   * Returns whether {@code name} refers to a relation of the script, which hides one of the
+   * catalog.
+   */
+  public boolean isLocal(TableName name) {
+    boolean isDefined = !name.isQualified() && relations.containsKey(name.simpleName());
+    if (isDefined && localNames == LocalNames.REFUSED) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "A view in the catalog cannot read %s, which exists only in this script".formatted(name));
+    }
+    return isDefined && localNames == LocalNames.VISIBLE;
+  }
+
+  /** Returns the catalog's form of {@code name}, unless it has no schema and none is in use. */
+  public Optional<TableName> qualifyName(TableName name) {
+    return Optional.of(name.isQualified() ? name : new TableName(schemaName, name.simpleName()))
+        .filter(TableName::isQualified)
+        .map(TableName::toLowerCase);
+  }
+
+  /** {@code resolver} gets the results of {@link #qualifyName}. */
+  public void setCatalogResolver(Function<TableName, Optional<Relation>> resolver) {
+    catalogResolver = resolver;
+  }
+
+  /** Returns the schema of unqualified names, or the empty string. */
+  public String getSchemaName() {
+    return schemaName;
+  }
+
+  public void setSchemaName(String name) {
+    schemaName = name;
+  }
+
+  /**
+   * Returns the result of {@code compiler} with the names of a view. The script's functions are
+   * local names too.
+   */
+  public <T> T compileView(String viewSchemaName, LocalNames viewLocalNames, Supplier<T> compiler) {
+    String outerSchemaName = schemaName;
+    LocalNames outerLocalNames = localNames;
+    schemaName = viewSchemaName;
+    localNames = viewLocalNames;
+    try {
+      return compiler.get();
+    } finally {
+      schemaName = outerSchemaName;
+      localNames = outerLocalNames;
+    }
+  }
+
+  public void removeLocalRelation(String name) {
+    relations.remove(name);
+    viewDependencies.removeView(name);
+    invalidateDependentViews(name);
+  }
+
+  /** Makes later statements fail if they read a local view that has read {@code name}. */
+  public void invalidateDependentViews(String name) {
+    viewDependencies.invalidateDependentViews(name);
+  }
+
+  /** Returns the full name of what {@code name} refers to. */
+  public TableName resolveName(TableName name) {
+    return isLocal(name) ? name : qualifyName(name).orElse(name);
+  }
+
+  private Map<String, SqlOperator> getVisibleFunctions() {
+    return localNames == LocalNames.VISIBLE ? functions : Map.of();
   }
 
   /** Returns a relation that exists only in this script. */
@@ -85,10 +172,12 @@ public final class ScriptScope implements Environment {
    * Defines the view {@code name} as the result of {@code compiler}, which compiles {@code sql}.
    */
   public void putView(String name, String sql, Supplier<Relation> compiler) {
+    // The view may be compiled again after another USE.
+    String viewSchemaName = schemaName;
     viewDependencies.compileView(
         name,
         () -> {
-          putRelation(name, compiler.get());
+          putRelation(name, compileView(viewSchemaName, LocalNames.VISIBLE, compiler));
           functions.keySet().stream()
               .filter(
                   function ->
@@ -129,7 +218,7 @@ public final class ScriptScope implements Environment {
 
   @Override
   public boolean hasScalarFunction(String name) {
-    SqlOperator function = functions.get(name);
+    SqlOperator function = getVisibleFunctions().get(name);
     return function != null && !function.isAggregator() && !(function instanceof SqlTableFunction);
   }
 
@@ -151,7 +240,7 @@ public final class ScriptScope implements Environment {
 
   @Override
   public Optional<List<Field>> findColumns(TableName name) {
-    viewDependencies.recordRead(name.toString());
+    viewDependencies.recordRead(resolveName(name).toString());
     return findRelation(name).map(Relation::getColumns);
   }
 
@@ -160,7 +249,7 @@ public final class ScriptScope implements Environment {
     Relation relation = findRelation(name).orElseThrow();
     return relation instanceof AliasedRows rows
         ? rows.listQualifiers()
-        : Collections.nCopies(relation.getColumns().size(), name);
+        : Collections.nCopies(relation.getColumns().size(), resolveName(name));
   }
 
   @Override
@@ -170,7 +259,7 @@ public final class ScriptScope implements Environment {
 
   @Override
   public SqlOperatorTable getOperators() {
-    return OperatorTable.addFunctions(functions.values(), sqlVersion);
+    return OperatorTable.addFunctions(getVisibleFunctions().values(), sqlVersion);
   }
 
   public PlanningRules getRules() {

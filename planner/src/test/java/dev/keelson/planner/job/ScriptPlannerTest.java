@@ -51,7 +51,7 @@ class ScriptPlannerTest {
           SELECT 'abc                                 | SYNTAX_ERROR   | 8  | never closed
           SELECT 1 /* abc                             | SYNTAX_ERROR   | 10 | no closing
           SELECT 1 AS date, x                         | INVALID_SQL    | 19 | 'x' not found
-          DROP TABLE numbers                          | SYNTAX_ERROR   | 1  | Found DROP
+          LOCK TABLE numbers                          | SYNTAX_ERROR   | 1  | Found LOCK
           SELECT '${day}'                             | INVALID_OPTION | 8  | pass -D day=VALUE
           SET 'batch.shufle.partitions' = '2'         | INVALID_OPTION | 5  | is unknown
           SET 'batch.shuffle.partitions' = '0'        | INVALID_OPTION | 5  | integer from 1 to

@@ -27,9 +27,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class JobOptionEffectTest {
   private static final String SCRIPT =
       """
-      CREATE TABLE events (k INT, t TIMESTAMP, WATERMARK FOR t AS t) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events'%s);
-      CREATE TABLE totals (t TIMESTAMP PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'totals');
-      CREATE TABLE rejects WITH ('connector' = 'delta', 'path' = 'rejects');
+      CREATE TEMPORARY TABLE events (k INT, t TIMESTAMP, WATERMARK FOR t AS t) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events'%s);
+      CREATE TEMPORARY TABLE totals (t TIMESTAMP PRIMARY KEY, n BIGINT) WITH ('connector' = 'delta', 'path' = 'totals');
+      CREATE TEMPORARY TABLE rejects WITH ('connector' = 'delta', 'path' = 'rejects');
       INSERT INTO totals SELECT t, COUNT(*) FROM events GROUP BY t
       """;
 

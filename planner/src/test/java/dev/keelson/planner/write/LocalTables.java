@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Runs batch scripts in this process, and commits them to real tables below {@code directory}. */
-record LocalTables(Path directory) {
+public record LocalTables(Path directory) {
   static final FencingToken TOKEN = new FencingToken("cluster", 1);
 
   /** Returns the job after its tasks have run, and before it has staged or committed anything. */
@@ -46,7 +46,7 @@ record LocalTables(Path directory) {
     return runTasks(script).getRows().stream().map(LocalTables::formatRow).sorted().toList();
   }
 
-  static String formatRow(List<?> values) {
+  public static String formatRow(List<?> values) {
     return values.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
@@ -55,7 +55,7 @@ record LocalTables(Path directory) {
   }
 
   /** As the leader does, verifies the commits of all tables before it publishes any. */
-  void commitJob(LocalJobRunner.JobResult job) {
+  public void commitJob(LocalJobRunner.JobResult job) {
     String jobId = UUID.randomUUID().toString();
     Map<SinkDefinition, SinkCommit> commitsBySink = new LinkedHashMap<>();
     for (SinkDefinition sink : job.plan().getSinksList()) {

@@ -6,6 +6,7 @@ import static dev.keelson.spi.option.OptionParser.createIntegerParser;
 import static dev.keelson.spi.option.OptionParser.createListParser;
 
 import java.util.List;
+import java.util.Optional;
 
 /** The options of both batch and stream jobs. */
 public final class CommonOptions {
@@ -19,6 +20,10 @@ public final class CommonOptions {
               createListParser("names of environment variables"),
               List.of())
           .markTuning();
+
+  /** The session's schema: the script starts as if with USE. */
+  public static final JobOption<Optional<String>> SCHEMA =
+      declareOption("sql.schema", ANY, OptionParser.createTextParser("the name of a schema"));
 
   private CommonOptions() {}
 }

@@ -153,7 +153,10 @@ class CorrectionClusterTest {
     runJob(tables + "INSERT INTO scans SELECT * FROM initial_rows");
 
     runJob(tables + "DELETE FROM scans WHERE id IN (SELECT id * 3 FROM numbers)");
-    runJob(tables + "UPDATE scans SET id = -id WHERE id % 3 = 1");
+    runJob(tables + "UPDATE scans SET id = -id WHERE id % 6 = 1");
+    runJob(
+        tables
+            + "MERGE INTO scans t USING initial_rows s ON t.id = s.id WHEN MATCHED AND s.id % 6 = 4 THEN UPDATE SET id = -s.id, note = s.note WHEN NOT MATCHED BY SOURCE AND id >= 0 THEN DELETE");
 
     String summary =
         tables + "SELECT COUNT(*), SUM(%s), SUM(LENGTH(note) * ASCII(note) * ABS(id)) FROM %s";
@@ -167,7 +170,17 @@ class CorrectionClusterTest {
   private String generateCorrection() {
     int remainder = random.nextInt(5);
     String condition = "id %% 5 = %d AND id < %d".formatted(remainder, modeledCount);
-    int kind = random.nextInt(3);
+    int kind = random.nextInt(4);
+    if (kind == 3) {
+      IntStream.range(0, modeledCount)
+          .filter(id -> id % 5 == remainder)
+          .forEach(id -> centsById.merge(id, 9, Integer::sum));
+      return """
+      CREATE TABLE ids WITH ('connector' = 'range', 'end' = '%d');
+      MERGE INTO charges c USING (SELECT id, 9 AS cents, id %% 2 AS depot FROM ids WHERE %s) s ON c.id = s.id
+      WHEN MATCHED THEN UPDATE SET cents = c.cents + s.cents WHEN NOT MATCHED THEN INSERT *"""
+          .formatted(modeledCount, condition);
+    }
     if (kind == 0) {
       centsById.replaceAll((id, cents) -> id % 5 == remainder ? cents + 1 : cents);
       return "UPDATE charges SET cents = cents + 1 WHERE " + condition;

@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.util.Optional;
@@ -36,6 +37,21 @@ public final class ColumnProperties {
       }
     }
     return schema;
+  }
+
+  /** Returns a definition with the columns of {@code schema} and their properties. */
+  public static TableDefinition.Builder describeColumns(JsonNode schema) {
+    TableDefinition.Builder table =
+        TableDefinition.newBuilder()
+            .addAllColumns(TypeCodec.encodeFields(DeltaSchema.decodeColumns(schema)))
+            .addAllNotNullColumns(DeltaCompatibility.listNotNullColumns(schema));
+    for (JsonNode field : schema.path("fields")) {
+      if (field.path("metadata").hasNonNull(COMMENT)) {
+        table.putColumnComments(
+            field.path("name").asText(), field.path("metadata").path(COMMENT).asText());
+      }
+    }
+    return adoptLengths(schema, table.build()).toBuilder();
   }
 
   /** Returns {@code table} with the lengths in {@code schema} that are below the declared ones. */

@@ -1,0 +1,159 @@
+package dev.keelson.master.catalog;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.raft.LeaderLog;
+import dev.keelson.master.state.CatalogConflict;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.catalog.CatalogSnapshot;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.protocol.log.CatalogDependency;
+import dev.keelson.protocol.log.CatalogTransactionPart;
+import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogTransaction;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Brings the catalog transaction of a planned job into the log, and handles its conflicts.
+ * Thread-safe; blocks.
+ */
+public record CatalogAdmission(LeaderContext context) {
+  private static final int MAX_PART_BYTES = LeaderLog.MAX_RECORD_BYTES / 2;
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+  private static final int MAX_ATTEMPT_COUNT = 50;
+
+  /**
+   * How long a submission waits for the jobs that change its names, so that short ones do not
+   * refuse each other.
+   */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Writing or receiving a snapshot of the log takes two more copies of the catalog. */
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** Plans a job, and appends its submission unless that has a conflict. */
+  public interface Attempt {
+    Optional<CatalogConflict> trySubmit() throws InterruptedException;
+  }
+
+  /** Repeats {@code attempt} until it has no conflict, or throws. */
+  public void runAttempts(Attempt attempt) throws InterruptedException {
+    Stopwatch waitTime = Stopwatch.createUnstarted();
+    for (int attemptCount = 1;
+        attempt.trySubmit().orElse(null) instanceof CatalogConflict conflict;
+        attemptCount++) {
+      waitTime.start();
+      if (conflict.isLasting()
+          || attemptCount == MAX_ATTEMPT_COUNT
+          || !context
+              .state()
+              .getJobs()
+              .awaitFinish(conflict.jobId(), LOCK_TIMEOUT.minus(waitTime.elapsed()))) {
+        throw new KeelsonException(ErrorCode.SINK_CONFLICT, conflict.message());
+      }
+      waitTime.stop();
+    }
+  }
+
+  /** Also finds a job that writes a removed table through its own declaration of the path. */
+  public Optional<CatalogConflict> findConflict(CatalogTransaction transaction) {
+    return context
+        .state()
+        .getCatalog()
+        .findConflict(transaction)
+        .or(() -> findWriterByPath(transaction.getRemovedTablesList()));
+  }
+
+  private Optional<CatalogConflict> findWriterByPath(List<CatalogEntry> tables) {
+    Warehouse warehouse = new Warehouse(context.connectorContext().storageUri());
+    Map<String, TableName> namesByPath = new HashMap<>();
+    tables.forEach(table -> namesByPath.put(warehouse.getPath(table), TableName.ofEntry(table)));
+    for (JobRecord job :
+        tables.isEmpty() ? List.<JobRecord>of() : context.state().getJobs().listUnfinishedJobs()) {
+      for (String identity : JobRecords.listTableIdentities(job.getSubmission())) {
+        if (namesByPath.get(identity) instanceof TableName name) {
+          return Optional.of(CatalogConflict.createForWriter(name, job.getJobId()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns {@code submission} with {@code transaction}, or with its end after the other parts are
+   * in the log.
+   */
+  public Submission attachTransaction(
+      String jobId, Submission submission, CatalogTransaction transaction) {
+    CatalogSnapshot before = context.state().getCatalog().getSnapshot();
+    CatalogSnapshot after = before.applyChanges(transaction.getChangesList());
+    if (after.getHeapBytes() > Math.max(MAX_HEAP_BYTES, before.getHeapBytes())) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The catalog would take %d MiB; the leader's --memory allows at most %d"
+              .formatted(after.getHeapBytes() >> 20, MAX_HEAP_BYTES >> 20));
+    }
+    ByteString content = transaction.toByteString();
+    while (content.size() > MAX_INLINE_BYTES) {
+      int partBytes = Math.min(content.size(), MAX_PART_BYTES);
+      context
+          .log()
+          .appendRecord(
+              LogRecord.newBuilder()
+                  .setCatalogTransactionPart(
+                      CatalogTransactionPart.newBuilder()
+                          .setJobId(jobId)
+                          .setContent(content.substring(0, partBytes))));
+      content = content.substring(partBytes);
+    }
+    Submission.Builder result = submission.toBuilder().setCatalogTransaction(content);
+    if (submission.getIsStream()) {
+      transaction
+          .getReadsList()
+          .forEach(
+              read ->
+                  result.addCatalogDependencies(createDependency(TableName.ofRead(read), after)));
+    }
+    return result.build();
+  }
+
+  /**
+   * Returns whether the names in a stream job's script still have the meaning that they had at its
+   * submission.
+   */
+  public boolean hasUnchangedDependencies(Submission submission) {
+    CatalogSnapshot snapshot = context.state().getCatalog().getSnapshot();
+    return submission.getCatalogDependenciesList().stream()
+        .allMatch(
+            dependency ->
+                dependency.equals(
+                    createDependency(
+                        new TableName(dependency.getSchemaName(), dependency.getTableName()),
+                        snapshot)));
+  }
+
+  private static CatalogDependency createDependency(TableName name, CatalogSnapshot snapshot) {
+    CatalogEntry entry =
+        snapshot.findEntry(name).orElse(CatalogEntry.getDefaultInstance()).toBuilder()
+            .clearVersion()
+            .clearNeedsCreation()
+            .build();
+    return CatalogDependency.newBuilder()
+        .setSchemaName(name.schemaName())
+        .setTableName(name.simpleName())
+        .setFingerprint(Hashing.sha256().hashBytes(entry.toByteArray()).asLong())
+        .build();
+  }
+}

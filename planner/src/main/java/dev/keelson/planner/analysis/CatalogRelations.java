@@ -1,0 +1,277 @@
+package dev.keelson.planner.analysis;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.planner.catalog.CatalogEditor;
+import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.planner.metadata.InformationTable;
+import dev.keelson.planner.scan.TableDefinitions;
+import dev.keelson.planner.sql.Relation;
+import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogTransaction;
+import dev.keelson.protocol.plan.DroppedTable;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the catalog's names for one script. All references to a table share one {@link Table}.
+ */
+final class CatalogRelations {
+  /**
+   * A table that OR REPLACE has redefined. {@code insertListener} runs if an INSERT replaces its
+   * rows too.
+   */
+  private record Replacement(Table table, Consumer<CatalogEntry> insertListener) {}
+
+  private final ScriptAnalysis analysis;
+  private final CatalogEditor editor;
+  private final Warehouse warehouse;
+  private final CatalogViews views;
+  private final Map<Long, Table> tablesById = new HashMap<>();
+  private final Map<Long, Replacement> replacementsById = new HashMap<>();
+  private final Map<Long, View> createdRowsById = new HashMap<>();
+  private final Set<Long> newTableIds = new HashSet<>();
+  private final List<Table> replacedManagedTables = new ArrayList<>();
+  private final SetMultimap<Map<String, String>, CatalogEntry> entriesByLocation =
+      LinkedHashMultimap.create();
+
+  CatalogRelations(ScriptAnalysis analysis, CatalogEditor editor, Warehouse warehouse) {
+    this.analysis = analysis;
+    this.editor = editor;
+    this.warehouse = warehouse;
+    this.views = new CatalogViews(analysis, editor);
+  }
+
+  CatalogEditor getEditor() {
+    return editor;
+  }
+
+  Warehouse getWarehouse() {
+    return warehouse;
+  }
+
+  CatalogViews getViews() {
+    return views;
+  }
+
+  Optional<Relation> findRelation(TableName name) {
+    if (name.schemaName().equals(CatalogEditor.INFORMATION_SCHEMA)) {
+      analysis.markMetadataRead();
+      return InformationTable.findTable(name)
+          .map(
+              table ->
+                  analysis
+                      .getInformationScans()
+                      .createRelation(table, editor.getCurrentSnapshot()));
+    }
+    views.recordRead(name);
+    return editor.findEntry(name).map(this::resolveEntry);
+  }
+
+  private Relation resolveEntry(CatalogEntry entry) {
+    if (entry.getKind() == CatalogEntry.Kind.VIEW) {
+      return views.resolveView(entry);
+    }
+    return createdRowsById.get(entry.getTableId()) instanceof View rows
+        ? rows
+        : resolveTable(entry);
+  }
+
+  /** Returns the table that a statement changes. */
+  Optional<Table> findTarget(TableName name, boolean isInsert) {
+    return editor
+        .findEntry(name)
+        .filter(entry -> entry.getKind() == CatalogEntry.Kind.TABLE)
+        .map(
+            entry -> {
+              // A later read would miss this statement's rows, so it must reach the check of stale
+              // reads.
+              createdRowsById.remove(entry.getTableId());
+              Replacement replacement = replacementsById.get(entry.getTableId());
+              if (!isInsert || replacement == null) {
+                return resolveTable(entry);
+              }
+              replacement.insertListener().accept(entry);
+              return replacement.table();
+            });
+  }
+
+  private Table resolveTable(CatalogEntry entry) {
+    if (tablesById.get(entry.getTableId()) instanceof Table known) {
+      return known;
+    }
+    CatalogDefinition definition = editor.readDefinition(entry);
+    TableDefinition located = warehouse.locateTable(entry, definition.getTable());
+    if (entry.getNeedsCreation()) {
+      TableDefinition declared =
+          located.toBuilder().mergeFrom(definition.getDeclaredSchema()).build();
+      if (newTableIds.contains(entry.getTableId())) {
+        return addNewTable(entry, declared);
+      }
+      analysis.getConnectors().findStoredTable(declared).orElseThrow().createIfAbsent();
+      editor.confirmCreation(entry);
+    }
+    Table table = createTable(entry, located, false);
+    if (analysis.getConnectors().findStoredTable(located).isPresent()) {
+      table.useStoredLayout();
+    }
+    tablesById.put(entry.getTableId(), table);
+    analysis.trackTable(table);
+    return table;
+  }
+
+  private Table addNewTable(CatalogEntry entry, TableDefinition declared) {
+    Table table = createTable(entry, declared, false);
+    table.markNew();
+    tablesById.put(entry.getTableId(), table);
+    return table;
+  }
+
+  private Table createTable(CatalogEntry entry, TableDefinition definition, boolean isReplaced) {
+    entriesByLocation.put(Connectors.getLocation(definition), entry);
+    return new Table(
+        analysis.getPosition().withTableName(TableName.ofEntry(entry)),
+        definition,
+        isReplaced,
+        analysis.getConnectors(),
+        analysis.getScans());
+  }
+
+  /**
+   * Adds or replaces the entry of a table. {@code isNew} tells that no earlier entry had its id.
+   */
+  void putTable(CatalogEntry entry, CatalogDefinition definition, boolean isNew) {
+    editor.putDefinition(entry, definition);
+    views.invalidateReaders(TableName.ofEntry(entry));
+    Stream.of(tablesById, replacementsById, createdRowsById)
+        .forEach(map -> map.remove(entry.getTableId()));
+    if (isNew || entry.getNeedsCreation()) {
+      newTableIds.add(entry.getTableId());
+    }
+  }
+
+  /** Lets later statements read the {@code rows} that CREATE TABLE AS writes to {@code table}. */
+  void addCreatedRows(CatalogEntry entry, TableDefinition table, View rows) {
+    var _ = addNewTable(entry, TableDefinitions.withColumns(table, rows.columns()));
+    createdRowsById.put(entry.getTableId(), rows);
+  }
+
+  /**
+   * Lets the script's INSERTs replace the rows of {@code entry}. Without one, a managed table
+   * becomes empty.
+   */
+  void addReplacement(
+      CatalogEntry entry, TableDefinition declared, Consumer<CatalogEntry> insertListener) {
+    Table table = createTable(entry, declared, true);
+    replacementsById.put(entry.getTableId(), new Replacement(table, insertListener));
+    if (Warehouse.isManaged(entry)) {
+      tablesById.put(entry.getTableId(), table);
+      replacedManagedTables.add(table);
+    }
+  }
+
+  /**
+   * Returns the declaration that the script gives to the storage of {@code entry}, if it replaces
+   * or creates that.
+   */
+  Optional<TableDefinition> findPendingSchema(CatalogEntry entry) {
+    return Optional.ofNullable(tablesById.get(entry.getTableId()))
+        .filter(table -> table.isNew() || replacedManagedTables.contains(table))
+        .map(Table::getSinkDefinition);
+  }
+
+  /** Deletes the name of {@code entry}, but not its table. */
+  void deleteName(CatalogEntry entry) {
+    editor.putEntry(CatalogEntries.createDeletion(entry));
+    views.invalidateReaders(TableName.ofEntry(entry));
+  }
+
+  /** Records that the tables among {@code entries} have lost their names. */
+  void removeTables(List<CatalogEntry> entries) {
+    entries.stream()
+        .filter(entry -> entry.getKind() == CatalogEntry.Kind.TABLE)
+        .forEach(editor::addRemovedTable);
+    ParallelRequests.mapInParallel(
+            entries.stream().filter(Warehouse::isManaged).toList(), this::describeDrop)
+        .forEach(editor::addDroppedTable);
+  }
+
+  private DroppedTable describeDrop(CatalogEntry entry) {
+    TableDefinition table =
+        warehouse.locateTable(entry, CatalogEntries.readPublicDefinition(entry).getTable());
+    Optional<Duration> retention;
+    try {
+      retention = analysis.getConnectors().findStoredTable(table).orElseThrow().readRetention();
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() == ErrorCode.SERVICE_UNAVAILABLE
+          || e.getErrorCode() == ErrorCode.CANCELLED) {
+        throw e;
+      }
+      // A damaged table can be dropped too. Its retention may be long, so its files stay.
+      retention = Optional.empty();
+    }
+    return DroppedTable.newBuilder()
+        .setDirectoryName(entry.getDirectoryName())
+        .setRetentionMillis(retention.map(TimeUnit.MILLISECONDS::convert).orElse(Long.MAX_VALUE))
+        .build();
+  }
+
+  /** Follows the script's last statement. */
+  void emptyReplacedTables(WritePlanner writes) {
+    for (Table table : replacedManagedTables) {
+      if (table.getSinkMode(false) == SinkDefinition.Mode.REPLACE) {
+        TableDefinition definition = table.getSinkDefinition();
+        writes.addSink(
+            table.getName(),
+            definition,
+            SinkDefinition.Mode.REPLACE,
+            List.of(),
+            View.createEmpty(TypeCodec.decodeFields(definition.getColumnsList())));
+      }
+    }
+  }
+
+  CatalogTransaction buildTransaction(List<SinkDefinition> sinks, boolean isStream) {
+    CatalogTransaction.Builder transaction = editor.buildTransaction();
+    Set<Long> writtenIds = new LinkedHashSet<>();
+    for (SinkDefinition sink : sinks) {
+      for (CatalogEntry entry : entriesByLocation.get(Connectors.getLocation(sink.getTable()))) {
+        if (writtenIds.add(entry.getTableId())
+            && Warehouse.isManaged(entry)
+            && newTableIds.contains(entry.getTableId())) {
+          transaction.addNewDirectoryNames(entry.getDirectoryName());
+        }
+      }
+    }
+    // The names of a stream job appear before its first commit creates their tables.
+    for (int index = 0; index < transaction.getChangesCount() && !isStream; index++) {
+      if (writtenIds.contains(transaction.getChanges(index).getTableId())) {
+        transaction.setChanges(
+            index, transaction.getChanges(index).toBuilder().clearNeedsCreation());
+      }
+    }
+    return transaction.addAllWrittenTableIds(writtenIds).build();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.keelson.planner.analysis;
+
+import com.google.common.base.CaseFormat;
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.catalog.CatalogEditor;
+import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.script.CatalogStatement;
+import dev.keelson.planner.script.Statement.ConflictPolicy;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.write.ColumnAssignment;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogEntry.Kind;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates schemas, and drops, renames, comments on and imports entries of the catalog. */
+record CatalogStatementHandler(ScriptAnalysis analysis)
+    implements StatementHandler<CatalogStatement> {
+  @Override
+  public void handleStatement(CatalogStatement statement, WritePlanner writes) {
+    statement.subject().runAction(() -> applyStatement(statement));
+  }
+
+  private void applyStatement(CatalogStatement statement) {
+    switch (statement) {
+      case CatalogStatement.CreateSchema creation -> createSchema(creation);
+      case CatalogStatement.Drop drop -> dropEntry(drop);
+      case CatalogStatement.Rename rename ->
+          findEntry(rename.subject(), rename.kind(), rename.ignoresMissing())
+              .ifPresent(entry -> renameEntry(entry, rename.newName()));
+      case CatalogStatement.Comment comment -> {
+        CatalogEntry entry = findEntry(comment.subject(), comment.kind(), false).orElseThrow();
+        getEditor()
+            .putDefinition(
+                entry,
+                getEditor().readDefinition(entry).toBuilder().setComment(comment.text()).build());
+      }
+      case CatalogStatement.ColumnComment comment -> commentOnColumn(comment);
+      case CatalogStatement.ImportCatalog source ->
+          new CatalogImporter(analysis).importCatalog(source.subject().value());
+    }
+  }
+
+  private CatalogEditor getEditor() {
+    return analysis.getCatalog().getEditor();
+  }
+
+  private void createSchema(CatalogStatement.CreateSchema statement) {
+    TableName name = TableName.ofSchema(statement.subject().value());
+    if (Declarations.acceptCatalogName(
+        getEditor(),
+        name,
+        Kind.SCHEMA,
+        statement.ignoresExisting() ? ConflictPolicy.IGNORE : ConflictPolicy.FAIL)) {
+      CatalogDefinition.Builder definition = CatalogDefinition.newBuilder();
+      statement.comment().ifPresent(definition::setComment);
+      getEditor()
+          .putDefinition(CatalogEntries.createEntry(name, Kind.SCHEMA).build(), definition.build());
+      if (statement.ignoresExisting()) {
+        getEditor().markSchemaOptional(name);
+      }
+    }
+  }
+
+  private void dropEntry(CatalogStatement.Drop statement) {
+    if (statement.kind() != Kind.SCHEMA
+        && analysis.getScope().isLocal(statement.subject().getTableName())) {
+      analysis.getScope().removeLocalRelation(statement.subject().value());
+      return;
+    }
+    CatalogEntry entry =
+        findEntry(statement.subject(), statement.kind(), statement.ignoresMissing()).orElse(null);
+    if (entry == null) {
+      return;
+    }
+    List<CatalogEntry> members =
+        entry.getKind() == Kind.SCHEMA
+            ? getEditor().getCurrentSnapshot().listMembers(entry.getSchemaName())
+            : List.of();
+    if (!members.isEmpty() && !statement.cascades()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "Schema %s is not empty: it has the %s. To drop its tables and views too, add CASCADE"
+              .formatted(entry.getSchemaName(), CatalogEntries.describeEntry(members.getFirst())));
+    }
+    List<CatalogEntry> entries = Nodes.concatenate(members, List.of(entry));
+    entries.forEach(analysis.getCatalog()::deleteName);
+    analysis.getCatalog().removeTables(entries);
+  }
+
+  private void renameEntry(CatalogEntry entry, Token newName) {
+    TableName name =
+        (newName.getTableName().isQualified()
+                ? newName.getTableName()
+                : new TableName(entry.getSchemaName(), newName.value()))
+            .toLowerCase();
+    var _ =
+        newName.reportErrors(
+            () ->
+                Declarations.acceptCatalogName(
+                    getEditor(), name, entry.getKind(), ConflictPolicy.FAIL));
+    analysis.getCatalog().deleteName(entry);
+    getEditor()
+        .putEntry(
+            entry.toBuilder()
+                .setSchemaName(name.schemaName())
+                .setTableName(name.simpleName())
+                .build());
+  }
+
+  private void commentOnColumn(CatalogStatement.ColumnComment statement) {
+    CatalogEntry entry = analysis.getCatalogEntry(statement.subject());
+    List<String> names =
+        Lists.transform(analysis.describeEntry(entry).getColumnsList(), FieldDescriptor::getName);
+    String columnName =
+        names.get(ColumnAssignment.findColumn(statement.subject(), names, statement.columnName()));
+    getEditor()
+        .putDefinition(
+            entry,
+            getEditor().readDefinition(entry).toBuilder()
+                .putColumnComments(columnName, statement.text())
+                .build());
+  }
+
+  private Optional<CatalogEntry> findEntry(Token name, Kind kind, boolean ignoresMissing) {
+    Optional<TableName> catalogName =
+        kind == Kind.SCHEMA
+            ? Optional.of(TableName.ofSchema(name.value()))
+            : analysis.findCatalogName(name);
+    Optional<CatalogEntry> entry = catalogName.flatMap(getEditor()::findEntryToChange);
+    if (entry.isEmpty() && !ignoresMissing) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL,
+          "%s '%s' not found"
+              .formatted(
+                  CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, kind.name()),
+                  name.value()));
+    }
+    entry.ifPresent(found -> CatalogEntries.requireKind(found, kind));
+    return entry;
+  }
+}

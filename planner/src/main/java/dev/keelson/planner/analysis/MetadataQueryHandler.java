@@ -1,0 +1,131 @@
+package dev.keelson.planner.analysis;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.planner.metadata.ColumnDescription;
+import dev.keelson.planner.metadata.DdlText;
+import dev.keelson.planner.scan.TableDefinitions;
+import dev.keelson.planner.script.MetadataQuery;
+import dev.keelson.planner.script.MetadataQuery.LikePattern;
+import dev.keelson.planner.script.QueryBuilder;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.Relation;
+import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.sql.ScriptScope;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.TableDefinition;
+import java.util.List;
+import java.util.Optional;
+
+/** Returns the result of SHOW or DESCRIBE. */
+record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
+    implements StatementHandler<MetadataQuery> {
+  @Override
+  public void handleStatement(MetadataQuery statement, WritePlanner writes) {
+    analysis.markMetadataRead();
+    writes.addResult(statement.subject().reportErrors(() -> createResult(statement)));
+  }
+
+  private View createResult(MetadataQuery statement) {
+    QueryBuilder query =
+        new QueryBuilder(statement.subject()).addSyntax("SELECT name FROM (SELECT");
+    return switch (statement) {
+      case MetadataQuery.ShowCatalogs show ->
+          listNames(query.addString(TableName.CATALOG_NAME), show.pattern(), "Catalog");
+      case MetadataQuery.ShowSchemas show ->
+          listNames(
+              query.addSyntax("schema_name FROM information_schema.schemata"),
+              show.pattern(),
+              "Schema");
+      case MetadataQuery.ShowTables show -> {
+        query
+            .addSyntax("table_name FROM information_schema.tables WHERE table_schema =")
+            .addString(getSchemaName(show));
+        yield show.showsOnlyViews()
+            ? listNames(query.addSyntax("AND table_type = 'VIEW'"), show.pattern(), "View")
+            : listNames(query, show.pattern(), "Table");
+      }
+      case MetadataQuery.ShowColumns show ->
+          View.createText(
+              List.of("Column", "Type", "Extra", "Comment"),
+              ColumnDescription.listColumns(describeRelation(show.subject())).stream()
+                  .map(
+                      column ->
+                          List.of(
+                              column.name(),
+                              column.typeName(),
+                              column.extraInfo(),
+                              column.comment()))
+                  .toList());
+      case MetadataQuery.ShowCreate show -> formatDefinition(show);
+    };
+  }
+
+  /** Completes {@code query}, which ends inside a subquery that selects names. */
+  private View listNames(QueryBuilder query, Optional<LikePattern> pattern, String columnName) {
+    query.addSyntax(") AS listed (name)");
+    pattern.ifPresent(like -> query.addSyntax("WHERE name LIKE").addToken(like.text()));
+    pattern
+        .flatMap(LikePattern::escape)
+        .ifPresent(escape -> query.addSyntax("ESCAPE").addToken(escape));
+    return queries
+        .compileQuery(query.addSyntax("ORDER BY name").buildQuery(), "query")
+        .renameColumns(List.of(columnName));
+  }
+
+  private String getSchemaName(MetadataQuery.ShowTables statement) {
+    String name = statement.schema().map(Token::value).orElse(analysis.getScope().getSchemaName());
+    if (name.isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "No schema is in use; add FROM schema, or run USE schema first");
+    }
+    analysis.getCatalog().getEditor().requireSchema(name);
+    return name;
+  }
+
+  private TableDefinition describeRelation(Token name) {
+    ScriptScope scope = analysis.getScope();
+    Optional<CatalogEntry> entry =
+        scope
+            .qualifyName(name.getTableName())
+            .filter(_ -> !scope.isLocal(name.getTableName()))
+            .flatMap(analysis.getCatalog().getEditor()::findEntry);
+    TableDefinition description =
+        entry.map(analysis::describeEntry).orElse(TableDefinition.getDefaultInstance());
+    if (entry.isPresent() && entry.get().getKind() == CatalogEntry.Kind.TABLE) {
+      return description;
+    }
+    Relation relation =
+        scope
+            .findRelation(name.getTableName())
+            .orElseThrow(() -> ScriptAnalysis.createNotFoundError(name));
+    return TableDefinitions.withColumns(
+        relation instanceof Table table ? table.getSinkDefinition() : description,
+        relation.getColumns());
+  }
+
+  private View formatDefinition(MetadataQuery.ShowCreate statement) {
+    CatalogEntry entry = analysis.getCatalogEntry(statement.subject());
+    CatalogEntries.requireKind(entry, statement.kind());
+    TableName name = TableName.ofEntry(entry);
+    CatalogDefinition definition = analysis.getCatalog().getEditor().readDefinition(entry);
+    if (definition.hasView()) {
+      return View.createText(
+          List.of("Create View"), List.of(List.of(DdlText.formatView(name, definition))));
+    }
+    String text = DdlText.formatTable(name, analysis.describeEntry(entry), definition.getTable());
+    if (Warehouse.isManaged(entry)) {
+      // Another engine that is given the location must find a table there.
+      var _ = analysis.getCatalog().findRelation(name);
+      text =
+          "-- Location: %s\n%s"
+              .formatted(analysis.getCatalog().getWarehouse().getPath(entry), text);
+    }
+    return View.createText(List.of("Create Table"), List.of(List.of(text)));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.keelson.planner.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogEntry.Kind;
+import dev.keelson.protocol.plan.CatalogRead;
+import dev.keelson.protocol.plan.CatalogTransaction;
+import dev.keelson.protocol.plan.DroppedTable;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The catalog as one script sees it: a snapshot and the script's changes. It records the reads and
+ * the changes as a transaction, which the master validates and applies. All names must be in lower
+ * case.
+ */
+public final class CatalogEditor {
+  public static final String INFORMATION_SCHEMA = "information_schema";
+
+  private static final int MAX_NAME_LENGTH = 255;
+
+  private final Catalog catalog;
+  private final Map<TableName, CatalogRead.Builder> readsByName = new LinkedHashMap<>();
+  private final Map<TableName, CatalogEntry> changesByName = new LinkedHashMap<>();
+  private final Set<TableName> optionalSchemaNames = new LinkedHashSet<>();
+  private final CatalogTransaction.Builder transaction = CatalogTransaction.newBuilder();
+
+  // `snapshot` and `unappliedChangesByName` together are the current state.
+  private CatalogSnapshot snapshot;
+  private final Map<TableName, CatalogEntry> unappliedChangesByName = new LinkedHashMap<>();
+
+  public CatalogEditor(Catalog catalog) {
+    this.catalog = catalog;
+    this.snapshot = catalog.snapshot();
+  }
+
+  /** The job is planned again if the entry changes before its submission. */
+  public Optional<CatalogEntry> findEntry(TableName name) {
+    recordRead(name);
+    return Optional.ofNullable(changesByName.get(name))
+        .or(() -> catalog.snapshot().findEntry(name))
+        .filter(entry -> entry.getKind() != Kind.ABSENT);
+  }
+
+  /** Like {@link #findEntry}, for a statement that may create, change or delete the entry. */
+  public Optional<CatalogEntry> findEntryToChange(TableName name) {
+    if (name.schemaName().equals(INFORMATION_SCHEMA)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "The schema %s is read-only".formatted(INFORMATION_SCHEMA));
+    }
+    for (String part : name.listParts()) {
+      // The log would store another name in place of an unpaired surrogate.
+      if (part.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(part)) {
+        throw new KeelsonException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "A name in the catalog must be Unicode text of at most %d characters"
+                .formatted(MAX_NAME_LENGTH));
+      }
+    }
+    transaction.setHasDdl(true);
+    return findEntry(name);
+  }
+
+  private CatalogRead.Builder recordRead(TableName name) {
+    return readsByName.computeIfAbsent(
+        name,
+        _ ->
+            CatalogRead.newBuilder()
+                .setSchemaName(name.schemaName())
+                .setTableName(name.simpleName())
+                .setVersion(
+                    catalog.snapshot().findEntry(name).map(CatalogEntry::getVersion).orElse(0L)));
+  }
+
+  public void requireSchema(String schemaName) {
+    if (!schemaName.equals(INFORMATION_SCHEMA)
+        && findEntry(TableName.ofSchema(schemaName)).isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "Schema '%s' not found".formatted(schemaName));
+    }
+  }
+
+  public CatalogDefinition readDefinition(CatalogEntry entry) {
+    return CatalogEntries.readDefinition(entry, catalog.cipher());
+  }
+
+  /** Returns nothing if the entry has secrets under an unknown key. */
+  public Optional<CatalogDefinition> findDefinition(CatalogEntry entry) {
+    return entry.getSecrets().isEmpty() || catalog.cipher().hasKey(entry.getKeyId())
+        ? Optional.of(readDefinition(entry))
+        : Optional.empty();
+  }
+
+  /** Repeating a definition is no change, so jobs that do so can run at once. */
+  public void putDefinition(CatalogEntry entry, CatalogDefinition definition) {
+    boolean isUnchanged =
+        findEntryToChange(TableName.ofEntry(entry))
+            .filter(current -> removeDefinition(current).equals(removeDefinition(entry)))
+            .flatMap(this::findDefinition)
+            .equals(Optional.of(definition));
+    if (!isUnchanged) {
+      putEntry(CatalogEntries.writeDefinition(entry.toBuilder(), definition, catalog.cipher()));
+    }
+  }
+
+  private static CatalogEntry removeDefinition(CatalogEntry entry) {
+    return entry.toBuilder().clearVersion().clearDefinition().clearSecrets().clearKeyId().build();
+  }
+
+  /** Adds or replaces an entry, or deletes it if its kind is ABSENT. */
+  public void putEntry(CatalogEntry entry) {
+    TableName name = TableName.ofEntry(entry);
+    var _ = findEntryToChange(name);
+    optionalSchemaNames.remove(name);
+    changesByName.put(name, entry);
+    unappliedChangesByName.put(name, entry);
+  }
+
+  /** Lets another job create the schema first, unless a later statement changes it. */
+  public void markSchemaOptional(TableName name) {
+    optionalSchemaNames.add(name);
+  }
+
+  /** Records that the storage of {@code entry}, which needed its creation, exists. */
+  public void confirmCreation(CatalogEntry entry) {
+    if (changesByName.containsKey(TableName.ofEntry(entry))) {
+      putEntry(entry.toBuilder().clearNeedsCreation().build());
+    } else {
+      recordRead(TableName.ofEntry(entry)).setConfirmsCreation(true);
+    }
+  }
+
+  /** Records that no name refers to the table of {@code entry} any more. */
+  public void addRemovedTable(CatalogEntry entry) {
+    transaction.addRemovedTables(removeDefinition(entry));
+  }
+
+  public void addDroppedTable(DroppedTable table) {
+    transaction.addDroppedTables(table);
+  }
+
+  /** Returns the current state. What is read from it is not validated at the submission. */
+  public CatalogSnapshot getCurrentSnapshot() {
+    snapshot = snapshot.applyChanges(unappliedChangesByName.values());
+    unappliedChangesByName.clear();
+    return snapshot;
+  }
+
+  public CatalogTransaction.Builder buildTransaction() {
+    CatalogTransaction.Builder result = transaction.clone().addAllChanges(changesByName.values());
+    readsByName.values().forEach(result::addReads);
+    optionalSchemaNames.stream()
+        .filter(name -> catalog.snapshot().findEntry(name).isEmpty())
+        .forEach(name -> result.addOptionalSchemaNames(name.schemaName()));
+    return result;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.keelson.planner.metadata;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.DataType;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.ViewDefinition;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableOptions;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Formats types and the statements that create catalog entries. */
+public final class DdlText {
+  private DdlText() {}
+
+  /** Returns the name that standard clients know, and that CREATE TABLE accepts. */
+  public static String formatType(DataType type) {
+    String name = type.kind().name().toLowerCase(Locale.ROOT);
+    return switch (type.kind()) {
+      case DECIMAL -> "decimal(%d,%d)".formatted(type.precision(), type.scale());
+      case TIME, TIMESTAMP -> name + "(6)";
+      case TIMESTAMP_TZ -> "timestamp(6) with time zone";
+      case INTERVAL_DAY -> "interval day to second";
+      case INTERVAL_MONTH -> "interval year to month";
+      case ARRAY, MAP ->
+          name + formatList(Lists.transform(type.fields(), field -> formatType(field.type())));
+      case ROW ->
+          name
+              + formatList(
+                  Lists.transform(
+                      type.fields(),
+                      field -> quoteName(field.name()) + " " + formatType(field.type())));
+      default -> name;
+    };
+  }
+
+  /** Hides the values of the options of {@code declaration} that may hold secrets. */
+  public static String formatTable(
+      TableName name, TableDefinition description, TableDefinition declaration) {
+    List<String> elements = new ArrayList<>();
+    for (ColumnDescription column : ColumnDescription.listColumns(description)) {
+      elements.add(
+          quoteName(column.name())
+              + " "
+              + column.typeName()
+              + (column.isNullable() ? "" : " NOT NULL")
+              + formatComment(" ", column.comment()));
+    }
+    if (description.getPrimaryKeyCount() > 0) {
+      elements.add(
+          "PRIMARY KEY %s NOT ENFORCED".formatted(formatNames(description.getPrimaryKeyList())));
+    }
+    if (!description.getWatermarkColumn().isEmpty()) {
+      elements.add(
+          "WATERMARK FOR %s AS %1$s - %s"
+              .formatted(
+                  quoteName(description.getWatermarkColumn()),
+                  formatInterval(description.getWatermarkDelayMicros())));
+    }
+    StringBuilder text =
+        new StringBuilder("CREATE TABLE ")
+            .append(formatName(name))
+            .append(formatLines(elements))
+            .append(formatComment("\n", description.getComment()));
+    if (description.getPartitionColumnsCount() > 0) {
+      text.append("\nPARTITIONED BY ").append(formatNames(description.getPartitionColumnsList()));
+    }
+    List<String> options = new ArrayList<>();
+    new TreeMap<>(declaration.getOptionsMap())
+        .forEach(
+            (key, value) -> {
+              boolean isHidden =
+                  Connectors.mayHoldSecret(declaration, key)
+                      && !TableOptions.VARIABLE.matcher(value).matches();
+              options.add(quoteString(key) + " = " + quoteString(isHidden ? "***" : value));
+            });
+    return text.append(options.isEmpty() ? "" : "\nWITH" + formatLines(options)).toString();
+  }
+
+  public static String formatView(TableName name, CatalogDefinition definition) {
+    ViewDefinition view = definition.getView();
+    List<String> columnNames = Lists.transform(view.getColumnsList(), FieldDescriptor::getName);
+    return "CREATE VIEW "
+        + formatName(name)
+        + (columnNames.equals(view.getQueryColumnNamesList()) ? "" : " " + formatNames(columnNames))
+        + formatComment(" ", definition.getComment())
+        + " AS\n"
+        + view.getSql();
+  }
+
+  private static String formatInterval(long micros) {
+    boolean isWholeMinutes = micros % TimeUnit.MINUTES.toMicros(1) == 0;
+    return isWholeMinutes
+        ? "INTERVAL '%d' MINUTE".formatted(TimeUnit.MICROSECONDS.toMinutes(micros))
+        : "INTERVAL '%s' SECOND"
+            .formatted(BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString());
+  }
+
+  private static String formatComment(String separator, String comment) {
+    return comment.isEmpty() ? "" : separator + "COMMENT " + quoteString(comment);
+  }
+
+  private static String formatName(TableName name) {
+    return String.join(".", Lists.transform(name.listParts(), DdlText::quoteName));
+  }
+
+  private static String formatNames(List<String> names) {
+    return formatList(Lists.transform(names, DdlText::quoteName));
+  }
+
+  private static String formatList(List<String> elements) {
+    return "(" + String.join(", ", elements) + ")";
+  }
+
+  private static String formatLines(List<String> elements) {
+    return " (\n  " + String.join(",\n  ", elements) + "\n)";
+  }
+
+  private static String quoteName(String name) {
+    return name.matches("(?i)(?!constraint$)[a-z_]\\w*")
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static String quoteString(String value) {
+    return "'" + value.replace("'", "''") + "'";
+  }
+}

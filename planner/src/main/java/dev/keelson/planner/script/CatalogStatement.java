@@ -1,0 +1,28 @@
+package dev.keelson.planner.script;
+
+import dev.keelson.protocol.plan.CatalogEntry.Kind;
+import java.util.Optional;
+
+/** A statement that changes the catalog, other than the creation of a table or a view. */
+public sealed interface CatalogStatement extends Statement {
+  /** {@code CREATE SCHEMA [IF NOT EXISTS] subject [COMMENT 'comment']}. */
+  record CreateSchema(Token subject, boolean ignoresExisting, Optional<String> comment)
+      implements CatalogStatement {}
+
+  /** {@code DROP kind [IF EXISTS] subject}, for a schema with an optional CASCADE. */
+  record Drop(Token subject, Kind kind, boolean ignoresMissing, boolean cascades)
+      implements CatalogStatement {}
+
+  /** {@code ALTER kind [IF EXISTS] subject RENAME TO newName}. */
+  record Rename(Token subject, Kind kind, boolean ignoresMissing, Token newName)
+      implements CatalogStatement {}
+
+  /** {@code COMMENT ON kind subject IS 'text'}. The text of {@code IS NULL} is empty. */
+  record Comment(Token subject, Kind kind, String text) implements CatalogStatement {}
+
+  /** {@code COMMENT ON COLUMN subject.columnName IS 'text'}. */
+  record ColumnComment(Token subject, String columnName, String text) implements CatalogStatement {}
+
+  /** {@code IMPORT CATALOG FROM 'subject'}. */
+  record ImportCatalog(Token subject) implements CatalogStatement {}
+}

@@ -1,0 +1,254 @@
+package dev.keelson.systemtests.catalog;
+
+import static dev.keelson.systemtests.harness.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import dev.keelson.api.client.ClientException;
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.cli.cluster.ClusterSettings;
+import dev.keelson.cli.cluster.LocalCluster;
+import dev.keelson.cli.cluster.NodeDefinition;
+import dev.keelson.cli.node.MemorySize;
+import dev.keelson.planner.catalog.CatalogExport;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.systemtests.harness.ProcessCluster;
+import dev.keelson.systemtests.harness.ProxyNetwork;
+import dev.keelson.testservices.DeltaRs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Uses the catalog on real processes: through leader kills, beside a stream job, and after the loss
+ * of all masters.
+ */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CatalogClusterTest {
+  private static final int CLIENT_COUNT = 3;
+  private static final int TABLE_COUNT = Integer.getInteger("random.queries", 6);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void startFirstCluster() throws IOException {
+    startCluster("first", 3);
+    runJob("CREATE SCHEMA s");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void createsEachNameOnceAndWithItsRowsDespiteLeaderKills() throws Exception {
+    runJob("CREATE TABLE s.audit (table_index INT, client_index INT)");
+    List<List<String>> winners = new ArrayList<>();
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int tableIndex = 0; tableIndex < TABLE_COUNT; tableIndex++) {
+        List<Future<Boolean>> outcomes = new ArrayList<>();
+        for (int clientIndex = 0; clientIndex < CLIENT_COUNT; clientIndex++) {
+          String script =
+              "USE s; CREATE TABLE t%d AS SELECT %1$d AS t, %2$d AS c; INSERT INTO audit TABLE t%1$d"
+                  .formatted(tableIndex, clientIndex);
+          outcomes.add(clients.submit(() -> tryCreateTable(script)));
+        }
+        if (tableIndex % 3 == 1) {
+          Thread.sleep(new SplittableRandom(tableIndex).nextInt(150));
+          cluster.restartNode(cluster.getLeaderId());
+        }
+        for (int clientIndex = 0; clientIndex < CLIENT_COUNT; clientIndex++) {
+          if (outcomes.get(clientIndex).get()) {
+            winners.add(List.of(String.valueOf(tableIndex), String.valueOf(clientIndex)));
+          }
+        }
+        assertThat(winners).hasSize(tableIndex + 1);
+        assertThat(runQuery("TABLE s.t" + tableIndex)).containsExactly(winners.getLast());
+      }
+    }
+    assertThat(runQuery("TABLE s.audit ORDER BY 1")).isEqualTo(winners);
+    assertThat(DeltaRs.runQuery(findDirectory("s.audit"), "SELECT * FROM target ORDER BY 1"))
+        .isEqualTo(winners);
+  }
+
+  @Test
+  void leavesNeitherNameNorFilesOfFailedOrDroppedTable() throws Exception {
+    runJob("CREATE TABLE s.brief WITH ('vacuum.retention' = '1 s') AS SELECT 0 AS n");
+    Path warehouse = findDirectory("s.brief").getParent();
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    "CREATE TABLE s.brief_copy AS TABLE s.brief; CREATE TABLE s.brief_ratio AS SELECT 1 / n AS r FROM s.brief; DROP TABLE s.brief"))
+        .hasMessageContaining("zero");
+    assertThat(runQuery("SHOW TABLES FROM s LIKE 'brief%'")).containsExactly(List.of("brief"));
+
+    runJob("DROP TABLE s.brief");
+
+    try (ObjectStores store = new ObjectStores()) {
+      waitUntil(
+          "the files are deleted",
+          () ->
+              store.listObjects(ObjectUris.toUri(requireNonNull(warehouse))).stream()
+                  .noneMatch(file -> file.uri().contains("/s.brief")));
+    }
+  }
+
+  @Test
+  void protectsAndResumesStreamThatCreatesItsTables() throws Exception {
+    SubmitJobRequest stream =
+        SubmitJobRequest.forScript(
+            """
+        SET 'execution.checkpointing.interval' = '100 ms'; SET 'stream.dead-letter-table' = 's.rejects'; USE s;
+        CREATE TABLE events (id INT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '20 ms');
+        CREATE VIEW valid_events AS SELECT * FROM events WHERE id > 0;
+        CREATE TABLE charges (id INT); CREATE TABLE rejects;
+        INSERT INTO charges TABLE valid_events"""
+                .formatted(Files.createDirectory(directory.resolve("events"))));
+    String jobId = cluster.getClient().submitJob(stream);
+    assertThat(runQuery("TABLE s.charges")).isEmpty();
+    produceEvent(1);
+    assertThatThrownBy(() -> runJob("DROP TABLE s.charges"))
+        .hasMessageContaining(jobId + " writes it");
+    stopStream(jobId);
+
+    String successorId =
+        cluster.getClient().submitJob(stream.withRequestId("resume").withResumeJobId(jobId));
+    produceEvent(2);
+    stopStream(successorId);
+
+    assertThat(runQuery("TABLE s.charges ORDER BY 1")).containsExactly(List.of("1"), List.of("2"));
+    runJob("DROP TABLE s.charges");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void survivesRestartWithoutWorkersAndMovesToNewCluster() throws Exception {
+    runJob(
+        """
+        CREATE SCHEMA kept; USE kept; CREATE TABLE rates AS SELECT 7 AS cents; CREATE VIEW salted AS SELECT cents, 'swordfish' AS salt FROM rates;
+        CREATE TABLE depots (id INT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:1/d', 'table-name' = 'd', 'password' = 'swordfish')""");
+    LocalCluster first = cluster.getLocalCluster();
+    cluster.killNodes(Lists.transform(first.getDefinition().nodes(), NodeDefinition::id));
+    cluster.restoreAllNodes();
+    cluster.killNodes(List.of("worker-1"));
+    assertThat(runQuery("SHOW TABLES FROM kept"))
+        .containsExactly(List.of("depots"), List.of("rates"), List.of("salted"));
+    runJob("ALTER VIEW kept.salted RENAME TO last");
+    String exportUri;
+    try (ObjectStores store = new ObjectStores();
+        Stream<Path> exports = Files.list(directory.resolve("storage/catalog"))) {
+      exportUri = ObjectUris.toUri(exports.findFirst().orElseThrow());
+      waitUntil(
+          "the export is current",
+          () ->
+              new CatalogExport(store, exportUri)
+                  .readContent()
+                  .snapshot()
+                  .findEntry(new TableName("kept", "last"))
+                  .isPresent());
+    }
+    cluster.close();
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(
+              file ->
+                  assertThat(Files.readString(file, ISO_8859_1).contains("swordfish")).isFalse());
+    }
+
+    startCluster("second", 1);
+    runJob("IMPORT CATALOG FROM '%s'".formatted(exportUri));
+    runJob("INSERT INTO kept.rates VALUES (8)");
+    assertThatThrownBy(() -> runQuery("TABLE kept.last"))
+        .hasMessageContaining("previous-encryption.keys");
+    Files.copy(
+        directory.resolve("first/credentials/encryption.key"),
+        directory.resolve("second/credentials/previous-encryption.keys"));
+    cluster.restartNode(cluster.getLeaderId());
+
+    assertThat(runQuery("SELECT SUM(cents), MAX(salt) FROM kept.last"))
+        .containsExactly(List.of("15", "swordfish"));
+  }
+
+  private static void startCluster(String name, int masterCount) throws IOException {
+    cluster =
+        new ProcessCluster(
+            directory.resolve(name),
+            ClusterSettings.create(masterCount, 1)
+                .withWorkerSize(2, MemorySize.parse("512m"))
+                .withStorageUri(
+                    ObjectUris.toUri(Files.createDirectories(directory.resolve("storage")))),
+            ProxyNetwork.Scope.NO_LINKS,
+            Map.of());
+  }
+
+  private static boolean tryCreateTable(String script) {
+    try {
+      runJob(script);
+      return true;
+    } catch (ClientException e) {
+      assertThat(e).hasMessageFindingMatch("already exists|creates, changes or drops");
+      return false;
+    }
+  }
+
+  private static Path findDirectory(String tableName) {
+    return ObjectUris.toPath(
+        runQuery("SHOW CREATE TABLE " + tableName)
+            .getFirst()
+            .getFirst()
+            .lines()
+            .findFirst()
+            .orElseThrow()
+            .replace("-- Location: ", ""));
+  }
+
+  private static void produceEvent(int id) throws IOException, InterruptedException {
+    Files.move(
+        Files.writeString(directory.resolve("upload"), "{\"id\": %d}\n".formatted(id)),
+        directory.resolve("events/%d.json".formatted(id)),
+        ATOMIC_MOVE);
+    waitUntil("the event is visible", () -> runQuery("TABLE s.charges").size() >= id);
+  }
+
+  private static void stopStream(String jobId) {
+    cluster.getClient().stopJob(jobId);
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+  }
+
+  private static void runJob(String script) {
+    cluster.getRunner().runJob(SubmitJobRequest.forScript(script));
+  }
+
+  private static List<List<String>> runQuery(String script) {
+    return cluster.getRunner().runQuery(script);
+  }
+}
