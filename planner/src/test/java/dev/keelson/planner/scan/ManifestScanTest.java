@@ -14,7 +14,7 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
-import dev.keelson.spi.read.TaskSplits;
+import dev.keelson.spi.TaskSplits;
 import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Files;

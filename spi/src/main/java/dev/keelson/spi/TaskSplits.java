@@ -1,9 +1,8 @@
-package dev.keelson.spi.read;
+package dev.keelson.spi;
 
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;
 import dev.keelson.protocol.plan.Task;
-import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.stream.Stream;
 
