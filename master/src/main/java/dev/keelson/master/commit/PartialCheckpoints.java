@@ -14,7 +14,7 @@ public final class PartialCheckpoints {
    * Omits a job that the operator has resolved, or whose tables a new stream job has taken over.
    */
   public static List<JobRecord> listJobs(ReplicatedState state) {
-    List<JobRecord> jobs = state.getJobs().listJobs();
+    List<JobRecord> jobs = state.getJobs().listWritingJobs();
     return jobs.stream()
         .filter(
             job ->

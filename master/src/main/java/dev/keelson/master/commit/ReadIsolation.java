@@ -240,7 +240,7 @@ public final class ReadIsolation {
     private Set<String> listSharedWriterIds(Set<String> identities) {
       Set<String> jobIds = new HashSet<>();
       for (JobRecord job :
-          identities.isEmpty() ? List.<JobRecord>of() : state.getJobs().listJobs()) {
+          identities.isEmpty() ? List.<JobRecord>of() : state.getJobs().listWritingJobs()) {
         SinkNames sinks = SinkNames.ofSubmission(job.getSubmission());
         if (sinks.countReadSinks(identities) > 0
             && (sinks.countReadSinks(scannedIdentities) > 1

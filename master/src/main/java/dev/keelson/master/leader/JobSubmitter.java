@@ -115,7 +115,7 @@ public final class JobSubmitter {
             isClientDisconnected);
     requester.refuseRetryAfterLeaderFailure();
     int unfinishedJobCount =
-        context.state().getJobs().listUnfinishedJobs().size() + gate.countRunningAttempts() - 1;
+        context.state().getJobs().countUnfinishedJobs() + gate.countRunningAttempts() - 1;
     if (unfinishedJobCount >= maxUnfinishedJobCount) {
       throw new RequestRefusedException(
           Reason.TOO_MANY_JOBS,

@@ -3,31 +3,39 @@ package dev.keelson.master.planning;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.ThreadMXBean;
-import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** One call of a planner on a thread of its own, with the resources that it has used. */
 final class PlanningAttempt<T> {
-  // The planner recurses over the nesting of a script, which the lexer and ExpansionLimit bound.
-  // Only the pages that a script touches are resident.
-  private static final long STACK_BYTES = 128 << 20;
+  /** A planner that allocates more may have touched much of its stack, so its thread ends. */
+  private static final long MAX_REUSE_ALLOCATION_BYTES = 8 << 20;
+
   private static final long PAUSE_NANOS = 500_000;
   private static final ThreadMXBean THREAD_COUNTERS =
       (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final CompletableFuture<T> result = new CompletableFuture<>();
-  private final Thread thread;
+  private final PlannerThread thread = PlannerThread.acquireThread();
+  private final long startCpuNanos = THREAD_COUNTERS.getThreadCpuTime(thread.threadId());
+  private final long startAllocatedBytes =
+      THREAD_COUNTERS.getThreadAllocatedBytes(thread.threadId());
+  private final CountDownLatch end = new CountDownLatch(1);
+  private final Supplier<T> planner;
   private final long startNanos = System.nanoTime();
   private final AtomicLong minHeapBytes;
   private final long maxUncheckedBytes;
   private volatile long checkedAllocationBytes;
+  private volatile boolean isInterrupted;
 
   /**
    * The planner pauses once it has allocated {@code maxUncheckedBytes} since {@link
@@ -36,28 +44,29 @@ final class PlanningAttempt<T> {
   PlanningAttempt(Supplier<T> planner, long heapBytes, long maxUncheckedBytes) {
     this.maxUncheckedBytes = maxUncheckedBytes;
     minHeapBytes = new AtomicLong(heapBytes);
-    thread =
-        new PlannerThread(
-            () -> {
-              try {
-                result.complete(planner.get());
-              } catch (StackOverflowError e) {
-                result.completeExceptionally(
-                    new KeelsonException(
-                        ErrorCode.LIMIT_EXCEEDED, "The script is nested too deeply"));
-              } catch (RuntimeException | Error e) {
-                result.completeExceptionally(e);
-              }
-            });
+    this.planner = planner;
   }
 
   void startThread() {
-    thread.start();
+    thread.startTask(this::runPlanner, this::waitForSupervisor);
+  }
+
+  private void runPlanner() {
+    try {
+      result.complete(planner.get());
+    } catch (StackOverflowError e) {
+      result.completeExceptionally(
+          new KeelsonException(ErrorCode.LIMIT_EXCEEDED, "The script is nested too deeply"));
+    } catch (RuntimeException | Error e) {
+      result.completeExceptionally(e);
+    } finally {
+      end.countDown();
+    }
   }
 
   /** Returns whether the planner has ended within {@code timeout}. */
   boolean waitForEnd(Duration timeout) throws InterruptedException {
-    return thread.join(timeout);
+    return end.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Returns the result of a planner that has ended, or throws what it threw. */
@@ -73,11 +82,20 @@ final class PlanningAttempt<T> {
   }
 
   void interruptThread() {
+    isInterrupted = true;
     thread.interrupt();
   }
 
   /** Returns once the planner has ended. It repeats the interrupt, which a library may clear. */
   void stopThread() {
+    if (result.state() == Future.State.SUCCESS
+        && !isInterrupted
+        && !thread.isInterrupted()
+        && getAllocatedBytes() <= MAX_REUSE_ALLOCATION_BYTES) {
+      thread.releaseThread();
+      return;
+    }
+    thread.retireThread();
     while (thread.isAlive()) {
       thread.interrupt();
       Uninterruptibles.joinUninterruptibly(thread, Duration.ofMillis(10));
@@ -89,11 +107,11 @@ final class PlanningAttempt<T> {
   }
 
   Duration getCpuTime() {
-    return Duration.ofNanos(THREAD_COUNTERS.getThreadCpuTime(thread.threadId()));
+    return Duration.ofNanos(THREAD_COUNTERS.getThreadCpuTime(thread.threadId()) - startCpuNanos);
   }
 
   long getAllocatedBytes() {
-    return THREAD_COUNTERS.getThreadAllocatedBytes(thread.threadId());
+    return THREAD_COUNTERS.getThreadAllocatedBytes(thread.threadId()) - startAllocatedBytes;
   }
 
   /** The planner holds no more than it has allocated, and no more than the heap has grown by. */
@@ -102,21 +120,14 @@ final class PlanningAttempt<T> {
         getAllocatedBytes(), heapBytes - minHeapBytes.accumulateAndGet(heapBytes, Math::min));
   }
 
-  /** Cannot fill the heap while its supervisor gets no CPU time. */
-  private final class PlannerThread extends Thread implements Cancellation.SupervisedThread {
-    PlannerThread(Runnable body) {
-      super(null, body, "planner", STACK_BYTES);
-      setName("planner-" + threadId());
-      setDaemon(true);
-    }
-
-    @Override
-    public void waitForSupervisor() {
-      while (THREAD_COUNTERS.getCurrentThreadAllocatedBytes() - checkedAllocationBytes
-              > maxUncheckedBytes
-          && !isInterrupted()) {
-        LockSupport.parkNanos(PAUSE_NANOS);
-      }
+  /** Keeps the planner from filling the heap while its supervisor gets no CPU time. */
+  private void waitForSupervisor() {
+    while (THREAD_COUNTERS.getCurrentThreadAllocatedBytes()
+                - startAllocatedBytes
+                - checkedAllocationBytes
+            > maxUncheckedBytes
+        && !thread.isInterrupted()) {
+      LockSupport.parkNanos(PAUSE_NANOS);
     }
   }
 }

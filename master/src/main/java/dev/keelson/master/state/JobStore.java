@@ -30,6 +30,7 @@ public final class JobStore implements StateComponent {
   private final CatalogStore catalog;
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
+  private final Map<String, JobRecord> writingJobs = new LinkedHashMap<>();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
   // Released at the job's next change, so that a record wakes only the waiters of its own job.
   private final Map<String, CountDownLatch> changeLatchesByJobId = new HashMap<>();
@@ -69,6 +70,15 @@ public final class JobStore implements StateComponent {
   /** Returns the jobs in the order of submission. */
   public synchronized List<JobRecord> listJobs() {
     return List.copyOf(jobs.values());
+  }
+
+  /** Like {@link #listJobs}, without the queries, of which the history can have very many. */
+  public synchronized List<JobRecord> listWritingJobs() {
+    return List.copyOf(writingJobs.values());
+  }
+
+  public synchronized int countUnfinishedJobs() {
+    return unfinishedJobs.size();
   }
 
   /** Returns the jobs that are live or have pending commits, in the order of submission. */
@@ -198,6 +208,7 @@ public final class JobStore implements StateComponent {
             .addAllDirectoryJobIds(sweep.getOrphanedJobIdsList());
     for (String jobId : sweep.getExpiredJobIdsList()) {
       JobRecord job = jobs.remove(jobId);
+      writingJobs.remove(jobId);
       releaseWaiters(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
@@ -217,6 +228,9 @@ public final class JobStore implements StateComponent {
   }
 
   private void putJob(JobRecord job) {
+    if (!JobRecords.isQuery(job)) {
+      writingJobs.put(job.getJobId(), job);
+    }
     jobs.put(job.getJobId(), job);
     jobIdsByRequestId.put(job.getSubmission().getRequestId(), job.getJobId());
     if (JobRecords.isFinished(job)) {
@@ -239,7 +253,8 @@ public final class JobStore implements StateComponent {
   @Override
   public synchronized void restoreSnapshot(StateSnapshot snapshot) {
     changeLatchesByJobId.values().forEach(CountDownLatch::countDown);
-    Stream.of(jobs, unfinishedJobs, jobIdsByRequestId, changeLatchesByJobId).forEach(Map::clear);
+    Stream.of(jobs, unfinishedJobs, writingJobs, jobIdsByRequestId, changeLatchesByJobId)
+        .forEach(Map::clear);
     snapshot.getJobsList().forEach(this::putJob);
   }
 }
