@@ -117,7 +117,7 @@ final class JoinShuffler {
   }
 
   private int choosePartitionCount() {
-    return sizing.choosePartitionCount(
+    return sizing.chooseHashPartitionCount(
         inputs.estimateRows(0) + inputs.estimateRows(1),
         RowEstimator.estimateRowBytes(node.getInput(inputs.getSmallerInput())));
   }

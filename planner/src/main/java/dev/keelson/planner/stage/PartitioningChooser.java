@@ -37,7 +37,7 @@ final class PartitioningChooser {
   void completeExchange(LogicalNode exchange) {
     List<Integer> keyColumns = exchange.getOperator().getExchangeWrite().getHashColumnsList();
     int partitionCount =
-        sizing.choosePartitionCount(
+        sizing.chooseHashPartitionCount(
             placer.estimateRows(exchange), RowEstimator.estimateRowBytes(exchange));
     LogicalNode consumer = consumers.getEdges(exchange).getFirst().consumer();
     Optional<Preference> preference =

@@ -43,6 +43,11 @@ record SinkPlacer(
             .splitPartitions(input, sizing.findHotJoinPartitions(plan.getPartitionRows(input)));
       }
     }
+    if (keyColumns.isEmpty() && !sink.getOperator().getSink().getIsOrdered()) {
+      placement =
+          placement.flatMap(
+              rows -> new SmallFileMerger(placer, plan, sizing).placeInput(sink, rows));
+    }
     return placement.map(rows -> rows.mapThrough(sink, 0));
   }
 

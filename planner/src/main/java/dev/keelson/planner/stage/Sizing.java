@@ -17,6 +17,9 @@ final class Sizing {
   /** Opening a split takes about as long as reading this many rows. */
   static final double SPLIT_OPEN_ROWS = 25_000;
 
+  /** A row's size in columns, relative to its size in an exchange that is not yet measured. */
+  static final double ASSUMED_COMPRESSION_RATIO = 4;
+
   private static final double MIN_TASK_ROWS = 32_768;
 
   /** Beyond this, the hash table or sort buffer of a task outgrows its share of the cache. */
@@ -48,6 +51,9 @@ final class Sizing {
 
   /** Beyond this, shuffle blocks are so small that only memory justifies more partitions. */
   private static final int MAX_CACHE_PARTITION_COUNT = 1024;
+
+  /** Beyond this, small blocks cost more than splitting fewer partitions into sub-partitions. */
+  private static final int MAX_UNSPLIT_PARTITION_COUNT = 4096;
 
   private static final int MAX_PARTITION_COUNT = 1 << 15;
 
@@ -113,8 +119,8 @@ final class Sizing {
     this.options = options;
   }
 
-  SubPartitionSizing getSubPartitionSizing() {
-    return new SubPartitionSizing(cluster);
+  ClusterShape getCluster() {
+    return cluster;
   }
 
   boolean hasFixedPartitionCount() {
@@ -125,6 +131,18 @@ final class Sizing {
     return !hasFixedPartitionCount()
         && rowCount <= MAX_SINGLE_TASK_ROWS
         && byteCount * WORKING_SET_FACTOR <= cluster.taskMemoryBytesPerSlot();
+  }
+
+  /** As {@link #choosePartitionCount}, for an exchange whose readers can use sub-partitions. */
+  int chooseHashPartitionCount(double rowCount, double rowBytes) {
+    int count = choosePartitionCount(rowCount, rowBytes);
+    if (hasFixedPartitionCount() || count <= MAX_UNSPLIT_PARTITION_COUNT) {
+      return count;
+    }
+    return rowCount / MAX_UNSPLIT_PARTITION_COUNT > SubPartitionSizing.MAX_BUFFERED_ROWS
+        ? MAX_CACHE_PARTITION_COUNT
+        : Math.clamp(
+            (long) TASKS_PER_SLOT * cluster.slotCount(), MAX_UNSPLIT_PARTITION_COUNT, count);
   }
 
   int choosePartitionCount(double rowCount, double rowBytes) {
@@ -187,7 +205,7 @@ final class Sizing {
   }
 
   int chooseChainPartitionCount(double rowCount, double rowBytes) {
-    int count = choosePartitionCount(rowCount, rowBytes);
+    int count = chooseHashPartitionCount(rowCount, rowBytes);
     return hasFixedPartitionCount() ? count : Math.max(count, MIN_CHAIN_PARTITION_COUNT);
   }
 

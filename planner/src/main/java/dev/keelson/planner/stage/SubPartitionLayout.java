@@ -27,9 +27,6 @@ import java.util.stream.IntStream;
  * journal/sub-partitions.md.
  */
 final class SubPartitionLayout {
-  /** A row's size in columns, relative to its size in an exchange that is not yet measured. */
-  private static final double ASSUMED_COMPRESSION_RATIO = 4;
-
   private final RemainingPlan plan;
   private final SubPartitionSizing sizing;
   private final List<LogicalNode> leaves;
@@ -144,7 +141,7 @@ final class SubPartitionLayout {
     double byteCount = plan.getLeafByteCount(largestLeaf);
     return byteCount > 0
         ? byteCount / Math.max(1, plan.getStatistics(largestLeaf).getRowCount())
-        : RowEstimator.estimateRowBytes(largestLeaf) / ASSUMED_COMPRESSION_RATIO;
+        : RowEstimator.estimateRowBytes(largestLeaf) / Sizing.ASSUMED_COMPRESSION_RATIO;
   }
 
   /** Returns the number of tasks that share {@code partition}, which has {@code partitionRows}. */

@@ -33,6 +33,7 @@ final class TaskGroup {
   private boolean isSingle;
   private double rowCount;
   private double byteCount;
+  private double minTaskRows;
 
   /** The group that this one has been merged into, or itself. */
   private TaskGroup parent = this;
@@ -150,6 +151,15 @@ final class TaskGroup {
         && !other.hasPartialRead
         && partitionCount == other.partitionCount
         && 2 * (common.cardinality() - 1) >= taskCount;
+  }
+
+  /** Makes each task of an unpartitioned group read stored outputs of about {@code rows} in all. */
+  void setMinTaskRows(double rows) {
+    minTaskRows = rows;
+  }
+
+  double getMinTaskRows() {
+    return minTaskRows;
   }
 
   void makeSingle() {

@@ -135,7 +135,7 @@ final class TaskLayout {
     double taskRows =
         leaf.getOperator().hasScan()
             ? sizing.getScanTaskRows(group.getRowCount(), group.getByteCount())
-            : sizing.getLocalTaskRows();
+            : Math.max(group.getMinTaskRows(), sizing.getLocalTaskRows());
     List<Integer> cuts = findCuts(getUnitRows(leaf), taskRows);
     for (int index = 0; index + 1 < cuts.size(); index++) {
       Task.Builder task = Task.newBuilder();
@@ -204,7 +204,8 @@ final class TaskLayout {
     List<LogicalNode> nodes =
         nodeIndexes.keySet().stream().sorted(Comparator.comparingInt(this::getNodeIndex)).toList();
     SubPartitionLayout subPartitions =
-        new SubPartitionLayout(plan, sizing.getSubPartitionSizing(), leaves, nodes, rangeRows);
+        new SubPartitionLayout(
+            plan, new SubPartitionSizing(sizing.getCluster()), leaves, nodes, rangeRows);
     boolean hasSubPartitions = subPartitions.getSubPartitionCount() > 1;
     boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
     findCuts(rangeRows, hasSubPartitions ? 0 : keepsTasks ? sizing.getLocalTaskRows() : taskRows)
