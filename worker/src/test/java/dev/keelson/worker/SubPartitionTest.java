@@ -95,6 +95,23 @@ class SubPartitionTest {
   }
 
   @Test
+  void readsTheReplicasOfADrainedSourceInOneRound() throws Exception {
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      for (int map = 0; map < LARGE_JOB.mapCount(); map++) {
+        workers.runMap(0, LARGE_JOB, map);
+        workers.leader.waitForResult(workers.assignReplication(1, map, 0));
+      }
+      workers.stopWorker(0);
+      workers.sendSources(2, 1);
+
+      RangeRead read = readQuarter(workers, 2, 1);
+
+      assertHasRange(workers, LARGE_JOB, read);
+      assertThat(workers.leader.waitForResult(read.attempt()).getFetchRequestCount()).isOne();
+    }
+  }
+
+  @Test
   void servesRangesFromASourceThatCannotWrite() throws Exception {
     try (TestWorkers workers = startSource()) {
       Path temporaryDirectory = directory.resolve("worker-0/temporary");

@@ -120,7 +120,9 @@ final class StageRuntime {
       ExchangeReadNode node =
           definition.getFragment().getNodes(slice.getNodeIndex()).getExchangeRead();
       if (node.hasSubPartitioning()) {
+        // A reader can drop a map that a split repeats, so copies need no further round.
         read.setSubPartitioning(node.getSubPartitioning())
+            .setIncludesCopies(true)
             .setIsDivided(true)
             .setUnneededSubPartitions(unneededSubPartitions);
       }
