@@ -66,3 +66,8 @@ their cancellation. They were probably checkpoint uploads that waited for the sa
 | A late loss of 10% | 11 to 15 min | A tenth of the scan, and then one task of each of three large stages in sequence |
 
 Ten times as many partitions should remove most of the last wave, and shorten that recovery.
+
+## Real-size partitions with sub-partitions
+
+**Question.** Do partitions of 300 million rows stay near the roofline once they leave the page cache, and what does one lost worker add there? One machine cannot answer this,
+because its page cache holds every shuffle that its disk does. The test has 12 one-core workers with 4 GiB, 3.6 billion scans and 12 partitions.
