@@ -18,5 +18,5 @@ rejected, because a move of 5 s would count twice again. The cost: a short copy 
 outlasts the wait, as it does in a batch query at that time.
 
 **Test.** `DirectoryReaderTest.readsEqualShortFileByDefault`, `readsThreeEqualShortFilesAtOnce`, `readsNumberedFilesThatRepeatOneEvent`,
-`stopsAtShortCopyWithNameOfOriginal`, `continuesRenamedAndGrownFileWhoseTextHasRepeated` and
+`stopsAtShortBytesWithNameOfOriginal`, `continuesRenamedAndGrownFileWhoseTextHasRepeated` and
 `continuesOneLineCopyThatGrowsBeforeDeletionOfOriginal`.

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Allocates the values of the {@link LongColumn}s that one producer emits, and returns them to
+ * Allocates the values of the fixed-width columns that one producer emits, and returns them to
  * {@link ArrayPool} after each batch. A reused array is in the processor's cache, and a new one
  * never is. Not thread-safe.
  *

@@ -1,18 +1,34 @@
 package dev.keelson.columnar;
 
+import java.util.List;
+
 /** Receives batches on the calling thread. */
 @FunctionalInterface
 public interface BatchConsumer {
   void addBatch(RowBatch batch);
 
   /**
-   * Returns whether the values of a batch's {@link LongColumn}s may be read after {@link #addBatch}
+   * Returns whether the values of a batch's fixed-width columns may be read after {@link #addBatch}
    * has returned, by this consumer or by one that it passes them to. If not, the producer may reuse
    * them through an {@link ArrayArena}. The result never changes.
    */
   default boolean retainsBatches() {
     return true;
   }
+
+  /**
+   * Returns the columns by which this consumer groups its rows, or none. It can finish its groups
+   * early if {@link #finishGroups} names some of these.
+   */
+  default List<Integer> getGroupingColumns() {
+    return List.of();
+  }
+
+  /**
+   * Promises that no later row equals an earlier one in all of {@code columns}, where NULL equals
+   * NULL. See journal/group-boundaries.md.
+   */
+  default void finishGroups(List<Integer> columns) {}
 
   /** Returns a consumer that calls {@code action}, which must not retain the batches. */
   static BatchConsumer createNonRetaining(BatchConsumer action) {

@@ -16,6 +16,8 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   private static final byte[] NO_BYTES = {};
   private static final int[] NO_INDEXES = {0};
   private static final int MAX_BYTE_COUNT = Integer.MAX_VALUE - 16;
+  private static final int MAX_EXPECTED_BYTE_COUNT = 1 << 19;
+  private static final int MAX_GROWTH_FACTOR = 32;
 
   // With a dictionary, indexes[r] is row r's entry. Without one, indexes are offsets into data.
   private @Nullable BytesDictionary dictionary;
@@ -23,12 +25,24 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   private byte[] data = NO_BYTES;
   private boolean hasOverflowedDictionary;
 
+  /** Follows the size of the previous column, so that the next one does not grow by copying. */
+  private int expectedByteCount;
+
   // Maps an entry of the column that has mappedOffsets to its index in dictionary, plus 1.
   private int @Nullable [] mappedOffsets;
   private int[] entryMapping = {};
 
   public BytesColumnBuilder(int expectedRowCount) {
     super(expectedRowCount);
+  }
+
+  /** Sizes the column for {@code totalRowCount} rows like those that it has so far. */
+  public void expectSimilarRows(int totalRowCount) {
+    expectedByteCount =
+        (int)
+            Math.min(
+                MAX_EXPECTED_BYTE_COUNT,
+                1.125 * getValueByteCount() / Math.max(1, rowCount) * totalRowCount);
   }
 
   public void appendString(String value) {
@@ -43,7 +57,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   public void appendBytes(byte[] source, int start, int end) {
     reserveRows(1);
     int position = reserveBytes(end - start);
-    ShortCopy.appendBytes(source, start, data, position, end - start);
+    ShortBytes.appendBytes(source, start, data, position, end - start);
     indexes[++rowCount] = position + end - start;
   }
 
@@ -98,6 +112,8 @@ public final class BytesColumnBuilder extends ColumnBuilder {
 
   @Override
   public BytesColumn build() {
+    int byteCount = Math.min(getValueByteCount(), MAX_EXPECTED_BYTE_COUNT);
+    expectedByteCount = byteCount + byteCount / 16;
     int count = rowCount;
     boolean[] nulls = finishRows();
     BytesColumn column =
@@ -222,7 +238,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     for (int index = offset; index < offset + count; index++) {
       int start = offsets[entries[index]];
       int length = offsets[entries[index] + 1] - start;
-      ShortCopy.appendBytes(source, start, data, position, length);
+      ShortBytes.appendBytes(source, start, data, position, length);
       position += length;
       indexes[++rowCount] = position;
     }
@@ -276,7 +292,15 @@ public final class BytesColumnBuilder extends ColumnBuilder {
             "A column of one batch has %d bytes; expected at most %d"
                 .formatted(requiredBytes, MAX_BYTE_COUNT));
       }
-      data = Arrays.copyOf(data, Math.clamp(2L * data.length, (int) requiredBytes, MAX_BYTE_COUNT));
+      data =
+          Arrays.copyOf(
+              data,
+              Math.clamp(
+                  Math.max(
+                      2L * data.length,
+                      Math.min(expectedByteCount, MAX_GROWTH_FACTOR * requiredBytes)),
+                  (int) requiredBytes,
+                  MAX_BYTE_COUNT));
     }
     return position;
   }

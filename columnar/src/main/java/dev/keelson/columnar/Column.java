@@ -38,7 +38,7 @@ public abstract sealed class Column permits LongColumn, Int128Column, BytesColum
   /** Returns the rows at {@code rowIndexes[offset..offset + count)}, in that order. */
   public abstract Column gather(int[] rowIndexes, int offset, int count);
 
-  /** Like {@link #gather(int[], int, int)}; a {@link LongColumn} allocates in {@code arena}. */
+  /** Like {@link #gather(int[], int, int)}; a fixed-width column allocates in {@code arena}. */
   public Column gather(int[] rowIndexes, int offset, int count, ArrayArena arena) {
     return gather(rowIndexes, offset, count);
   }
@@ -68,10 +68,6 @@ public abstract sealed class Column permits LongColumn, Int128Column, BytesColum
 
   final boolean @Nullable [] sliceNulls(int offset, int count) {
     return nulls == null ? null : Arrays.copyOfRange(nulls, offset, offset + count);
-  }
-
-  static long[] gatherLongs(long[] values, int[] rowIndexes, int offset, int count) {
-    return gatherLongs(values, rowIndexes, offset, count, new long[count]);
   }
 
   static long[] gatherLongs(long[] values, int[] rowIndexes, int offset, int count, long[] result) {

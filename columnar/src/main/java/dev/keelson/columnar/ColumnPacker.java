@@ -215,7 +215,7 @@ final class ColumnPacker {
   private static Column detachColumn(Column column) {
     int count = column.getRowCount();
     return switch (column) {
-      case LongColumn longs -> longs.slice(0, count);
+      case LongColumn _, Int128Column _ -> column.slice(0, count);
       case BytesColumn strings
           when strings.getRetainedBytes()
               > 2 * (strings.computeValueBytes() + (long) Long.BYTES * count) ->

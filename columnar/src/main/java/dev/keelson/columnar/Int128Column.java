@@ -16,12 +16,32 @@ public final class Int128Column extends Column {
     this.lowWords = lowWords;
   }
 
+  /** Returns a column whose low words are the 64-bit {@code values}. */
+  public static Int128Column widenValues(
+      int rowCount, long[] values, boolean @Nullable [] nulls, ArrayArena arena) {
+    long[] highWords = arena.allocateLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      highWords[row] = values[row] >> 63;
+    }
+    return new Int128Column(rowCount, highWords, values, nulls);
+  }
+
   public long[] getHighWords() {
     return highWords;
   }
 
   public long[] getLowWords() {
     return lowWords;
+  }
+
+  /** Returns the values if each fits 64 bits, which nearly all real data does. */
+  public long @Nullable [] tryNarrowValues() {
+    long differences = 0;
+    int rowCount = getRowCount();
+    for (int row = 0; row < rowCount; row++) {
+      differences |= highWords[row] ^ (lowWords[row] >> 63);
+    }
+    return differences == 0 ? lowWords : null;
   }
 
   public BigInteger getBigInteger(int rowIndex) {
@@ -39,10 +59,15 @@ public final class Int128Column extends Column {
 
   @Override
   public Int128Column gather(int[] rowIndexes, int offset, int count) {
+    return gather(rowIndexes, offset, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public Int128Column gather(int[] rowIndexes, int offset, int count, ArrayArena arena) {
     return new Int128Column(
         count,
-        gatherLongs(highWords, rowIndexes, offset, count),
-        gatherLongs(lowWords, rowIndexes, offset, count),
+        gatherLongs(highWords, rowIndexes, offset, count, arena.allocateLongs(count)),
+        gatherLongs(lowWords, rowIndexes, offset, count, arena.allocateLongs(count)),
         gatherNulls(rowIndexes, offset, count));
   }
 

@@ -71,12 +71,25 @@ public final class Int128ColumnBuilder extends ColumnBuilder {
 
   @Override
   void appendEmptyValues(int count) {
+    Arrays.fill(highWords, rowCount, rowCount + count, 0);
+    Arrays.fill(lowWords, rowCount, rowCount + count, 0);
     rowCount += count;
   }
 
   @Override
   void resizeArrays(int newCapacity) {
-    highWords = Arrays.copyOf(highWords, newCapacity);
-    lowWords = Arrays.copyOf(lowWords, newCapacity);
+    if (Math.min(highWords.length, lowWords.length) < newCapacity) {
+      highWords = Arrays.copyOf(highWords, newCapacity);
+      lowWords = Arrays.copyOf(lowWords, newCapacity);
+    }
+  }
+
+  @Override
+  void reserveCapacity(int totalRowCount, ArrayArena arena) {
+    if (lowWords.length == 0) {
+      highWords = arena.allocateLongs(totalRowCount);
+      lowWords = arena.allocateLongs(totalRowCount);
+    }
+    reserveCapacity(totalRowCount);
   }
 }

@@ -7,7 +7,21 @@ public final class LongRanges {
   /** Below this count the vectorized loops do not start. */
   private static final int MIN_NARROWED_COUNT = 64;
 
+  /**
+   * Values whose {@link #computeMagnitudeBound bounds} total at most this have a sum of 64 bits.
+   */
+  public static final double MAX_SAFE_MAGNITUDE = 0x1p62;
+
   private LongRanges() {}
+
+  /** Returns an upper bound on the sum of the magnitudes of {@code values[0..count)}. */
+  public static double computeMagnitudeBound(long[] values, int count) {
+    long usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      usedBits |= values[index] ^ (values[index] >> 63);
+    }
+    return ((double) usedBits + 1) * count;
+  }
 
   /**
    * Extends {@code range}, a minimum and a maximum, to include {@code values[start..end)}.

@@ -116,7 +116,7 @@ public final class NestedValues {
     int position = output.getSize();
     target[position] = 1;
     target[position + 1] = (byte) length;
-    ShortCopy.appendBytes(data, offset, target, position + 2, length);
+    ShortBytes.appendBytes(data, offset, target, position + 2, length);
     output.setSize(position + 2 + length);
   }
 
@@ -163,7 +163,7 @@ public final class NestedValues {
           hasNull = true;
         } else {
           int start = input.skipBytes(input.readVarint());
-          ShortCopy.appendBytes(source, start, data, size, input.getPosition() - start);
+          ShortBytes.appendBytes(source, start, data, size, input.getPosition() - start);
           size += input.getPosition() - start;
         }
         offsets[++elementCount] = size;

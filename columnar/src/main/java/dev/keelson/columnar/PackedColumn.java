@@ -65,11 +65,11 @@ sealed interface PackedColumn {
       long[] values = arena.allocateLongs(rowCount);
       fields.getFirst().unpackValues(rows, bitOffset, 0, rowCount, values, nulls);
       if (fields.size() > 1) {
-        long[] lowWords = new long[rowCount];
+        long[] lowWords = arena.allocateLongs(rowCount);
         fields
             .getLast()
             .unpackValues(rows, bitOffset + fields.getFirst().width(), 0, rowCount, lowWords, null);
-        return new Int128Column(rowCount, Arrays.copyOf(values, rowCount), lowWords, nulls);
+        return new Int128Column(rowCount, values, lowWords, nulls);
       }
       return dictionary == null
           ? new LongColumn(rowCount, values, nulls)

@@ -72,8 +72,8 @@ public final class RowBatch {
   public RowBatch copyReusableArrays() {
     Column[] result = columns.clone();
     for (int index = 0; index < result.length; index++) {
-      if (result[index] instanceof LongColumn longs) {
-        result[index] = longs.slice(0, rowCount);
+      if (!(result[index] instanceof BytesColumn)) {
+        result[index] = result[index].slice(0, rowCount);
       }
     }
     return new RowBatch(rowCount, result);

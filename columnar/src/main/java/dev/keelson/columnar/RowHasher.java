@@ -36,6 +36,12 @@ public final class RowHasher {
   /** Returns the value that stands for {@code data[start..end)} in {@link #combine}. */
   public static long hashBytes(byte[] data, int start, int end) {
     long hash = SEED * (end - start + 1);
+    if (end - start <= ShortBytes.MAX_LENGTH) {
+      // The result is that of the loop below, without its unpredictable branches on the length.
+      long first = combine(hash, ShortBytes.getFirstWord(data, start, end));
+      long second = combine(first, ShortBytes.getSecondWord(data, start, end));
+      return first ^ ((first ^ second) & ((start + Long.BYTES - end) >> 31));
+    }
     int position = start;
     for (; end - position > Long.BYTES; position += Long.BYTES) {
       hash = combine(hash, LittleEndian.getLong(data, position));

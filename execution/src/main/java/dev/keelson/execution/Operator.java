@@ -31,6 +31,14 @@ public interface Operator extends AutoCloseable {
    */
   default void offerInputSource(int inputIndex, BatchSource source) {}
 
+  /** Returns {@code BatchConsumer.getGroupingColumns} for input 0. */
+  default List<Integer> getGroupingColumns() {
+    return List.of();
+  }
+
+  /** Receives {@code BatchConsumer.finishGroups} for input 0. */
+  default void finishGroups(List<Integer> columns) {}
+
   /** Returns false once no further input row can change the output. */
   default boolean needsMoreRows() {
     return true;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.ValueOrder;
@@ -81,9 +81,9 @@ public final class TestOperators {
         batch.getColumns().stream()
             .map(
                 column ->
-                    column instanceof LongColumn
-                        ? column.gather(rowIndexes, 0, rowIndexes.length, arena)
-                        : column)
+                    column instanceof BytesColumn
+                        ? column
+                        : column.gather(rowIndexes, 0, rowIndexes.length, arena))
             .toArray(Column[]::new);
     operator.addBatch(inputIndex, new RowBatch(rowIndexes.length, columns));
     arena.releaseArrays();

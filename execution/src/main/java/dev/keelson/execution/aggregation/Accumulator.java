@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
 import java.util.List;
@@ -26,11 +27,24 @@ public interface Accumulator {
    */
   List<Column> gatherStates(int[] groupIndexes, int count);
 
+  default List<Column> gatherStates(int[] groupIndexes, int count, ArrayArena arena) {
+    return gatherStates(groupIndexes, count);
+  }
+
   /** Returns for each row the state of a group that has only that row. Changes no group. */
   List<Column> createRowStates(RowBatch arguments);
 
   /** Returns the results of {@code groupIndexes[0..count)}, which can still receive rows. */
   Column gatherResults(int[] groupIndexes, int count);
+
+  default Column gatherResults(int[] groupIndexes, int count, ArrayArena arena) {
+    return gatherResults(groupIndexes, count);
+  }
+
+  /** Removes all groups and keeps the capacity, or returns false if that is not implemented. */
+  default boolean tryClear() {
+    return false;
+  }
 
   long getRetainedBytes();
 }

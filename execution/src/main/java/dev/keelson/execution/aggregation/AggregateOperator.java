@@ -21,7 +21,16 @@ import java.util.function.Supplier;
 public final class AggregateOperator implements Operator {
   private record DirectCall(int callIndex, CallArguments arguments) {}
 
-  private record StagedCalls(CallStage stage, List<Integer> callIndexes) {}
+  private record StagedCalls(
+      CallStage stage, Supplier<CallStage> factory, List<Integer> callIndexes) {
+    StagedCalls restartStage() {
+      if (stage.tryRestart()) {
+        return this;
+      }
+      stage.close();
+      return new StagedCalls(factory.get(), factory, callIndexes);
+    }
+  }
 
   private final boolean mergesStates;
   private final boolean emitsResults;
@@ -99,7 +108,7 @@ public final class AggregateOperator implements Operator {
 
   private void registerStage(AggregateCall stageKey, int callIndex, Supplier<CallStage> factory) {
     stages
-        .computeIfAbsent(stageKey, _ -> new StagedCalls(factory.get(), new ArrayList<>()))
+        .computeIfAbsent(stageKey, _ -> new StagedCalls(factory.get(), factory, new ArrayList<>()))
         .callIndexes()
         .add(callIndex);
   }
@@ -125,15 +134,21 @@ public final class AggregateOperator implements Operator {
     }
   }
 
+  int getGroupCount() {
+    return aggregation.getGroupCount();
+  }
+
+  /** Emits the groups. Rows of other groups may follow, and then another call. */
   @Override
   public void finishInput(int inputIndex) {
     for (StagedCalls calls : stages.values()) {
       calls.stage().finishTable(aggregation.prepareTable(), calls.callIndexes());
     }
-    for (StagedCalls calls : stages.values()) {
-      calls.stage().emitArguments(rows -> addStagedArguments(rows, calls.callIndexes()));
-      calls.stage().close();
-    }
+    stages.replaceAll(
+        (_, calls) -> {
+          calls.stage().emitArguments(rows -> addStagedArguments(rows, calls.callIndexes()));
+          return calls.restartStage();
+        });
     aggregation.emitGroups(emitsResults, output);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * intermediate columns of each call.
  */
 final class AggregationTable {
+  static final long ALWAYS_REUSED_BYTES = 1 << 20;
+  private static final long MAX_REUSED_BYTES = 4 << 20;
+  private static final long MAX_REUSED_BYTES_PER_GROUP = 256;
+
+  private final List<AggregateCall> calls;
   private final int keyCount;
   private final int expectedGroupCount;
   private final List<DataType> keyTypes;
@@ -38,6 +44,7 @@ final class AggregationTable {
     this.expectedGroupCount = expectedGroupCount;
     keyCount = keyTypes.size();
     this.keyTypes = keyTypes;
+    this.calls = calls;
     groups = new GroupTable(List.of());
     accumulators = new Accumulator[calls.size()];
     stateColumnCounts = new int[calls.size()];
@@ -75,8 +82,9 @@ final class AggregationTable {
     accumulators[callIndex].addRows(argumentGroups, arguments);
   }
 
-  RowBatch gatherKeys(int[] keyGroups, int count) {
-    return Objects.requireNonNull(concatenatedKeys).splitKeys(groups.gatherKeys(keyGroups, count));
+  RowBatch gatherKeys(int[] keyGroups, int count, ArrayArena arena) {
+    return Objects.requireNonNull(concatenatedKeys)
+        .splitKeys(groups.gatherKeys(keyGroups, count, arena));
   }
 
   void addStates(RowBatch states) {
@@ -99,19 +107,43 @@ final class AggregationTable {
     int groupCount = getGroupCount();
     long bytesPerGroup = getRetainedBytes() / Math.max(1, groupCount);
     int maxCount = BatchSizes.limitRowCount(batchRowCount, bytesPerGroup);
+    ArrayArena arena = ArrayArena.forConsumer(output);
+    groupIndexes = ArrayGrowth.ensureLength(groupIndexes, Math.min(maxCount, groupCount));
     for (int start = 0; start < groupCount; start += maxCount) {
       int count = Math.min(maxCount, groupCount - start);
-      int[] indexes = GroupTable.createSequence(start, count);
-      List<Column> columns = new ArrayList<>(gatherKeys(indexes, count).getColumns());
+      for (int index = 0; index < count; index++) {
+        groupIndexes[index] = start + index;
+      }
+      List<Column> columns = new ArrayList<>(gatherKeys(groupIndexes, count, arena).getColumns());
       for (Accumulator accumulator : accumulators) {
         if (emitsResults) {
-          columns.add(accumulator.gatherResults(indexes, count));
+          columns.add(accumulator.gatherResults(groupIndexes, count, arena));
         } else {
-          columns.addAll(accumulator.gatherStates(indexes, count));
+          columns.addAll(accumulator.gatherStates(groupIndexes, count, arena));
         }
       }
       output.addBatch(StateColumns.createBatch(count, columns));
+      arena.releaseArrays();
     }
+  }
+
+  /**
+   * Removes all groups, unless the table is too large to be in the CPU cache, or far larger than
+   * its groups need. A new table is then faster.
+   */
+  boolean tryClear() {
+    if (getRetainedBytes()
+        > Math.min(
+            MAX_REUSED_BYTES, ALWAYS_REUSED_BYTES + MAX_REUSED_BYTES_PER_GROUP * getGroupCount())) {
+      return false;
+    }
+    groups.clear();
+    for (int index = 0; index < accumulators.length; index++) {
+      if (!accumulators[index].tryClear()) {
+        accumulators[index] = Accumulators.createAccumulator(calls.get(index));
+      }
+    }
+    return true;
   }
 
   long getRetainedBytes() {

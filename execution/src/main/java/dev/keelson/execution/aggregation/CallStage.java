@@ -18,6 +18,11 @@ interface CallStage extends AutoCloseable {
   /** Emits the key columns, followed by the remaining arguments for the calls' accumulators. */
   void emitArguments(BatchConsumer output);
 
+  /** After {@link #emitArguments}, prepares for further groups, or returns false if it cannot. */
+  default boolean tryRestart() {
+    return false;
+  }
+
   @Override
   void close();
 }

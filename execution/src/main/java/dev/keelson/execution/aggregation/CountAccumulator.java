@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -94,15 +95,22 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public List<Column> gatherStates(int[] groupIndexes, int count) {
-    return List.of(gatherResults(groupIndexes, count));
+    return gatherStates(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public List<Column> gatherStates(int[] groupIndexes, int count, ArrayArena arena) {
+    return List.of(gatherResults(groupIndexes, count, arena));
   }
 
   @Override
   public List<Column> createRowStates(RowBatch arguments) {
-    long[] values = new long[arguments.getRowCount()];
     boolean[] nulls = findIgnoredRows(arguments);
-    Arrays.fill(values, 1);
-    for (int row = 0; nulls != null && row < values.length; row++) {
+    if (nulls == null) {
+      return List.of(StateColumns.createOnes(arguments.getRowCount()));
+    }
+    long[] values = new long[arguments.getRowCount()];
+    for (int row = 0; row < values.length; row++) {
       values[row] = nulls[row] ? 0 : 1;
     }
     return List.of(new LongColumn(values.length, values, null));
@@ -110,7 +118,19 @@ final class CountAccumulator implements RetractableAccumulator {
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
-    return new LongColumn(count, StateColumns.gatherLongs(counts, groupIndexes, count), null);
+    return gatherResults(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public Column gatherResults(int[] groupIndexes, int count, ArrayArena arena) {
+    return new LongColumn(
+        count, StateColumns.gatherLongs(counts, groupIndexes, count, arena), null);
+  }
+
+  @Override
+  public boolean tryClear() {
+    Arrays.fill(counts, 0);
+    return true;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.RowBatch;
@@ -47,8 +48,13 @@ final class CountedSumAccumulator implements RetractableAccumulator {
 
   @Override
   public List<Column> gatherStates(int[] groupIndexes, int count) {
-    List<Column> columns = new ArrayList<>(sums.gatherStates(groupIndexes, count));
-    columns.addAll(counts.gatherStates(groupIndexes, count));
+    return gatherStates(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public List<Column> gatherStates(int[] groupIndexes, int count, ArrayArena arena) {
+    List<Column> columns = new ArrayList<>(sums.gatherStates(groupIndexes, count, arena));
+    columns.addAll(counts.gatherStates(groupIndexes, count, arena));
     return columns;
   }
 
@@ -71,6 +77,11 @@ final class CountedSumAccumulator implements RetractableAccumulator {
       }
     }
     return results.build();
+  }
+
+  @Override
+  public boolean tryClear() {
+    return sums.tryClear() && counts.tryClear();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
@@ -77,7 +78,9 @@ final class DistinctStage implements CallStage {
       reservation.resize(reservation.getReservedBytes() / 2);
       valuesByGroup.emitValues(
           (groupIndexes, values) ->
-              addSpillableRows(table.gatherKeys(groupIndexes, values.getRowCount()), values));
+              addSpillableRows(
+                  table.gatherKeys(groupIndexes, values.getRowCount(), ArrayArena.NO_REUSE),
+                  values));
       releaseValues();
     }
   }
@@ -89,8 +92,18 @@ final class DistinctStage implements CallStage {
           (groupIndexes, values) ->
               callIndexes.forEach(
                   callIndex -> table.addArguments(callIndex, groupIndexes, values)));
-      releaseValues();
+      if (valuesByGroup.getRetainedBytes() <= 2 * AggregationTable.ALWAYS_REUSED_BYTES) {
+        valuesByGroup.clear();
+        groupTable = null;
+      } else {
+        releaseValues();
+      }
     }
+  }
+
+  @Override
+  public boolean tryRestart() {
+    return valuesByGroup != null;
   }
 
   private void releaseValues() {

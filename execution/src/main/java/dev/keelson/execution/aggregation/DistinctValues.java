@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
@@ -25,6 +26,7 @@ final class DistinctValues {
 
   private int[] scratchIndexes = new int[0];
   private long inputRowCount;
+  private final ArrayArena arena = ArrayArena.createReusing();
   private long rejectedRowCount;
 
   DistinctValues(List<DataType> argumentTypes) {
@@ -48,7 +50,7 @@ final class DistinctValues {
     for (int index = 0; index < count; index++) {
       rejectedGroups[index] = groupIndexes[scratchIndexes[index]];
     }
-    addPairs(rejectedGroups, arguments.gather(scratchIndexes, 0, count));
+    addPairs(rejectedGroups, arguments.gather(scratchIndexes, 0, count, arena));
     rejectedRowCount += count;
     inputRowCount += arguments.getRowCount();
     if (rejectedRowCount > inputRowCount / 2 + CLUSTERING_SAMPLE_ROW_COUNT) {
@@ -59,7 +61,7 @@ final class DistinctValues {
 
   private void addPairs(int[] groupIndexes, RowBatch arguments) {
     int rowCount = arguments.getRowCount();
-    long[] groups = new long[rowCount];
+    long[] groups = arena.allocateLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       groups[row] = groupIndexes[row];
     }
@@ -69,9 +71,12 @@ final class DistinctValues {
     if (rowCount > 0) {
       pairs.findOrAddGroups(StateColumns.createBatch(rowCount, columns), scratchIndexes);
     }
+    arena.releaseArrays();
   }
 
-  /** Emits each group's distinct arguments with their group indexes. No call may follow. */
+  /**
+   * Emits each group's distinct arguments with their group indexes. Only {@link #clear} may follow.
+   */
   void emitValues(BiConsumer<int[], RowBatch> output) {
     if (firstRuns != null) {
       firstRuns.emitValues(output, this::addPairs);
@@ -81,13 +86,23 @@ final class DistinctValues {
         BatchSizes.limitRowCount(
             RowBatch.TARGET_ROW_COUNT, pairs.getRetainedBytes() / Math.max(1, pairCount));
     for (int start = 0; start < pairCount; start += maxCount) {
-      RowBatch keys = pairs.getKeys(start, Math.min(maxCount, pairCount - start));
+      int[] groupIndexes = GroupTable.createSequence(start, Math.min(maxCount, pairCount - start));
+      RowBatch keys = pairs.gatherKeys(groupIndexes, groupIndexes.length, arena);
       long[] groups = keys.getLongColumn(0).getValues();
-      int[] groupIndexes = new int[keys.getRowCount()];
+
       for (int row = 0; row < groupIndexes.length; row++) {
         groupIndexes[row] = (int) groups[row];
       }
       output.accept(groupIndexes, StateColumns.sliceColumns(keys, 1, keys.getColumnCount() - 1));
+      arena.releaseArrays();
+    }
+  }
+
+  /** Removes the values and keeps the capacity. */
+  void clear() {
+    pairs.clear();
+    if (firstRuns != null) {
+      firstRuns.clear();
     }
   }
 

@@ -96,6 +96,13 @@ final class FirstRunValues {
     return new RowBatch(rowCount, new LongColumn(rowCount, batchValues, null));
   }
 
+  void clear() {
+    incompleteGroups.clear();
+    valueCount = 0;
+    runGroup = -1;
+    runStart = 0;
+  }
+
   long getRetainedBytes() {
     return (long) (Integer.BYTES + Long.BYTES) * values.length;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.RowBatch;
@@ -46,8 +47,8 @@ final class Int128ExtremumAccumulator implements SingleValueAccumulator {
   public Column gatherResults(int[] groupIndexes, int count) {
     return new Int128Column(
         count,
-        StateColumns.gatherLongs(highWords, groupIndexes, count),
-        StateColumns.gatherLongs(lowWords, groupIndexes, count),
+        StateColumns.gatherLongs(highWords, groupIndexes, count, ArrayArena.NO_REUSE),
+        StateColumns.gatherLongs(lowWords, groupIndexes, count, ArrayArena.NO_REUSE),
         valueFlags.gatherNulls(groupIndexes, count));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -58,13 +59,25 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
-    long[] values = new long[count];
+    return gatherResults(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public Column gatherResults(int[] groupIndexes, int count, ArrayArena arena) {
+    long[] values = arena.allocateLongs(count);
     for (int index = 0; index < count; index++) {
       int groupIndex = groupIndexes[index];
       values[index] =
           valueFlags.hasValue(groupIndex) ? orderBits(keys[groupIndex] ^ directionMask) : 0;
     }
     return new LongColumn(count, values, valueFlags.gatherNulls(groupIndexes, count));
+  }
+
+  @Override
+  public boolean tryClear() {
+    Arrays.fill(keys, Long.MIN_VALUE);
+    valueFlags.clear();
+    return true;
   }
 
   @Override

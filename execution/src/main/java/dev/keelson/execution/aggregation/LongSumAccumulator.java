@@ -1,15 +1,18 @@
 package dev.keelson.execution.aggregation;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.hash.ArrayGrowth;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 
 /** The sum of 64-bit integers or decimals, which is {@code sum + wrapCount * 2^64}. */
@@ -57,12 +60,8 @@ final class LongSumAccumulator extends SumAccumulator {
 
   /** Adds {@code values} to the bound, and returns whether any sum may now exceed 64 bits. */
   private boolean canWrap(long[] values, int rowCount) {
-    long usedBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      usedBits |= values[row] ^ (values[row] >> 63);
-    }
-    magnitudeBound += ((double) usedBits + 1) * rowCount;
-    return magnitudeBound > 0x1p62;
+    magnitudeBound += LongRanges.computeMagnitudeBound(values, rowCount);
+    return magnitudeBound > LongRanges.MAX_SAFE_MAGNITUDE;
   }
 
   @Override
@@ -87,13 +86,19 @@ final class LongSumAccumulator extends SumAccumulator {
 
   @Override
   public List<Column> gatherStates(int[] groupIndexes, int count) {
-    return List.of(gatherSums(groupIndexes, count), wrapCounts.gatherCounts(groupIndexes, count));
+    return gatherStates(groupIndexes, count, ArrayArena.NO_REUSE);
   }
 
-  private LongColumn gatherSums(int[] groupIndexes, int count) {
+  @Override
+  public List<Column> gatherStates(int[] groupIndexes, int count, ArrayArena arena) {
+    return List.of(
+        gatherSums(groupIndexes, count, arena), wrapCounts.gatherCounts(groupIndexes, count));
+  }
+
+  private LongColumn gatherSums(int[] groupIndexes, int count, ArrayArena arena) {
     return new LongColumn(
         count,
-        StateColumns.gatherLongs(sums, groupIndexes, count),
+        StateColumns.gatherLongs(sums, groupIndexes, count, arena),
         valueFlags.gatherNulls(groupIndexes, count));
   }
 
@@ -104,24 +109,21 @@ final class LongSumAccumulator extends SumAccumulator {
 
   @Override
   public Column gatherResults(int[] groupIndexes, int count) {
+    return gatherResults(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  @Override
+  public Column gatherResults(int[] groupIndexes, int count, ArrayArena arena) {
     if (wrapCounts.isEmpty() && scale == resultType.scale()) {
       if (resultType.kind() == TypeKind.BIGINT) {
-        return gatherSums(groupIndexes, count);
+        return gatherSums(groupIndexes, count, arena);
       }
       if (resultType.precision() > DataType.MAX_LONG_DECIMAL_PRECISION) {
-        return widenValues(gatherSums(groupIndexes, count));
+        LongColumn column = gatherSums(groupIndexes, count, arena);
+        return Int128Column.widenValues(count, column.getValues(), column.getNulls(), arena);
       }
     }
     return super.gatherResults(groupIndexes, count);
-  }
-
-  private static Int128Column widenValues(LongColumn column) {
-    long[] lowWords = column.getValues();
-    long[] highWords = new long[column.getRowCount()];
-    for (int row = 0; row < highWords.length; row++) {
-      highWords[row] = lowWords[row] >> 63;
-    }
-    return new Int128Column(highWords.length, highWords, lowWords, column.getNulls());
   }
 
   @Override
@@ -136,6 +138,15 @@ final class LongSumAccumulator extends SumAccumulator {
             .shiftLeft(Long.SIZE)
             .add(BigInteger.valueOf(sums[groupIndex]));
     ExactNumbers.appendQuotient(new BigDecimal(sum, scale), divisor, resultType, results);
+  }
+
+  @Override
+  public boolean tryClear() {
+    Arrays.fill(sums, 0);
+    valueFlags.clear();
+    wrapCounts.clear();
+    magnitudeBound = 0;
+    return true;
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class PartialAggregateOperator implements Operator {
   /** A table of over this fraction of the task's memory could make the next pass spill. */
   private static final int RETAINED_TABLE_DIVISOR = 4;
 
-  private final PartialAggregationPolicy policy = new PartialAggregationPolicy();
+  private final PartialAggregationPolicy policy;
   private final boolean mergesStates;
   private final int[] keyColumns;
   private final List<DataType> keyTypes;
@@ -42,6 +42,7 @@ public final class PartialAggregateOperator implements Operator {
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
     this.calls = node.getCallsList();
+    this.policy = new PartialAggregationPolicy(node);
     this.table = new AggregationTable(keyTypes, calls);
     this.reservation = context.createReservation("Partial aggregation");
     this.context = context;
@@ -75,7 +76,7 @@ public final class PartialAggregateOperator implements Operator {
     long byteCount = table.getRetainedBytes();
     boolean exceedsMemory = !reservation.tryResize(byteCount);
     if (policy.shouldEmitTable(tableRowCount, table.getGroupCount(), byteCount, exceedsMemory)) {
-      flushOutput();
+      emitTable(!exceedsMemory && policy.usesSmallTables());
     }
   }
 
@@ -89,6 +90,7 @@ public final class PartialAggregateOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
+    policy.finishTask(tableRowCount, table.getGroupCount());
     flushOutput();
   }
 
@@ -101,10 +103,16 @@ public final class PartialAggregateOperator implements Operator {
 
   @Override
   public void flushOutput() {
-    if (tableRowCount > 0) {
-      table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
+    if (tableRowCount > 0 || reservation.getReservedBytes() > 0) {
+      emitTable(false);
+    }
+  }
+
+  private void emitTable(boolean keepsCapacity) {
+    table.emitGroups(false, RowBatch.TARGET_ROW_COUNT, output);
+    tableRowCount = 0;
+    if (!keepsCapacity || !table.tryClear()) {
       table = new AggregationTable(keyTypes, calls, policy.getExpectedGroupCount());
-      tableRowCount = 0;
       reservation.resize(0);
     }
   }

@@ -1,13 +1,17 @@
 package dev.keelson.execution.aggregation;
 
+import com.google.common.collect.MapMaker;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.protocol.plan.AggregateNode;
+import java.util.Map;
 
 /**
  * Decides when a partial aggregation emits its table, from how many rows the table removes.
  *
  * <p>A table that removes almost none is replaced by passing rows through. One that removes few,
  * which are those of hot keys, is replaced by tables that fit the CPU cache. Either lasts for a
- * multiple of the rows that were tried, and then a large table is tried again.
+ * multiple of the rows that were tried, and then a large table is tried again. The rows count
+ * across the tasks of a stage, because a short task would spend most of its rows on trying.
  */
 final class PartialAggregationPolicy {
   private enum Mode {
@@ -37,10 +41,46 @@ final class PartialAggregationPolicy {
   private static final int SMALL_TABLE_GROUP_COUNT = 3 << 12;
   private static final int RETRY_FACTOR = 16;
 
+  /** The smallest table whose ratio at the end of a task decides for the next task. */
+  private static final int MIN_FINAL_SAMPLE_GROUP_COUNT = 1 << 15;
+
+  private record Outcome(
+      Mode mode, long rowCountUntilRetry, int failedSampleCount, boolean mayHaveCycles) {}
+
+  /** The keys are compared by identity. The tasks of a stage on one worker have the same node. */
+  private static final Map<AggregateNode, Outcome> LAST_OUTCOMES =
+      new MapMaker().weakKeys().makeMap();
+
+  private final AggregateNode node;
   private Mode mode = Mode.LARGE_TABLE;
   private long rowCountUntilRetry;
   private int failedSampleCount;
   private boolean mayHaveCycles;
+
+  PartialAggregationPolicy(AggregateNode node) {
+    this.node = node;
+    Outcome outcome = LAST_OUTCOMES.get(node);
+    if (outcome != null) {
+      mode = outcome.mode();
+      rowCountUntilRetry = outcome.rowCountUntilRetry();
+      failedSampleCount = outcome.failedSampleCount();
+      mayHaveCycles = outcome.mayHaveCycles();
+    }
+  }
+
+  /** Judges the task's last table, and leaves the outcome for the next task. */
+  void finishTask(long rowCount, int groupCount) {
+    if (groupCount >= MIN_FINAL_SAMPLE_GROUP_COUNT
+        && groupCount > MAX_UNCACHED_GROUPS_PER_ROW * rowCount) {
+      switchMode(Mode.SMALL_TABLES, rowCount);
+    }
+    LAST_OUTCOMES.put(
+        node, new Outcome(mode, rowCountUntilRetry, failedSampleCount, mayHaveCycles));
+  }
+
+  boolean usesSmallTables() {
+    return mode == Mode.SMALL_TABLES;
+  }
 
   /** Returns whether to pass the next {@code rowCount} rows through, and counts them. */
   boolean passesThrough(int rowCount) {

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * and runs an {@link AggregateOperator} on each of them.
  *
  * <p>Buffering does not pay for few rows, few or dense groups, or rows that arrive clustered by
- * their keys. Once a sketch of the keys shows that, one operator receives all rows directly.
+ * their keys. Once a sketch of the keys shows that, one operator receives all rows directly. So it
+ * does if the producer {@link #finishGroups finishes groups}, which keeps the table small.
  */
 final class PartitionedAggregateOperator implements Operator {
   private static final int MIN_PARTITIONED_ROW_COUNT = 1 << 16;
-  private static final int BUCKET_ROW_COUNT = 1 << 14;
+  private static final int BUCKET_ROW_COUNT = 1 << 13;
   private static final long MAX_OPEN_RUN_BYTES = 32L << 20;
   private static final int MIN_SAMPLE_ROW_COUNT = RowBatch.TARGET_ROW_COUNT / 2;
 
@@ -39,6 +41,13 @@ final class PartitionedAggregateOperator implements Operator {
 
   /** Moving more strings than this to a bucket costs more than a table's cache misses. */
   private static final int MAX_STRING_KEY_COUNT = 3;
+
+  /** With fewer values, some of the keys would divide the rows unevenly among the buckets. */
+  private static final int MIN_BUCKET_KEY_VALUE_COUNT = 1024;
+
+  // Finished groups are emitted once they fill most of a batch, or hold this many rows.
+  private static final int MIN_EMITTED_GROUP_COUNT = RowBatch.TARGET_ROW_COUNT * 3 / 4;
+  private static final int MAX_UNFINISHED_ROW_COUNT = 1 << 14;
 
   /**
    * When one table is faster than buffering.
@@ -72,7 +81,12 @@ final class PartitionedAggregateOperator implements Operator {
   // The rows are in one of these three, and only move to a later one.
   private final Deque<RowBatch> firstBatches = new ArrayDeque<>();
   private @Nullable BucketBuffer buckets;
-  private @Nullable Operator directOperator;
+  private @Nullable AggregateOperator directOperator;
+
+  /** The positions of the keys whose hash selects a row's bucket. */
+  private List<Integer> bucketKeys;
+
+  private long unfinishedRowCount;
 
   PartitionedAggregateOperator(
       AggregateNode node,
@@ -85,6 +99,7 @@ final class PartitionedAggregateOperator implements Operator {
     this.keyRanges = new long[keyColumns.length][];
     Arrays.setAll(keyRanges, _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE});
     this.context = context;
+    this.bucketKeys = IntStream.range(0, keyColumns.length).boxed().toList();
     this.output = output;
     this.limits = chooseLimits(node, inputTypes);
     this.reservation = context.createReservation("Aggregation");
@@ -120,12 +135,13 @@ final class PartitionedAggregateOperator implements Operator {
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
+    unfinishedRowCount += batch.getRowCount();
     if (directOperator != null) {
       passBatch(batch, directOperator);
       return;
     }
     rowCount += batch.getRowCount();
-    groupCounter.addHashes(hashKeys(batch), batch.getRowCount());
+    countGroups(batch);
     if (buckets == null) {
       extendKeyRanges(batch);
     }
@@ -143,10 +159,63 @@ final class PartitionedAggregateOperator implements Operator {
     }
   }
 
-  private long[] hashKeys(RowBatch batch) {
+  /** Also sets {@link #hashes} for the bucket keys. */
+  private void countGroups(RowBatch batch) {
     hashes = ArrayGrowth.ensureLength(hashes, batch.getRowCount());
     RowHasher.hashRows(batch, keyColumns, hashes);
+    groupCounter.addHashes(hashes, batch.getRowCount());
+    if (bucketKeys.size() < keyColumns.length) {
+      hashKeys(batch, bucketKeys);
+    }
+  }
+
+  private long[] hashKeys(RowBatch batch, List<Integer> keys) {
+    RowHasher.hashRows(batch.selectColumns(keyColumns), ColumnIndexes.toArray(keys), hashes);
     return hashes;
+  }
+
+  @Override
+  public List<Integer> getGroupingColumns() {
+    List<Integer> keys = findConsumerKeys();
+    return keys.isEmpty()
+        ? node.getKeyColumnsList()
+        : keys.stream().map(node::getKeyColumns).toList();
+  }
+
+  /** Returns the positions of the keys by which the consumer groups. */
+  private List<Integer> findConsumerKeys() {
+    return output.getGroupingColumns().stream()
+        .filter(column -> column < keyColumns.length)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void finishGroups(List<Integer> columns) {
+    if (!node.getKeyColumnsList().containsAll(columns)) {
+      return;
+    }
+    AggregateOperator operator = directOperator == null ? startDirectOperator() : directOperator;
+    if (operator.getGroupCount() >= MIN_EMITTED_GROUP_COUNT
+        || (limits.equals(DirectLimits.GROWING_STATE)
+            && unfinishedRowCount >= MAX_UNFINISHED_ROW_COUNT)) {
+      unfinishedRowCount = 0;
+      operator.finishInput(0);
+      output.finishGroups(columns.stream().map(node.getKeyColumnsList()::indexOf).toList());
+    }
+  }
+
+  /** Prefers the consumer's keys, so that it can finish its groups after each bucket. */
+  private void chooseBucketKeys() {
+    List<Integer> keys = findConsumerKeys();
+    if (!keys.isEmpty()) {
+      DistinctCounter counter = new DistinctCounter();
+      firstBatches.forEach(batch -> counter.addHashes(hashKeys(batch, keys), batch.getRowCount()));
+      if (counter.estimateCount() >= MIN_BUCKET_KEY_VALUE_COUNT) {
+        bucketKeys = keys;
+      }
+    }
   }
 
   private boolean isOneTableFaster() {
@@ -186,11 +255,12 @@ final class PartitionedAggregateOperator implements Operator {
   private void startBuckets() {
     BucketBuffer buffer = new BucketBuffer("Aggregation", inputTypes, MAX_OPEN_RUN_BYTES, context);
     buckets = buffer;
-    drainFirstBatches(batch -> buffer.addBatch(batch, hashKeys(batch)));
+    chooseBucketKeys();
+    drainFirstBatches(batch -> buffer.addBatch(batch, hashKeys(batch, bucketKeys)));
   }
 
-  private Operator startDirectOperator() {
-    Operator operator = createOperator(rowCount);
+  private AggregateOperator startDirectOperator() {
+    AggregateOperator operator = createOperator(rowCount);
     directOperator = operator;
     drainFirstBatches(batch -> operator.addBatch(0, batch));
     if (buckets != null) {
@@ -210,7 +280,7 @@ final class PartitionedAggregateOperator implements Operator {
   }
 
   /** Creates an operator whose table has room for the groups of {@code operatorRowCount} rows. */
-  private Operator createOperator(long operatorRowCount) {
+  private AggregateOperator createOperator(long operatorRowCount) {
     double groupsPerRow = Math.min(1, 1.2 * groupCounter.estimateCount() / Math.max(1, rowCount));
     int groupCount = (int) Math.min(2 * BUCKET_ROW_COUNT, groupsPerRow * operatorRowCount);
     return new AggregateOperator(node, inputTypes, groupCount, context, output);
@@ -219,18 +289,19 @@ final class PartitionedAggregateOperator implements Operator {
   @Override
   public void finishInput(int inputIndex) {
     if (buckets != null) {
-      buckets.drainBuckets(BUCKET_ROW_COUNT, this::aggregateBucket);
+      try (Operator operator = createOperator(2 * BUCKET_ROW_COUNT)) {
+        buckets.drainBuckets(BUCKET_ROW_COUNT, bucket -> aggregateBucket(bucket, operator));
+      }
     } else {
       (directOperator == null ? startDirectOperator() : directOperator).finishInput(0);
     }
     close();
   }
 
-  private void aggregateBucket(BucketBuffer.Bucket bucket) {
-    try (Operator operator = createOperator(bucket.getRowCount())) {
-      bucket.readRows(batch -> passBatch(batch, operator));
-      operator.finishInput(0);
-    }
+  private void aggregateBucket(BucketBuffer.Bucket bucket, Operator operator) {
+    bucket.readRows(batch -> passBatch(batch, operator));
+    operator.finishInput(0);
+    output.finishGroups(bucketKeys);
   }
 
   @Override

@@ -54,6 +54,8 @@ final class SpillingAggregation implements AutoCloseable {
         () -> {
           if (canSpill()) {
             spillTable();
+          } else if (table.getGroupCount() == 0) {
+            releaseTable();
           }
         });
   }
@@ -65,6 +67,11 @@ final class SpillingAggregation implements AutoCloseable {
     if (reservation.tryResize(2 * byteCount)) {
       table = new AggregationTable(keyTypes, calls, groupCount);
     }
+  }
+
+  /** Returns the number of groups in memory. */
+  int getGroupCount() {
+    return table.getGroupCount();
   }
 
   private boolean canSpill() {
@@ -107,7 +114,8 @@ final class SpillingAggregation implements AutoCloseable {
   }
 
   /**
-   * Emits the keys and the results or states of all groups, and releases their memory and files.
+   * Emits the keys and the results or states of all groups, and deletes their files. The
+   * aggregation is then empty.
    */
   void emitGroups(boolean emitsResults, BatchConsumer output) {
     PartitionedSpill partitions = spill;
@@ -119,7 +127,9 @@ final class SpillingAggregation implements AutoCloseable {
               ? 2 * byteCount
               : Math.min(reservation.getReservedBytes(), byteCount));
       table.emitGroups(emitsResults, RowBatch.TARGET_ROW_COUNT, output);
-      releaseTable();
+      if (!table.tryClear()) {
+        releaseTable();
+      }
       return;
     }
     spillTable();
@@ -133,6 +143,8 @@ final class SpillingAggregation implements AutoCloseable {
         merge.emitGroups(emitsResults, output);
       }
     }
+    partitions.close();
+    spill = null;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.execution.aggregation;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.execution.hash.ArrayGrowth;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** For each group, whether it has received a value that is not NULL. */
@@ -15,6 +16,12 @@ final class ValueFlags {
   void ensureCapacity(int newGroupCount) {
     flags = ArrayGrowth.ensureLength(flags, newGroupCount);
     groupCount = Math.max(groupCount, newGroupCount);
+  }
+
+  void clear() {
+    Arrays.fill(flags, 0, groupCount, false);
+    groupCount = 0;
+    prefixLength = 0;
   }
 
   boolean hasValue(int groupIndex) {

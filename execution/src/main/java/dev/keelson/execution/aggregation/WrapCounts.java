@@ -14,6 +14,10 @@ final class WrapCounts {
     return counts.length == 0;
   }
 
+  void clear() {
+    counts = new long[0];
+  }
+
   long getCount(int groupIndex) {
     return groupIndex < counts.length ? counts[groupIndex] : 0;
   }

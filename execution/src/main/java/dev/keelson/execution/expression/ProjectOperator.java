@@ -3,6 +3,7 @@ package dev.keelson.execution.expression;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.CopiedColumns;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.expression.function.kernel.ExpressionMemory;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProjectOperator implements Operator {
 
   private final ProjectNode node;
+  private final CopiedColumns copiedColumns;
   private final OperatorContext context;
   private final @Nullable Filter filter;
   private final Projection projection;
@@ -33,6 +35,7 @@ public final class ProjectOperator implements Operator {
     this.filter = node.hasCondition() ? compiler.compileFilter(node.getCondition()) : null;
     this.projection = compiler.compileProjection(node.getProjectionsList());
     this.node = node;
+    this.copiedColumns = CopiedColumns.ofProject(node);
     this.context = context;
     this.output = output;
     this.arena = ArrayArena.forConsumer(output);
@@ -67,6 +70,16 @@ public final class ProjectOperator implements Operator {
   @Override
   public List<RowFilter> createRowFilters() {
     return filter == null ? List.of() : RowFilters.createFilters(node.getCondition(), context);
+  }
+
+  @Override
+  public List<Integer> getGroupingColumns() {
+    return copiedColumns.findGroupingColumns(output);
+  }
+
+  @Override
+  public void finishGroups(List<Integer> columns) {
+    copiedColumns.finishGroups(columns, output);
   }
 
   private void projectScope(Scope batchScope, int rowCount) {

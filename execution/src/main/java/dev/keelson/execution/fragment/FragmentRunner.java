@@ -384,6 +384,29 @@ public final class FragmentRunner implements AutoCloseable {
       }
     }
 
+    @Override
+    public List<Integer> getGroupingColumns() {
+      return consumers.stream()
+          .filter(edge -> edge.inputIndex() == 0)
+          .map(edge -> edge.operator().getGroupingColumns())
+          .filter(columns -> !columns.isEmpty())
+          .findFirst()
+          .orElse(List.of());
+    }
+
+    @Override
+    public void finishGroups(List<Integer> columns) {
+      for (Edge edge : consumers) {
+        if (edge.inputIndex() == 0) {
+          int caller = timer.switchTo(edge.consumer().index);
+          edge.consumer().isExecuting = true;
+          edge.operator().finishGroups(columns);
+          edge.consumer().isExecuting = false;
+          timer.switchTo(caller);
+        }
+      }
+    }
+
     /** Returns whether the operator waits for more input, and can therefore spill safely. */
     boolean isIdle() {
       return !isExecuting && openInputCount > 0;

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BytesEncoder {
   private static final int CHUNK_ROW_COUNT = 1024;
+  private static final int MAX_KEPT_VALUE_COUNT = 512;
+  private static final int MAX_KEPT_VALUE_BYTES = 16 << 10;
   private static final int UNKNOWN = -2;
   private static final int PENDING = -3;
 
@@ -83,6 +85,16 @@ final class BytesEncoder {
     }
     absenceValueCount = addsValues ? -1 : dictionary.getValueCount();
     return true;
+  }
+
+  /** Keeps a small dictionary, whose values will probably occur again, and its cache. */
+  void clearLargeDictionary() {
+    if (dictionary.getValueCount() > MAX_KEPT_VALUE_COUNT
+        || dictionary.getValueBytes() > MAX_KEPT_VALUE_BYTES) {
+      dictionary.clear();
+      cachedOffsets = null;
+      uncachedRowCount = 0;
+    }
   }
 
   long getRetainedBytes() {

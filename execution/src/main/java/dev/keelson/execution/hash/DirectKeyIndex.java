@@ -1,7 +1,5 @@
 package dev.keelson.execution.hash;
 
-import java.util.Arrays;
-
 /** An array with one element per possible key, for keys that are few bits wide. */
 final class DirectKeyIndex implements KeyIndex {
   /** The group index plus one, or zero for an absent key. */
@@ -61,8 +59,11 @@ final class DirectKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void clear() {
-    Arrays.fill(slots, 0);
+  public void clear(PackedKeys keys) {
+    long[] words = keys.getWords();
+    for (int groupIndex = 0; groupIndex < keys.getKeyCount(); groupIndex++) {
+      slots[(int) words[groupIndex]] = 0;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import java.util.List;
@@ -37,8 +38,8 @@ public final class GroupTable implements GroupFinder, KeyLookup {
   private final List<DataType> keyTypes;
   private final int expectedGroupCount;
   private final KeyBatch keyBatch = new KeyBatch();
-  private KeySchema schema;
-  private KeySchema.Encoder encoder;
+  private final KeySchema schema;
+  private final KeySchema.Encoder encoder;
   private KeyLayout layout;
   private PackedKeys packedKeys = new PackedKeys(1);
   private KeyIndex index = new DirectKeyIndex(0, packedKeys);
@@ -143,8 +144,12 @@ public final class GroupTable implements GroupFinder, KeyLookup {
 
   /** Returns a copy of the keys of {@code groupIndexes[0..count)}. */
   public RowBatch gatherKeys(int[] groupIndexes, int count) {
+    return gatherKeys(groupIndexes, count, ArrayArena.NO_REUSE);
+  }
+
+  public RowBatch gatherKeys(int[] groupIndexes, int count, ArrayArena arena) {
     return schema.createKeyColumns(
-        schema.unpackKeys(layout, packedKeys, groupIndexes, count), count);
+        schema.unpackKeys(layout, packedKeys, groupIndexes, count, arena), count);
   }
 
   /** Returns the integers {@code [start, start + count)}. */
@@ -156,14 +161,14 @@ public final class GroupTable implements GroupFinder, KeyLookup {
     return sequence;
   }
 
-  /** Removes all groups, and keeps the value ranges and most of the memory for the next ones. */
+  /**
+   * Removes all groups, and keeps the value ranges and most of the memory for the next ones. It
+   * invalidates the finders.
+   */
   public void clear() {
+    index.clear(packedKeys);
     packedKeys.clear();
-    index.clear();
-    if (schema.hasDictionary()) {
-      schema = new KeySchema(keyTypes);
-      encoder = schema.createEncoder();
-    }
+    encoder.clearLargeDictionaries();
   }
 
   @Override
@@ -207,11 +212,13 @@ public final class GroupTable implements GroupFinder, KeyLookup {
         isDense(newLayout, capacity)
             ? new DirectKeyIndex(newLayout.getBitCount(), newKeys)
             : new HashKeyIndex(newLayout, capacity);
+    ArrayArena arena = ArrayArena.createReusing();
     for (int start = 0; start < groupCount; start += RowBatch.TARGET_ROW_COUNT) {
       int count = Math.min(groupCount - start, RowBatch.TARGET_ROW_COUNT);
       int[] groupIndexes = createSequence(start, count);
       keyBatch.packKeys(
-          newLayout, schema.unpackKeys(layout, packedKeys, groupIndexes, count), count);
+          newLayout, schema.unpackKeys(layout, packedKeys, groupIndexes, count, arena), count);
+      arena.releaseArrays();
       newIndex.findOrAddKeys(keyBatch, newKeys, groupIndexes);
     }
     layout = newLayout;

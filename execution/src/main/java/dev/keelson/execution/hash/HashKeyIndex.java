@@ -154,7 +154,7 @@ final class HashKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void clear() {
+  public void clear(PackedKeys keys) {
     Arrays.fill(slots, 0);
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.ShortBytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,16 @@ final class KeyDictionary {
 
   int getValueCount() {
     return valueCount;
+  }
+
+  int getValueBytes() {
+    return offsets[valueCount];
+  }
+
+  /** Removes the values and keeps the capacity. */
+  void clear() {
+    valueCount = 1;
+    Arrays.fill(slots, 0);
   }
 
   /**
@@ -44,7 +55,7 @@ final class KeyDictionary {
       hashes[index] = hashValue(source, sourceOffsets[entry], sourceOffsets[entry + 1]);
     }
     probe.findFirstEntries(slots, count, valueIndexes);
-    if (data.length > CACHED_DATA_BYTES) {
+    if (getValueBytes() > CACHED_DATA_BYTES) {
       prefetchValues(valueIndexes, count, probe.getLoadedWords());
     }
     for (int index = 0; index < count; index++) {
@@ -87,8 +98,12 @@ final class KeyDictionary {
    */
   private static long hashValue(byte[] source, int start, int end) {
     long hash = FIRST_SEED * (end - start + 1);
-    if (end - start < Long.BYTES) {
-      return mixWords(LittleEndian.getPaddedLong(source, start, end), 0, hash) * FIRST_SEED;
+    if (end - start <= ShortBytes.MAX_LENGTH) {
+      return mixWords(
+              ShortBytes.getFirstWord(source, start, end),
+              ShortBytes.getSecondWord(source, start, end),
+              hash)
+          * FIRST_SEED;
     }
     int position = start;
     for (; end - position > 2 * Long.BYTES; position += 2 * Long.BYTES) {
@@ -122,7 +137,7 @@ final class KeyDictionary {
     int dataLength = offsets[valueCount];
     data = ArrayGrowth.ensureLength(data, (long) dataLength + end - start);
     offsets = ArrayGrowth.ensureLength(offsets, valueCount + 2L);
-    System.arraycopy(source, start, data, dataLength, end - start);
+    ShortBytes.appendBytes(source, start, data, dataLength, end - start);
     offsets[++valueCount] = dataLength + end - start;
     slots[slotIndex] = hashBits | valueCount;
     return valueCount - 1;
@@ -131,12 +146,11 @@ final class KeyDictionary {
   private boolean isEqual(int valueIndex, byte[] source, int start, int end) {
     int valueStart = offsets[valueIndex];
     int length = end - start;
+    if (length <= ShortBytes.MAX_LENGTH) {
+      return ShortBytes.isEqual(source, start, end, data, valueStart, offsets[valueIndex + 1]);
+    }
     if (offsets[valueIndex + 1] - valueStart != length) {
       return false;
-    }
-    if (length < Long.BYTES) {
-      return LittleEndian.getPaddedLong(data, valueStart, valueStart + length)
-          == LittleEndian.getPaddedLong(source, start, end);
     }
     // The hashes were equal, so stopping at the first difference would rarely save time.
     long differences =
@@ -153,8 +167,7 @@ final class KeyDictionary {
   /**
    * Returns a copy of the values at {@code valueIndexes}, dictionary-encoded if that is smaller.
    */
-  BytesColumn createColumn(long[] valueIndexes, boolean @Nullable [] nulls) {
-    int rowCount = valueIndexes.length;
+  BytesColumn createColumn(int rowCount, long[] valueIndexes, boolean @Nullable [] nulls) {
     int[] entryIndexes = new int[rowCount];
     long byteCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -179,7 +192,7 @@ final class KeyDictionary {
       // Consecutive values, as the groups of one string key have, take one copy.
       if (row + 1 == rowCount || entryIndexes[row + 1] != entry + 1) {
         int start = resultOffsets[runStartRow];
-        System.arraycopy(
+        ShortBytes.appendBytes(
             data,
             offsets[entryIndexes[runStartRow]],
             resultData,

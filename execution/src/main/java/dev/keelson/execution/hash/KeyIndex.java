@@ -14,8 +14,8 @@ sealed interface KeyIndex permits DirectKeyIndex, HashKeyIndex {
   /** Sets {@code groupIndexes}, to -1 for an absent key. Modifies only its arguments. */
   void findKeys(KeyBatch batch, PackedKeys keys, int[] groupIndexes);
 
-  /** Removes the keys and keeps the capacity. */
-  void clear();
+  /** Removes {@code keys}, which are all of its keys, and keeps the capacity. */
+  void clear(PackedKeys keys);
 
   long getRetainedBytes();
 }

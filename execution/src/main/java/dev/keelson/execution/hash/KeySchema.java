@@ -67,11 +67,12 @@ final class KeySchema {
   }
 
   /** Returns the components of stored keys. */
-  KeyComponent[] unpackKeys(KeyLayout layout, PackedKeys keys, int[] groupIndexes, int count) {
-    long[][] words = keys.gatherWords(groupIndexes, count);
+  KeyComponent[] unpackKeys(
+      KeyLayout layout, PackedKeys keys, int[] groupIndexes, int count, ArrayArena arena) {
+    long[][] words = keys.gatherWords(groupIndexes, count, arena);
     KeyComponent[] components = new KeyComponent[componentCount];
     for (int column = 0; column < layouts.length; column++) {
-      unpackColumn(layout, words, count, column, components, ArrayArena.NO_REUSE);
+      unpackColumn(layout, words, count, column, components, arena);
     }
     return components;
   }
@@ -133,7 +134,7 @@ final class KeySchema {
     return switch (layouts[column]) {
       case LONG -> new LongColumn(rowCount, values, nulls);
       case INT128 -> new Int128Column(rowCount, values, components[index + 1].getValues(), nulls);
-      case BYTES -> dictionaries[column].createColumn(values, nulls);
+      case BYTES -> dictionaries[column].createColumn(rowCount, values, nulls);
     };
   }
 
@@ -195,6 +196,12 @@ final class KeySchema {
         byteCount += encoder.getRetainedBytes();
       }
       return byteCount;
+    }
+
+    void clearLargeDictionaries() {
+      for (BytesEncoder encoder : bytesEncoders) {
+        encoder.clearLargeDictionary();
+      }
     }
 
     private KeyComponent encodeFlags(int componentIndex, boolean[] nulls, int rowCount) {

@@ -1,5 +1,7 @@
 package dev.keelson.execution.hash;
 
+import dev.keelson.columnar.ArrayArena;
+
 /** The packed key of each group, with the words of one key adjacent. */
 final class PackedKeys {
   private final int wordCount;
@@ -43,10 +45,10 @@ final class PackedKeys {
   }
 
   /** Returns for each word an array with that word of {@code groupIndexes[0..count)}. */
-  long[][] gatherWords(int[] groupIndexes, int count) {
+  long[][] gatherWords(int[] groupIndexes, int count, ArrayArena arena) {
     long[][] result = new long[wordCount][];
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      result[wordIndex] = new long[count];
+      result[wordIndex] = arena.allocateLongs(count);
       loadWords(groupIndexes, count, wordIndex, result[wordIndex]);
     }
     return result;

@@ -2,7 +2,6 @@ package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.RowBatch;
 import java.util.Arrays;
@@ -92,9 +91,8 @@ public final class PackedRows {
       KeyComponent[] components = new KeyComponent[schema.getComponentCount()];
       for (int index = 0; index < columns.length; index++) {
         int column = columnIndexes[index];
-        ArrayArena columnArena =
-            schema.getLayout(column) == ColumnLayout.LONG ? arena : ArrayArena.NO_REUSE;
-        schema.unpackColumn(layout, words, count, column, components, columnArena);
+
+        schema.unpackColumn(layout, words, count, column, components, arena);
         columns[index] = schema.createColumn(components, column, count);
       }
     }

@@ -4,6 +4,7 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.BatchSource;
+import dev.keelson.execution.CopiedColumns;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
@@ -27,6 +28,7 @@ public final class JoinOperator implements Operator {
 
   private final int nodeIndex;
   private final JoinSchema schema;
+  private final CopiedColumns copiedColumns;
   private final OperatorContext context;
   private final BatchConsumer output;
   private final @Nullable Filter residualFilter;
@@ -70,6 +72,7 @@ public final class JoinOperator implements Operator {
             specification.inputTypes().get(0),
             specification.inputTypes().get(1),
             unmatchedRowListener);
+    copiedColumns = CopiedColumns.ofJoin(node, specification.inputTypes().getFirst().size());
     context = specification.context();
     output = specification.output();
     residualFilter =
@@ -168,6 +171,23 @@ public final class JoinOperator implements Operator {
     } else {
       addProbeBatch(batch.selectColumns(schema.probe.inputColumns));
     }
+  }
+
+  @Override
+  public List<Integer> getGroupingColumns() {
+    return streamsProbeRows() ? copiedColumns.findGroupingColumns(output) : List.of();
+  }
+
+  @Override
+  public void finishGroups(List<Integer> columns) {
+    if (streamsProbeRows()) {
+      copiedColumns.finishGroups(columns, output);
+    }
+  }
+
+  /** Returns whether every output row is emitted while its probe row is added. */
+  private boolean streamsProbeRows() {
+    return prober != null && !schema.keepsUnmatchedBuildRows();
   }
 
   private void addBuildBatch(RowBatch batch) {

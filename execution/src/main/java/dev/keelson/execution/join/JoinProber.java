@@ -46,6 +46,9 @@ final class JoinProber {
   private int[] buildRows = new int[0];
   private int[] selectedPairs = new int[0];
 
+  /** All zero outside {@link #processRows}. */
+  private int[] firstPairRows = new int[0];
+
   JoinProber(
       JoinSchema schema,
       JoinTable table,
@@ -198,21 +201,54 @@ final class JoinProber {
     long pairBytes = table.getPayload().getMaxRowBytes() + RowBatches.computeMaxRowBytes(probe);
     int maxPairCount = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, pairBytes);
     ensurePairCapacity(maxPairCount);
+    firstPairRows = ArrayGrowth.ensureLength(firstPairRows, maxPairCount + 1L);
     boolean needsOneMatch = schema.isFilter();
-    int pairCount = 0;
-    for (int row = 0; row < probe.getRowCount(); row++) {
-      int buildRow = buildStarts[row];
-      int end = buildEnds[row];
-      while (buildRow < end && !(needsOneMatch && isMatched[row])) {
-        probeRows[pairCount] = row;
-        buildRows[pairCount++] = buildRow++;
-        if (pairCount == maxPairCount) {
-          processPairs(probe, pairCount, isMatched);
-          pairCount = 0;
+    for (int row = 0; row < probe.getRowCount(); ) {
+      int rowPairCount = buildEnds[row] - buildStarts[row];
+      if (needsOneMatch && isMatched[row]) {
+        row++;
+      } else if (rowPairCount > maxPairCount) {
+        for (int index = 0; index < maxPairCount; index++) {
+          probeRows[index] = row;
+          buildRows[index] = buildStarts[row] + index;
         }
+        buildStarts[row] += maxPairCount;
+        processPairs(probe, maxPairCount, isMatched);
+      } else {
+        row = processRows(probe, row, maxPairCount, isMatched);
       }
     }
+  }
+
+  /**
+   * Processes the rows from {@code firstRow} that have at most {@code maxPairCount} pairs together,
+   * and returns the next row. It marks the first pair of each row and then fills the gaps, because
+   * a loop per row would mispredict its end.
+   */
+  private int processRows(RowBatch probe, int firstRow, int maxPairCount, boolean[] isMatched) {
+    int[] starts = buildStarts;
+    int[] ends = buildEnds;
+    int[] marks = firstPairRows;
+    int pairCount = 0;
+    int row = firstRow;
+    for (;
+        row < probe.getRowCount() && ends[row] - starts[row] <= maxPairCount - pairCount;
+        row++) {
+      int count = ends[row] - starts[row];
+      marks[pairCount] = row;
+      // From here on, the build row of a pair is this value plus the pair's index.
+      starts[row] -= pairCount;
+      pairCount += count;
+    }
+    int pairRow = 0;
+    for (int index = 0; index < pairCount; index++) {
+      pairRow = Math.max(pairRow, marks[index]);
+      probeRows[index] = pairRow;
+      buildRows[index] = starts[pairRow] + index;
+    }
+    Arrays.fill(marks, 0, pairCount + 1, 0);
     processPairs(probe, pairCount, isMatched);
+    return row;
   }
 
   /** Converts each row's group to a range of build rows, which is empty for no group. */

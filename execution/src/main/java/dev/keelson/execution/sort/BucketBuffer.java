@@ -109,12 +109,19 @@ public final class BucketBuffer implements AutoCloseable {
     reservation.resize(0);
   }
 
-  @Override
-  public void close() {
+  /** Removes all rows. */
+  public void clear() {
     buckets.removeRows();
     if (spilledBuckets != null) {
       spilledBuckets.close();
+      spilledBuckets = null;
     }
+    reservation.tryResize(0);
+  }
+
+  @Override
+  public void close() {
+    clear();
     reservation.close();
   }
 

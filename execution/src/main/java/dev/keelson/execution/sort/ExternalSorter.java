@@ -91,6 +91,12 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
     }
   }
 
+  /** Releases the memory of the empty sorter. */
+  void releaseBuffers() {
+    sorter = new RowSorter(order);
+    reservation.resize(0);
+  }
+
   private void spillBuffer() {
     if (!buffer.isEmpty()) {
       RowBatch batch = buffer.build();
@@ -101,8 +107,7 @@ public final class ExternalSorter implements BatchConsumer, AutoCloseable {
       runs.add(run);
       emitRows(sorter.sortRows(batch), Long.MAX_VALUE, getSpillBatchRowCount(), run);
     }
-    sorter = new RowSorter(order);
-    reservation.resize(0);
+    releaseBuffers();
     // Bounds the number of open files.
     if (runs.size() >= 2 * MAX_MERGE_WIDTH) {
       mergeSmallestRuns(reserveMergeWidth(), Long.MAX_VALUE);

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.memory.BatchSizes;
+import java.util.OptionalInt;
 
 /** Rows of an unsorted batch, and the permutation that sorts them. */
 final class PermutedRows implements SortedRows {
@@ -11,6 +12,7 @@ final class PermutedRows implements SortedRows {
   private final int[] permutation;
 
   private final int rowCount;
+  private OptionalInt partitionIndexColumn = OptionalInt.empty();
 
   PermutedRows(RowBatch batch, int[] permutation, int rowCount) {
     this.rowCount = rowCount;
@@ -21,6 +23,15 @@ final class PermutedRows implements SortedRows {
   @Override
   public int getRowCount() {
     return rowCount;
+  }
+
+  void setPartitionIndexColumn(int columnIndex) {
+    partitionIndexColumn = OptionalInt.of(columnIndex);
+  }
+
+  @Override
+  public OptionalInt findPartitionIndexColumn() {
+    return partitionIndexColumn;
   }
 
   /** Returns the index in the batch of the row at {@code position} in the order. */

@@ -27,7 +27,7 @@ final class RankFilter {
   }
 
   void emitTopRows(SortedRows rows, BatchConsumer output) {
-    RowSet partitions = RowSet.findChanges(rows, partitionColumns);
+    RowSet partitions = RowSet.findPartitionStarts(rows, partitionColumns);
     boolean isRowNumber = node.getFunction() == TopRankNode.Function.ROW_NUMBER;
     boolean isDense = node.getFunction() == TopRankNode.Function.DENSE_RANK;
     RowSet peers = isRowNumber ? partitions : partitions.addChanges(rows, peerColumns);

@@ -2,9 +2,11 @@ package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.ValueOrder;
+import java.util.OptionalInt;
 
 /** A bit set over sorted rows, with the constant-time counts and searches that windows need. */
 public final class RowSet {
@@ -23,8 +25,11 @@ public final class RowSet {
     }
   }
 
-  /** Returns the first row and the rows that differ from their predecessor in a given column. */
-  public static RowSet findChanges(SortedRows rows, int[] columnIndexes) {
+  /** Returns the first row of each partition. */
+  public static RowSet findPartitionStarts(SortedRows rows, int[] partitionColumns) {
+    OptionalInt indexColumn = rows.findPartitionIndexColumn();
+    int[] columnIndexes =
+        indexColumn.isPresent() ? new int[] {indexColumn.getAsInt()} : partitionColumns;
     int rowCount = rows.getRowCount();
     long[] words = new long[rowCount / Long.SIZE + 1];
     words[0] = rowCount > 0 ? 1 : 0;
@@ -68,6 +73,11 @@ public final class RowSet {
   }
 
   private static void markChanges(Column column, int offset, long[] words) {
+    if (column instanceof Int128Column wide && column.getNulls() == null) {
+      markChanges(new LongColumn(wide.getRowCount(), wide.getHighWords(), null), offset, words);
+      markChanges(new LongColumn(wide.getRowCount(), wide.getLowWords(), null), offset, words);
+      return;
+    }
     if (column instanceof LongColumn longs && column.getNulls() == null) {
       long[] values = longs.getValues();
       for (int index = 1; index < column.getRowCount(); ) {

@@ -99,9 +99,11 @@ public final class RowSorter {
       return;
     }
     appendRowIndexes(from, to, indexBits);
-    radixSort.sortValues(
-        prefixes, words, from, to, indexBits, indexBits + Math.min(usedBits, maxBits));
-    extractRowIndexes(from, to, indexBits);
+    if (!isAscending(prefixes, from, to)) {
+      radixSort.sortValues(
+          prefixes, words, from, to, indexBits, indexBits + Math.min(usedBits, maxBits));
+      extractRowIndexes(from, to, indexBits);
+    }
     if (!keyWords.isEnd(position)) {
       findTies(batch, from, to, indexBits, position);
     }
@@ -131,6 +133,15 @@ public final class RowSorter {
       target[index] = (target[index] << keptBits) | ((source[index] - minimum) >>> shift);
     }
     return wordBits;
+  }
+
+  private static boolean isAscending(long[] values, int from, int to) {
+    for (int index = from + 1; index < to; index++) {
+      if (values[index] < values[index - 1]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void appendRowIndexes(int from, int to, int indexBits) {

@@ -35,6 +35,18 @@ public final class SortOrder {
     }
   }
 
+  private SortOrder(Key[] keys) {
+    this.keys = keys;
+  }
+
+  /** Returns this order with the integer column {@code columnIndex} for its first keys. */
+  SortOrder replaceLeadingKeys(int keyCount, int columnIndex) {
+    Key[] result = new Key[keys.length - keyCount + 1];
+    result[0] = new Key(columnIndex, false, false, 0);
+    System.arraycopy(keys, keyCount, result, 1, result.length - 1);
+    return new SortOrder(result);
+  }
+
   /** Returns the order that makes partitions adjacent and sorts the rows of each. */
   public static SortOrder forPartitions(
       List<Integer> partitionColumns,

@@ -2,10 +2,16 @@ package dev.keelson.execution.sort;
 
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.RowBatch;
+import java.util.OptionalInt;
 
 /** Random access to sorted rows, which may be on disk. Nearby accesses are cheap. */
 public interface SortedRows {
   int getRowCount();
+
+  /** Returns a further column that changes exactly where the partition does, if there is one. */
+  default OptionalInt findPartitionIndexColumn() {
+    return OptionalInt.empty();
+  }
 
   /** Returns how many rows one read should ask for. */
   int getChunkRowCount();

@@ -5,7 +5,6 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.execution.sort.RowSet;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.spi.function.BuiltInAggregate;
-import java.util.Arrays;
 
 /** The functions of a row's position in its partition. */
 final class RankingFunction implements WindowFunction {
@@ -22,20 +21,27 @@ final class RankingFunction implements WindowFunction {
   public Column computeChunk(Chunk chunk) {
     int[] starts = chunk.getPartitionStarts();
     int offset = chunk.getOffset();
-    long[] values = new long[chunk.getRowCount()];
+    int rowCount = chunk.getRowCount();
+    long[] values = chunk.getArena().allocateLongs(rowCount);
     switch (BuiltInAggregate.getFunction(call)) {
-      case ROW_NUMBER -> Arrays.setAll(values, index -> offset + index - starts[index] + 1L);
+      case ROW_NUMBER -> {
+        for (int index = 0; index < rowCount; index++) {
+          values[index] = offset + index - starts[index] + 1L;
+        }
+      }
       case RANK -> {
         int[] peerStarts = chunk.getPeerStarts();
-        Arrays.setAll(values, index -> peerStarts[index] - starts[index] + 1L);
+        for (int index = 0; index < rowCount; index++) {
+          values[index] = peerStarts[index] - starts[index] + 1L;
+        }
       }
       case DENSE_RANK -> {
         RowSet peers = window.getPeerStarts();
-        Arrays.setAll(
-            values,
-            index ->
-                peers.countMembersBefore(offset + index + 1)
-                    - peers.countMembersBefore(starts[index]));
+        for (int index = 0; index < rowCount; index++) {
+          values[index] =
+              peers.countMembersBefore(offset + index + 1)
+                  - peers.countMembersBefore(starts[index]);
+        }
       }
       case PERCENT_RANK -> computeFractions(chunk, chunk.getPeerStarts(), 1, values);
       case CUME_DIST -> computeFractions(chunk, chunk.getPeerEnds(), 0, values);
@@ -43,7 +49,7 @@ final class RankingFunction implements WindowFunction {
         return computeTiles(chunk, values);
       }
     }
-    return new LongColumn(values.length, values, null);
+    return new LongColumn(chunk.getRowCount(), values, null);
   }
 
   /** Divides each position in the partition by the partition's size less {@code excludedCount}. */
@@ -51,7 +57,7 @@ final class RankingFunction implements WindowFunction {
       Chunk chunk, int[] positions, int excludedCount, long[] values) {
     int[] starts = chunk.getPartitionStarts();
     int[] ends = chunk.getPartitionEnds();
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < chunk.getRowCount(); index++) {
       double divisor = Math.max(1, ends[index] - starts[index] - excludedCount);
       values[index] = LongColumn.encodeDouble((positions[index] - starts[index]) / divisor);
     }
@@ -61,7 +67,8 @@ final class RankingFunction implements WindowFunction {
     LongColumn tileCounts = chunk.getBatch().getLongColumn(call.getArgumentColumns(0));
     int[] starts = chunk.getPartitionStarts();
     int[] ends = chunk.getPartitionEnds();
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < chunk.getRowCount(); index++) {
+      values[index] = 0;
       if (!tileCounts.isNull(index)) {
         long tileCount =
             ValueFunction.checkPositive(tileCounts.getLong(index), BuiltInAggregate.NTILE);
@@ -75,6 +82,6 @@ final class RankingFunction implements WindowFunction {
                 : (position - largeCount) / smallSize + 1;
       }
     }
-    return new LongColumn(values.length, values, tileCounts.getNulls());
+    return new LongColumn(chunk.getRowCount(), values, tileCounts.getNulls());
   }
 }

@@ -1,12 +1,15 @@
 package dev.keelson.execution.window;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.aggregation.Accumulator;
 import dev.keelson.execution.aggregation.Accumulators;
@@ -27,6 +30,10 @@ final class SlidingAggregate implements WindowFunction {
   private final AggregateCall call;
   private final boolean isWide;
   private final FrameLocator frames;
+  private final SortedRows rows;
+  private final FrameArguments arguments;
+  private final PrefixSums enteringSums = new PrefixSums();
+  private final PrefixSums leavingSums = new PrefixSums();
   private final RowCursor enteringRows;
   private final RowCursor leavingRows;
 
@@ -55,7 +62,8 @@ final class SlidingAggregate implements WindowFunction {
       SortedRows rows,
       List<DataType> types,
       OperatorContext context) {
-    FrameArguments arguments = new FrameArguments(call);
+    this.arguments = new FrameArguments(call);
+    this.rows = rows;
     this.call = call;
     this.isWide =
         TypeCodec.decodeTypes(call.getArgumentTypesList()).stream()
@@ -106,6 +114,9 @@ final class SlidingAggregate implements WindowFunction {
     if (usesFallback) {
       return fallback.computeFrames(located);
     }
+    if (extrema == null && tryLoadSums(located, chunk.getArena())) {
+      return subtractSums(located, chunk.getArena());
+    }
     long[] values = new long[rowCount];
     long[] highWords = isWide ? new long[rowCount] : null;
     long[] wrapCounts = new long[rowCount];
@@ -133,6 +144,75 @@ final class SlidingAggregate implements WindowFunction {
       case AVG -> finishStates(new RowBatch(rowCount, results, wraps, counts));
       default -> results;
     };
+  }
+
+  /** Loads the rows that enter and leave the frames, if they are few and every sum fits 64 bits. */
+  private boolean tryLoadSums(Frames located, ArrayArena arena) {
+    int lastStart = located.starts()[located.starts().length - 1];
+    int lastEnd = located.ends()[located.ends().length - 1];
+    if (Math.max(lastStart - start, lastEnd - end) > 2 * rows.getChunkRowCount()
+        || wrapCount != 0
+        || (isWide && highSum != sum >> 63)) {
+      return false;
+    }
+    boolean countsOnly = BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT;
+    return Math.abs((double) sum)
+            + enteringSums.loadRows(rows, arguments, end, lastEnd, countsOnly, arena)
+            + leavingSums.loadRows(rows, arguments, start, lastStart, countsOnly, arena)
+        <= LongRanges.MAX_SAFE_MAGNITUDE;
+  }
+
+  /**
+   * Computes each frame as the difference of two prefix sums, and moves the state to the last one.
+   */
+  private Column subtractSums(Frames located, ArrayArena arena) {
+    int[] starts = located.starts();
+    int[] ends = located.ends();
+    int rowCount = starts.length;
+    long[] sums = arena.allocateLongs(rowCount);
+    long[] counts = arena.allocateLongs(rowCount);
+    long emptyFrameSigns = 0;
+    for (int index = 0; index < rowCount; index++) {
+      sums[index] = sum + enteringSums.getSum(ends[index]) - leavingSums.getSum(starts[index]);
+      counts[index] =
+          valueCount + enteringSums.getCount(ends[index]) - leavingSums.getCount(starts[index]);
+      emptyFrameSigns |= counts[index] - 1;
+    }
+    start = starts[rowCount - 1];
+    end = ends[rowCount - 1];
+    sum = sums[rowCount - 1];
+    highSum = sum >> 63;
+    valueCount = counts[rowCount - 1];
+    boolean[] nulls = emptyFrameSigns < 0 ? new boolean[rowCount] : null;
+    for (int index = 0; nulls != null && index < rowCount; index++) {
+      nulls[index] = counts[index] == 0;
+    }
+    return finishSums(
+        new LongColumn(rowCount, sums, nulls), new LongColumn(rowCount, counts, null), arena);
+  }
+
+  private Column finishSums(LongColumn sums, LongColumn counts, ArrayArena arena) {
+    BuiltInAggregate function = BuiltInAggregate.getFunction(call);
+    if (function == BuiltInAggregate.COUNT) {
+      return counts;
+    }
+    int rowCount = sums.getRowCount();
+    DataType type = TypeCodec.decodeType(call.getResultType());
+    boolean isResult =
+        function == BuiltInAggregate.SUM
+            && type.scale() == TypeCodec.decodeType(call.getArgumentTypes(0)).scale();
+    if (isResult && type.equals(DataType.BIGINT)) {
+      return sums;
+    }
+    Column wideSums = Int128Column.widenValues(rowCount, sums.getValues(), sums.getNulls(), arena);
+    if (isResult && type.getLayout() == ColumnLayout.INT128) {
+      return wideSums;
+    }
+    RowBatch states =
+        new RowBatch(
+            rowCount, isWide ? wideSums : sums, new LongColumn(rowCount, new long[rowCount], null));
+    return finishStates(
+        function == BuiltInAggregate.SUM ? states : RowBatches.appendColumns(states, counts));
   }
 
   private Column finishStates(RowBatch states) {
@@ -166,8 +246,8 @@ final class SlidingAggregate implements WindowFunction {
 
   private void updateState(RowCursor cursor, int rowIndex, boolean isEntering) {
     int batchRow = cursor.seekRow(rowIndex);
-    RowBatch arguments = cursor.getBatch();
-    Column column = arguments.getColumnCount() == 0 ? null : arguments.getColumn(0);
+    RowBatch batch = cursor.getBatch();
+    Column column = batch.getColumnCount() == 0 ? null : batch.getColumn(0);
     if (column != null && column.isNull(batchRow)) {
       return;
     }

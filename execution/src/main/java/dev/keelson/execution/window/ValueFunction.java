@@ -5,6 +5,7 @@ import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.sort.RowSet;
 import dev.keelson.execution.sort.SortedRows;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -52,7 +53,7 @@ final class ValueFunction implements WindowFunction {
     int direction =
         function == BuiltInAggregate.LAG ? -1 : function == BuiltInAggregate.LEAD ? 1 : 0;
     if (direction != 0
-        && distances == null
+        && (distances == null || areAllOne(distances))
         && countedRows == null
         && findArgument(chunk, 0) instanceof LongColumn column) {
       return shiftColumn(chunk, column, direction);
@@ -72,8 +73,12 @@ final class ValueFunction implements WindowFunction {
         rows.gatherRows(new int[] {call.getArgumentColumns(0)}, readRows, targets.length)
             .getColumn(0);
     Column defaults = findArgument(chunk, 2);
-    if (values instanceof LongColumn longs && defaults == null) {
-      return maskMissingRows(longs, targets);
+    if (defaults == null) {
+      long[] hasTarget = chunk.getArena().allocateLongs(targets.length);
+      for (int index = 0; index < targets.length; index++) {
+        hasTarget[index] = ~targets[index] >>> 31;
+      }
+      return NullMasks.maskRows(values, hasTarget, chunk.getArena());
     }
     ColumnBuilder builder = ColumnBuilder.create(values.getLayout(), targets.length);
     for (int index = 0; index < targets.length; index++) {
@@ -95,7 +100,8 @@ final class ValueFunction implements WindowFunction {
   }
 
   /**
-   * LAG or LEAD by one row: copies the chunk's own column, then clears each partition's edge row.
+   * LAG or LEAD by one row: copies the chunk's own column, then gives each partition's edge row the
+   * default.
    */
   private Column shiftColumn(Chunk chunk, LongColumn column, int direction) {
     int count = chunk.getRowCount();
@@ -118,13 +124,36 @@ final class ValueFunction implements WindowFunction {
       nulls[edgeIndex] = neighbor.isNull(0);
     }
     // A partition that starts at row r clears row r for LAG, and row r - 1 for LEAD.
+    LongColumn defaults = (LongColumn) findArgument(chunk, 2);
     int firstRow = chunk.getOffset() + sourceStart;
     for (int start :
         partitionStarts.listMembers(firstRow, Math.min(firstRow + count, rows.getRowCount()))) {
       values[start - firstRow] = 0;
       nulls[start - firstRow] = true;
+      if (defaults != null) {
+        copyDefault(defaults, start - firstRow, values, nulls);
+      }
     }
-    return new LongColumn(count, values, nulls);
+    if (defaults != null && neighborRow == rows.getRowCount()) {
+      copyDefault(defaults, edgeIndex, values, nulls);
+    }
+    boolean hasNulls =
+        defaults == null || defaults.getNulls() != null || sourceNulls != null || nulls[edgeIndex];
+    return new LongColumn(count, values, hasNulls ? nulls : null);
+  }
+
+  private static void copyDefault(LongColumn defaults, int index, long[] values, boolean[] nulls) {
+    values[index] = defaults.getLong(index);
+    nulls[index] = defaults.isNull(index);
+  }
+
+  private static boolean areAllOne(LongColumn column) {
+    long[] values = column.getValues();
+    long differences = 0;
+    for (int index = 0; index < column.getRowCount(); index++) {
+      differences |= values[index] ^ 1;
+    }
+    return differences == 0;
   }
 
   private void findDistantRows(
@@ -179,20 +208,5 @@ final class ValueFunction implements WindowFunction {
     }
     int position = (int) (ordinal > 0 ? low + ordinal - 1 : high + ordinal);
     return countedRows == null ? position : countedRows.findMember(position);
-  }
-
-  private static Column maskMissingRows(LongColumn column, int[] targets) {
-    long[] input = column.getValues();
-    long[] values = new long[targets.length];
-    boolean[] nulls = new boolean[targets.length];
-    for (int index = 0; index < targets.length; index++) {
-      values[index] = input[index] & ~(targets[index] >> 31);
-      nulls[index] = targets[index] == NO_ROW;
-    }
-    boolean[] inputNulls = column.getNulls();
-    for (int index = 0; inputNulls != null && index < targets.length; index++) {
-      nulls[index] |= inputNulls[index];
-    }
-    return new LongColumn(targets.length, values, nulls);
   }
 }

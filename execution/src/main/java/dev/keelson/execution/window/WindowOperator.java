@@ -91,6 +91,19 @@ public final class WindowOperator implements Operator {
     close();
   }
 
+  @Override
+  public List<Integer> getGroupingColumns() {
+    return node.getPartitionColumnsList();
+  }
+
+  @Override
+  public void finishGroups(List<Integer> columns) {
+    if (node.getPartitionColumnsList().containsAll(columns) && sorter.hasEnoughRows()) {
+      sorter.drainBuckets(this::computeBucket);
+      output.finishGroups(columns);
+    }
+  }
+
   private void computeBucket(SortedRows rows) {
     WindowRows window =
         new WindowRows(rows, partitionColumns, SortOrder.getColumnIndexes(node.getOrderList()));
@@ -117,6 +130,9 @@ public final class WindowOperator implements Operator {
       offset += count;
     }
     functions.forEach(WindowFunction::close);
+    if (partitionColumns.length > 0) {
+      output.finishGroups(node.getPartitionColumnsList());
+    }
   }
 
   private WindowFunction createFunction(WindowCall call, WindowRows window) {

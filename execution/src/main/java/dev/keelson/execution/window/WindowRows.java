@@ -14,7 +14,7 @@ final class WindowRows {
   WindowRows(SortedRows rows, int[] partitionColumns, int[] orderColumns) {
     this.rows = rows;
     this.orderColumns = orderColumns;
-    this.partitionStarts = RowSet.findChanges(rows, partitionColumns);
+    this.partitionStarts = RowSet.findPartitionStarts(rows, partitionColumns);
   }
 
   SortedRows getRows() {

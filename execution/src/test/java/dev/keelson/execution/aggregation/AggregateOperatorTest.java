@@ -304,7 +304,9 @@ class AggregateOperatorTest {
       assertThat(states.getLast().getColumn(0)).isSameAs(batches.getLast().getColumn(0));
       assertThat(
               states.stream()
-                  .flatMapToLong(batch -> Arrays.stream(batch.getLongColumn(1).getValues()))
+                  .flatMapToLong(
+                      batch ->
+                          Arrays.stream(batch.getLongColumn(1).getValues(), 0, batch.getRowCount()))
                   .sum())
           .isEqualTo(400_000);
     }

@@ -76,7 +76,7 @@ class ProjectOperatorTest {
   }
 
   @Test
-  void keepsWidenedDecimalsWhenTheInputArrayIsReused() {
+  void copiesWidenedDecimalsBeforeTheInputArrayIsReused() {
     DataType wideType = DataType.ofDecimal(38, 0);
     long[] values = {7};
     List<RowBatch> outputs =
@@ -85,9 +85,10 @@ class ProjectOperatorTest {
                 .addProjections(createCall("cast", wideType, createColumn(0, DataType.BIGINT))),
             new RowBatch(1, new LongColumn(1, values, null)));
 
+    RowBatch copy = outputs.getFirst().copyReusableArrays();
     values[0] = 8;
 
-    assertThat(ColumnValues.getRows(List.of(wideType), outputs.getFirst())).hasToString("[[7]]");
+    assertThat(ColumnValues.getRows(List.of(wideType), copy)).hasToString("[[7]]");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.Int128ColumnBuilder;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.execution.expression.function.cast.CastFunctions;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Decimals;
 import dev.keelson.execution.expression.function.kernel.Kernel;
@@ -83,17 +84,18 @@ public final class ArithmeticFunctions {
     }
     long maxValue = Types.getMaxValue(type);
     long forcedMask = isAbsolute ? 0 : -1;
-    return (arguments, rowCount) -> {
-      long[] input = ((LongColumn) arguments[0]).getValues();
-      if (!LongArrays.isInRange(input, rowCount, -maxValue, maxValue)) {
-        throw Decimals.createOverflowError("The negation of " + Types.getMinValue(type), type);
-      }
-      long[] values = new long[rowCount];
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        long mask = (input[rowIndex] >> 63) | forcedMask;
-        values[rowIndex] = (input[rowIndex] ^ mask) - mask;
-      }
-      return new LongColumn(rowCount, values, arguments[0].getNulls());
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] input = ((LongColumn) arguments[0]).getValues();
+          if (!LongArrays.isInRange(input, rowCount, -maxValue, maxValue)) {
+            throw Decimals.createOverflowError("The negation of " + Types.getMinValue(type), type);
+          }
+          long[] values = arena.allocateLongs(rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long mask = (input[rowIndex] >> 63) | forcedMask;
+            values[rowIndex] = (input[rowIndex] ^ mask) - mask;
+          }
+          return new LongColumn(rowCount, values, arguments[0].getNulls());
+        };
   }
 }

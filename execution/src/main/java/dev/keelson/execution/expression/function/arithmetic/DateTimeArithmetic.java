@@ -3,10 +3,14 @@ package dev.keelson.execution.expression.function.arithmetic;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.cast.CastFunctions;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Kernel;
+import dev.keelson.execution.expression.function.kernel.LongArrays;
+import dev.keelson.execution.expression.function.kernel.Nulls;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
 import dev.keelson.execution.expression.function.kernel.TimeUnit;
 import dev.keelson.execution.expression.function.kernel.Types;
@@ -86,19 +90,37 @@ public final class DateTimeArithmetic {
         };
     long scale = getMicroScale(call.getType(baseIndex));
     TypeKind resultKind = call.resultType().kind();
-    return RowKernels.mapLongPairs(
-        (left, right) -> {
-          long base = Math.multiplyExact(baseIndex == 0 ? left : right, scale);
-          long count = Math.multiplyExact(baseIndex == 0 ? right : left, sign);
-          long micros = unit.addUnits(base, count);
-          if (resultKind == TypeKind.DATE && micros % TimeUnit.MICROS_PER_DAY != 0) {
-            throw new KeelsonException(
-                ErrorCode.INVALID_ARGUMENT,
-                "A DATE is shifted by %d microseconds; expected whole days, or a cast to TIMESTAMP"
-                    .formatted(count));
-          }
-          return fromMicros(micros, resultKind);
-        });
+    Kernel rowKernel =
+        RowKernels.mapLongPairs(
+            (left, right) -> {
+              long base = Math.multiplyExact(baseIndex == 0 ? left : right, scale);
+              long count = Math.multiplyExact(baseIndex == 0 ? right : left, sign);
+              long micros = unit.addUnits(base, count);
+              if (resultKind == TypeKind.DATE && micros % TimeUnit.MICROS_PER_DAY != 0) {
+                throw new KeelsonException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A DATE is shifted by %d microseconds; expected whole days, or a cast to TIMESTAMP"
+                        .formatted(count));
+              }
+              return fromMicros(micros, resultKind);
+            });
+    if (unit != TimeUnit.MICROSECOND || scale != 1 || !Types.isTimestamp(call.resultType())) {
+      return rowKernel;
+    }
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] bases = ((LongColumn) arguments[baseIndex]).getValues();
+          long[] shifts = ((LongColumn) arguments[1 - baseIndex]).getValues();
+          long[] values = arena.allocateLongs(rowCount);
+          boolean isExact =
+              sign > 0
+                  ? LongArrays.addArrays(bases, shifts, rowCount, values)
+                  : LongArrays.subtractArrays(bases, shifts, rowCount, values)
+                      && LongArrays.isInRange(shifts, rowCount, -Long.MAX_VALUE, Long.MAX_VALUE);
+          return isExact
+              ? Nulls.createMaskedColumn(rowCount, values, Nulls.mergeNulls(arguments, rowCount))
+              : rowKernel.computeColumn(arguments, rowCount, arena);
+        };
   }
 
   /**

@@ -1,9 +1,11 @@
 package dev.keelson.execution.expression.function.arithmetic;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Int128Column;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Decimals;
 import dev.keelson.execution.expression.function.kernel.Kernel;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * batch is computed in 64 bits if its values allow, whatever their declared precision. Otherwise
  * each row is computed in 128 bits, or failing that with {@link BigDecimal}.
  */
-final class DecimalArithmeticKernel implements Kernel {
+final class DecimalArithmeticKernel implements ArenaKernel {
   private final Arithmetic operator;
   private final DataType type;
   private final int leftScale;
@@ -38,7 +40,7 @@ final class DecimalArithmeticKernel implements Kernel {
   }
 
   @Override
-  public Column computeColumn(Column[] arguments, int rowCount) {
+  public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
     long[] left = Decimals.narrowColumn(arguments[0]);
     long[] right = Decimals.narrowColumn(arguments[1]);
     Column result = null;
@@ -46,44 +48,44 @@ final class DecimalArithmeticKernel implements Kernel {
       boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
       result =
           switch (operator) {
-            case ADD, SUBTRACT, MODULO -> computeAtCommonScale(left, right, rowCount, nulls);
-            case MULTIPLY -> multiplyValues(left, right, rowCount, nulls);
-            case DIVIDE -> divideValues(left, right, rowCount, nulls);
+            case ADD, SUBTRACT, MODULO -> computeAtCommonScale(left, right, rowCount, nulls, arena);
+            case MULTIPLY -> multiplyValues(left, right, rowCount, nulls, arena);
+            case DIVIDE -> divideValues(left, right, rowCount, nulls, arena);
           };
     }
     return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
   }
 
   private @Nullable Column computeAtCommonScale(
-      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls) {
+      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls, ArrayArena arena) {
     int scale = Math.max(leftScale, rightScale);
-    long[] first = Decimals.rescaleValues(left, rowCount, scale - leftScale);
-    long[] second = Decimals.rescaleValues(right, rowCount, scale - rightScale);
+    long[] first = Decimals.rescaleValues(left, rowCount, scale - leftScale, arena);
+    long[] second = Decimals.rescaleValues(right, rowCount, scale - rightScale, arena);
     if (first == null || second == null) {
       return null;
     }
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     boolean isExact =
         switch (operator) {
-          case ADD -> LongArrays.addArrays(first, second, values);
-          case SUBTRACT -> LongArrays.subtractArrays(first, second, values);
-          default -> LongArrays.computeRemainders(first, second, values);
+          case ADD -> LongArrays.addArrays(first, second, rowCount, values);
+          case SUBTRACT -> LongArrays.subtractArrays(first, second, rowCount, values);
+          default -> LongArrays.computeRemainders(first, second, rowCount, values);
         };
-    return isExact ? createColumn(values, scale, nulls) : null;
+    return isExact ? createColumn(values, rowCount, scale, nulls, arena) : null;
   }
 
   private @Nullable Column multiplyValues(
-      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls) {
-    long[] values = new long[rowCount];
-    if (LongArrays.multiplyArrays(left, right, values)) {
-      return createColumn(values, leftScale + rightScale, nulls);
+      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls, ArrayArena arena) {
+    long[] values = arena.allocateLongs(rowCount);
+    if (LongArrays.multiplyArrays(left, right, rowCount, values)) {
+      return createColumn(values, rowCount, leftScale + rightScale, nulls, arena);
     }
     if (type.precision() < DataType.MAX_DECIMAL_PRECISION
         || type.scale() != leftScale + rightScale) {
       return null;
     }
     // A product is at most 2^126, which is below 10^38, and is zero if an operand is NULL.
-    long[] highWords = new long[rowCount];
+    long[] highWords = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       highWords[rowIndex] = Math.multiplyHigh(left[rowIndex], right[rowIndex]);
     }
@@ -91,15 +93,16 @@ final class DecimalArithmeticKernel implements Kernel {
   }
 
   private @Nullable Column divideValues(
-      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls) {
+      long[] left, long[] right, int rowCount, boolean @Nullable [] nulls, ArrayArena arena) {
     int scaleChange = type.scale() + rightScale - leftScale;
-    long[] dividends = Decimals.rescaleValues(left, rowCount, Math.max(scaleChange, 0));
-    long[] divisors = Decimals.rescaleValues(right, rowCount, Math.max(-scaleChange, 0));
+    long[] dividends = Decimals.rescaleValues(left, rowCount, Math.max(scaleChange, 0), arena);
+    long[] divisors = Decimals.rescaleValues(right, rowCount, Math.max(-scaleChange, 0), arena);
     if (dividends == null || divisors == null) {
       return null;
     }
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      values[rowIndex] = 0;
       if (!Nulls.isNull(nulls, rowIndex)) {
         long dividend = dividends[rowIndex];
         long divisor = divisors[rowIndex];
@@ -109,14 +112,19 @@ final class DecimalArithmeticKernel implements Kernel {
         values[rowIndex] = Decimals.divideRounded(dividend, divisor);
       }
     }
-    return Decimals.createColumn(type, rowCount, values, nulls);
+    return Decimals.createColumn(type, rowCount, values, nulls, arena);
   }
 
-  private @Nullable Column createColumn(long[] values, int scale, boolean @Nullable [] nulls) {
-    int rowCount = values.length;
+  private @Nullable Column createColumn(
+      long[] values, int rowCount, int scale, boolean @Nullable [] nulls, ArrayArena arena) {
+
     Nulls.clearNullRows(rowCount, values, nulls);
     return Decimals.createColumn(
-        type, rowCount, Decimals.rescaleValues(values, rowCount, type.scale() - scale), nulls);
+        type,
+        rowCount,
+        Decimals.rescaleValues(values, rowCount, type.scale() - scale, arena),
+        nulls,
+        arena);
   }
 
   private WideInteger computeWide(Column[] arguments, int rowIndex) {

@@ -1,18 +1,18 @@
 package dev.keelson.execution.expression.function.arithmetic;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.execution.expression.function.kernel.Kernel;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.Nulls;
-import java.util.Arrays;
 
 /**
  * REAL and DOUBLE arithmetic. As in PostgreSQL, division by zero and an infinite result of finite
  * operands are errors. Only a batch with a result that is not finite is checked row by row.
  */
-final class FloatArithmeticKernel implements Kernel {
+final class FloatArithmeticKernel implements ArenaKernel {
   private static final long EXPONENT_MASK = 0x7FF0_0000_0000_0000L;
   private static final long EXPONENT_UNIT = 0x0010_0000_0000_0000L;
 
@@ -25,24 +25,29 @@ final class FloatArithmeticKernel implements Kernel {
   }
 
   @Override
-  public Column computeColumn(Column[] arguments, int rowCount) {
+  public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
     long[] left = ((LongColumn) arguments[0]).getValues();
     long[] right = ((LongColumn) arguments[1]).getValues();
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     switch (operator) {
-      case ADD -> addArrays(left, right, values, 1);
-      case SUBTRACT -> addArrays(left, right, values, -1);
-      case MULTIPLY -> multiplyArrays(left, right, values);
-      case DIVIDE -> divideArrays(left, right, values);
-      case MODULO ->
-          Arrays.setAll(values, index -> toBits(toDouble(left[index]) % toDouble(right[index])));
+      case ADD -> addArrays(left, right, rowCount, values, 1);
+      case SUBTRACT -> addArrays(left, right, rowCount, values, -1);
+      case MULTIPLY -> multiplyArrays(left, right, rowCount, values);
+      case DIVIDE -> divideArrays(left, right, rowCount, values);
+      case MODULO -> {
+        for (int index = 0; index < rowCount; index++) {
+          values[index] = toBits(toDouble(left[index]) % toDouble(right[index]));
+        }
+      }
     }
     if (type.kind() == TypeKind.REAL) {
-      Arrays.setAll(values, index -> toBits((float) toDouble(values[index])));
+      for (int index = 0; index < rowCount; index++) {
+        values[index] = toBits((float) toDouble(values[index]));
+      }
     }
     boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
     Nulls.clearNullRows(rowCount, values, nulls);
-    if (!isFinite(values)) {
+    if (!isFinite(values, rowCount)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         values[rowIndex] =
             checkResult(
@@ -52,28 +57,28 @@ final class FloatArithmeticKernel implements Kernel {
     return new LongColumn(rowCount, values, nulls);
   }
 
-  private static void addArrays(long[] left, long[] right, long[] result, double sign) {
-    for (int index = 0; index < result.length; index++) {
+  private static void addArrays(long[] left, long[] right, int count, long[] result, double sign) {
+    for (int index = 0; index < count; index++) {
       result[index] = toBits(toDouble(left[index]) + sign * toDouble(right[index]));
     }
   }
 
-  private static void multiplyArrays(long[] left, long[] right, long[] result) {
-    for (int index = 0; index < result.length; index++) {
+  private static void multiplyArrays(long[] left, long[] right, int count, long[] result) {
+    for (int index = 0; index < count; index++) {
       result[index] = toBits(toDouble(left[index]) * toDouble(right[index]));
     }
   }
 
-  private static void divideArrays(long[] left, long[] right, long[] result) {
-    for (int index = 0; index < result.length; index++) {
+  private static void divideArrays(long[] left, long[] right, int count, long[] result) {
+    for (int index = 0; index < count; index++) {
       result[index] = toBits(toDouble(left[index]) / toDouble(right[index]));
     }
   }
 
-  private static boolean isFinite(long[] values) {
+  private static boolean isFinite(long[] values, int count) {
     long signs = 0;
-    for (long value : values) {
-      signs |= (value & EXPONENT_MASK) + EXPONENT_UNIT;
+    for (int index = 0; index < count; index++) {
+      signs |= (values[index] & EXPONENT_MASK) + EXPONENT_UNIT;
     }
     return signs >= 0;
   }

@@ -1,9 +1,10 @@
 package dev.keelson.execution.expression.function.arithmetic;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
-import dev.keelson.execution.expression.function.kernel.Kernel;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.LongArrays;
 import dev.keelson.execution.expression.function.kernel.Nulls;
 import dev.keelson.execution.expression.function.kernel.Types;
@@ -12,7 +13,7 @@ import dev.keelson.execution.expression.function.kernel.Types;
  * Integer arithmetic. The loops compute every row, NULL or not, and accumulate overflow in a flag,
  * so they have no branch. Only a flagged batch is checked row by row.
  */
-public final class IntegerArithmeticKernel implements Kernel {
+public final class IntegerArithmeticKernel implements ArenaKernel {
   private final Arithmetic operator;
   private final DataType type;
   private final long minValue;
@@ -26,18 +27,18 @@ public final class IntegerArithmeticKernel implements Kernel {
   }
 
   @Override
-  public Column computeColumn(Column[] arguments, int rowCount) {
+  public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
     long[] left = ((LongColumn) arguments[0]).getValues();
     long[] right = ((LongColumn) arguments[1]).getValues();
     boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     boolean isExact =
         switch (operator) {
-          case ADD -> LongArrays.addArrays(left, right, values);
-          case SUBTRACT -> LongArrays.subtractArrays(left, right, values);
-          case MULTIPLY -> LongArrays.multiplyArrays(left, right, values);
-          case DIVIDE -> LongArrays.divideArrays(left, right, values);
-          case MODULO -> LongArrays.computeRemainders(left, right, values);
+          case ADD -> LongArrays.addArrays(left, right, rowCount, values);
+          case SUBTRACT -> LongArrays.subtractArrays(left, right, rowCount, values);
+          case MULTIPLY -> LongArrays.multiplyArrays(left, right, rowCount, values);
+          case DIVIDE -> LongArrays.divideArrays(left, right, rowCount, values);
+          case MODULO -> LongArrays.computeRemainders(left, right, rowCount, values);
         };
     if (!isExact || !LongArrays.isInRange(values, rowCount, minValue, maxValue)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

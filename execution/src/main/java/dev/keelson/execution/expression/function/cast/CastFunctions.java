@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.cast;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
@@ -142,14 +143,17 @@ public final class CastFunctions {
         : null;
   }
 
-  private static Column convertTimestampsToDates(Column[] arguments, int rowCount) {
-    long[] input = ((LongColumn) arguments[0]).getValues();
-    long[] values = new long[rowCount];
+  /** Returns the dates of the last argument, which is a timestamp. */
+  public static Column convertTimestampsToDates(
+      Column[] arguments, int rowCount, ArrayArena arena) {
+    LongColumn timestamps = (LongColumn) arguments[arguments.length - 1];
+    long[] input = timestamps.getValues();
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       long sign = input[rowIndex] >> 63;
       values[rowIndex] = ((input[rowIndex] ^ sign) / TimeUnit.MICROS_PER_DAY) ^ sign;
     }
-    return new LongColumn(rowCount, values, arguments[0].getNulls());
+    return new LongColumn(rowCount, values, timestamps.getNulls());
   }
 
   /** An invalid value gives NULL. A valid one that an exact cast would change still fails. */

@@ -7,11 +7,15 @@ import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.ShortBytes;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
+import dev.keelson.execution.expression.function.kernel.Decimals;
 import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.LongArrays;
 import dev.keelson.execution.expression.function.kernel.Nulls;
@@ -82,7 +86,8 @@ public final class ComparisonFunctions {
       throw call.createUnsupportedError();
     }
     if (type.getLayout() != ColumnLayout.LONG) {
-      return (arguments, rowCount) -> compareRows(arguments, rowCount, comparison);
+      return (ArenaKernel)
+          (arguments, rowCount, arena) -> compareRows(arguments, rowCount, comparison, arena);
     }
     if (call.findConstant(1) instanceof LongColumn constant) {
       return RangeKernel.create(0, comparison, constant.getLong(0), flipMask);
@@ -91,17 +96,18 @@ public final class ComparisonFunctions {
       return RangeKernel.create(1, comparison.swapOperands(), constant.getLong(0), flipMask);
     }
     return (SpeculativeKernel)
-        (arguments, rowCount) -> compareLongs(arguments, rowCount, comparison, flipMask);
+        (arguments, rowCount, arena) ->
+            compareLongs(arguments, rowCount, comparison, flipMask, arena);
   }
 
   private static Column compareLongs(
-      Column[] arguments, int rowCount, Comparison comparison, long flipMask) {
+      Column[] arguments, int rowCount, Comparison comparison, long flipMask, ArrayArena arena) {
     long[] left = ((LongColumn) arguments[0]).getValues();
     long[] right = ((LongColumn) arguments[1]).getValues();
     long ifLess = comparison.getResult(-1);
     long ifGreater = comparison.getResult(1);
     long ifEqual = comparison.getResult(0);
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       long first = ValueOrder.toOrderedLong(left[rowIndex], flipMask);
       long second = ValueOrder.toOrderedLong(right[rowIndex], flipMask);
@@ -113,15 +119,34 @@ public final class ComparisonFunctions {
     return Nulls.createMaskedColumn(rowCount, values, Nulls.mergeNulls(arguments, rowCount));
   }
 
-  private static Column compareRows(Column[] arguments, int rowCount, Comparison comparison) {
-    long[] values = new long[rowCount];
+  /** Returns {@code arguments} as 64-bit columns, or null unless they are decimals that fit. */
+  private static Column @Nullable [] narrowDecimals(Column[] arguments) {
+    Column[] result = new Column[arguments.length];
+    for (int index = 0; index < result.length; index++) {
+      Column argument = arguments[index];
+      long[] values = argument instanceof Int128Column ? Decimals.narrowColumn(argument) : null;
+      if (values == null) {
+        return null;
+      }
+      result[index] = new LongColumn(argument.getRowCount(), values, argument.getNulls());
+    }
+    return result;
+  }
+
+  private static Column compareRows(
+      Column[] arguments, int rowCount, Comparison comparison, ArrayArena arena) {
+    Column[] narrowArguments = narrowDecimals(arguments);
+    if (narrowArguments != null) {
+      return compareLongs(narrowArguments, rowCount, comparison, 0, arena);
+    }
+    long[] values = arena.allocateLongs(rowCount);
     if (arguments[0] instanceof BytesColumn left
         && (comparison == Comparison.EQUAL || comparison == Comparison.NOT_EQUAL)) {
       BytesColumn right = (BytesColumn) arguments[1];
       long ifEqual = comparison.getResult(0);
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         boolean isEqual =
-            Arrays.equals(
+            ShortBytes.isEqual(
                 left.getData(),
                 left.getStart(rowIndex),
                 left.getEnd(rowIndex),
@@ -161,11 +186,6 @@ public final class ComparisonFunctions {
     }
 
     @Override
-    public Column computeColumn(Column[] arguments, int rowCount) {
-      return computeColumn(arguments, rowCount, ArrayArena.NO_REUSE);
-    }
-
-    @Override
     public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
       LongColumn column = (LongColumn) arguments[columnIndex];
       long[] input = column.getValues();
@@ -195,9 +215,9 @@ public final class ComparisonFunctions {
 
   private static SpeculativeKernel bindNullTest(CallSignature call, long ifNotNull) {
     call.checkArguments("a");
-    return (arguments, rowCount) -> {
+    return (arguments, rowCount, arena) -> {
       boolean[] nulls = arguments[0].getNulls();
-      long[] values = new long[rowCount];
+      long[] values = arena.allocateLongs(rowCount);
       if (nulls == null) {
         Arrays.fill(values, ifNotNull);
       } else {
@@ -209,9 +229,9 @@ public final class ComparisonFunctions {
     };
   }
 
-  private static Column negateBooleans(Column[] arguments, int rowCount) {
+  private static Column negateBooleans(Column[] arguments, int rowCount, ArrayArena arena) {
     long[] input = ((LongColumn) arguments[0]).getValues();
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       values[rowIndex] = input[rowIndex] ^ 1;
     }
@@ -225,33 +245,43 @@ public final class ComparisonFunctions {
       throw call.createUnsupportedError();
     }
     long flipMask = ValueOrder.getFlipMask(type);
-    return (arguments, rowCount) -> {
-      if (type.getLayout() == ColumnLayout.LONG && Nulls.mergeNulls(arguments, rowCount) == null) {
-        return computeLongExtremum(arguments, rowCount, isGreatest, flipMask);
-      }
-      ColumnBuilder builder = ColumnBuilder.create(type.getLayout(), rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        Column best = arguments[0];
-        for (int index = 1; index < arguments.length; index++) {
-          Column candidate = arguments[index];
-          int order = ValueOrder.compareValues(candidate, rowIndex, best, rowIndex, flipMask);
-          if (!candidate.isNull(rowIndex) && (best.isNull(rowIndex) || (order > 0) == isGreatest)) {
-            best = candidate;
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          if (Nulls.mergeNulls(arguments, rowCount) == null) {
+            if (type.getLayout() == ColumnLayout.LONG) {
+              return computeLongExtremum(arguments, rowCount, isGreatest, flipMask, arena);
+            }
+            Column[] narrowArguments = narrowDecimals(arguments);
+            if (narrowArguments != null) {
+              LongColumn result =
+                  computeLongExtremum(narrowArguments, rowCount, isGreatest, 0, arena);
+              return Int128Column.widenValues(rowCount, result.getValues(), null, arena);
+            }
           }
-        }
-        builder.appendRow(best, rowIndex);
-      }
-      return builder.build();
-    };
+          ColumnBuilder builder = ColumnBuilder.create(type.getLayout(), rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            Column best = arguments[0];
+            for (int index = 1; index < arguments.length; index++) {
+              Column candidate = arguments[index];
+              int order = ValueOrder.compareValues(candidate, rowIndex, best, rowIndex, flipMask);
+              if (!candidate.isNull(rowIndex)
+                  && (best.isNull(rowIndex) || (order > 0) == isGreatest)) {
+                best = candidate;
+              }
+            }
+            builder.appendRow(best, rowIndex);
+          }
+          return builder.build();
+        };
   }
 
-  private static Column computeLongExtremum(
-      Column[] arguments, int rowCount, boolean isGreatest, long flipMask) {
+  private static LongColumn computeLongExtremum(
+      Column[] arguments, int rowCount, boolean isGreatest, long flipMask, ArrayArena arena) {
     long[] best = ((LongColumn) arguments[0]).getValues();
     long ifLess = isGreatest ? 0 : 1;
     for (int index = 1; index < arguments.length; index++) {
       long[] candidates = ((LongColumn) arguments[index]).getValues();
-      long[] values = new long[rowCount];
+      long[] values = arena.allocateLongs(rowCount);
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         long first = best[rowIndex];
         long second = candidates[rowIndex];
@@ -294,21 +324,22 @@ public final class ComparisonFunctions {
   private static Kernel bindNullIf(CallSignature call) {
     call.checkArguments("aa");
     ColumnLayout layout = getCommonType(call).getLayout();
-    return (arguments, rowCount) -> {
-      Column equalities =
-          layout == ColumnLayout.LONG
-              ? compareLongs(arguments, rowCount, Comparison.EQUAL, 0)
-              : compareRows(arguments, rowCount, Comparison.EQUAL);
-      ColumnBuilder output = ColumnBuilder.create(layout, rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (RowKernels.getLong(equalities, rowIndex) == 0) {
-          output.appendRow(arguments[0], rowIndex);
-        } else {
-          output.appendNull();
-        }
-      }
-      return output.build();
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          Column equalities =
+              layout == ColumnLayout.LONG
+                  ? compareLongs(arguments, rowCount, Comparison.EQUAL, 0, arena)
+                  : compareRows(arguments, rowCount, Comparison.EQUAL, arena);
+          ColumnBuilder output = ColumnBuilder.create(layout, rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (RowKernels.getLong(equalities, rowIndex) == 0) {
+              output.appendRow(arguments[0], rowIndex);
+            } else {
+              output.appendNull();
+            }
+          }
+          return output.build();
+        };
   }
 
   /** Binds a condition on a string, a length and a column's name, which is true or fails. */

@@ -1,18 +1,19 @@
 package dev.keelson.execution.expression.function.comparison;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
-import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Tests the first argument for membership in the others, which are constants. */
-final class InKernel implements Kernel {
+final class InKernel implements ArenaKernel {
   /** The candidates that are not NULL, in ascending order of their stored values. */
   private final Column candidates;
 
@@ -42,9 +43,9 @@ final class InKernel implements Kernel {
   }
 
   @Override
-  public Column computeColumn(Column[] arguments, int rowCount) {
+  public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
     Column column = arguments[0];
-    long[] values = new long[rowCount];
+    long[] values = arena.allocateLongs(rowCount);
     if (column instanceof LongColumn longs && candidates.getRowCount() > 0) {
       searchLongs(longs.getValues(), rowCount, values);
     } else {

@@ -3,7 +3,9 @@ package dev.keelson.execution.expression.function.datetime;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.TimeUnit;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
@@ -38,6 +40,26 @@ final class DateTimeFields {
   /** Returns whether the field {@code name} of a timestamp depends only on its date. */
   static boolean isDateField(String name) {
     return findDateExtractor(normalizeName(name)) != null;
+  }
+
+  /** Returns a kernel without a call per row, if {@code name} is a timestamp's hour or minute. */
+  static @Nullable ArenaKernel findTimeOfDayKernel(String name) {
+    boolean isHour = normalizeName(name).equals("HOUR");
+    if (!isHour && !normalizeName(name).equals("MINUTE")) {
+      return null;
+    }
+    return (arguments, rowCount, arena) -> {
+      LongColumn timestamps = (LongColumn) arguments[arguments.length - 1];
+      long[] micros = timestamps.getValues();
+      long[] values = arena.allocateLongs(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        values[row] =
+            isHour
+                ? Math.floorMod(micros[row], TimeUnit.MICROS_PER_DAY) / MICROS_PER_HOUR
+                : Math.floorMod(micros[row], MICROS_PER_HOUR) / MICROS_PER_MINUTE;
+      }
+      return new LongColumn(rowCount, values, timestamps.getNulls());
+    };
   }
 
   private static String normalizeName(String name) {

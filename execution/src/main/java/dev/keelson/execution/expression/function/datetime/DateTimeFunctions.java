@@ -10,6 +10,7 @@ import dev.keelson.execution.expression.function.arithmetic.Arithmetic;
 import dev.keelson.execution.expression.function.arithmetic.DateTimeArithmetic;
 import dev.keelson.execution.expression.function.arithmetic.IntegerArithmeticKernel;
 import dev.keelson.execution.expression.function.cast.CastFunctions;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.ArgumentCache;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Kernel;
@@ -136,20 +137,13 @@ public final class DateTimeFunctions {
     boolean isTimestamp = type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMP_TZ;
     if (isTimestamp && DateTimeFields.isDateField(field)) {
       return RowKernels.chainKernels(
-          DateTimeFunctions::computeDays,
+          (ArenaKernel) CastFunctions::convertTimestampsToDates,
           new DayTableKernel(bindIntegerField(field, DataType.DATE), 0));
     }
-    return RowKernels.mapLongs(DateTimeFields.findExtractor(field, type));
-  }
-
-  /** Returns the dates of the last argument, which is a timestamp. */
-  private static Column computeDays(Column[] arguments, int rowCount) {
-    LongColumn timestamps = (LongColumn) arguments[arguments.length - 1];
-    long[] days = new long[rowCount];
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      days[rowIndex] = Math.floorDiv(timestamps.getLong(rowIndex), TimeUnit.MICROS_PER_DAY);
-    }
-    return new LongColumn(rowCount, days, timestamps.getNulls());
+    Kernel timeKernel = isTimestamp ? DateTimeFields.findTimeOfDayKernel(field) : null;
+    return timeKernel != null
+        ? timeKernel
+        : RowKernels.mapLongs(DateTimeFields.findExtractor(field, type));
   }
 
   private static Kernel bindMonthsBetween(CallSignature call) {
@@ -218,13 +212,15 @@ public final class DateTimeFunctions {
 
   private static Kernel createFixedUnitDifference(long microCount) {
     Kernel subtraction = new IntegerArithmeticKernel(Arithmetic.SUBTRACT, DataType.INTERVAL_DAY);
-    return (arguments, rowCount) -> {
-      Column differences =
-          subtraction.computeColumn(new Column[] {arguments[2], arguments[1]}, rowCount);
-      long[] values = new long[rowCount];
-      LongArrays.divideByConstant(((LongColumn) differences).getValues(), microCount, values);
-      return new LongColumn(rowCount, values, differences.getNulls());
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          Column differences =
+              subtraction.computeColumn(new Column[] {arguments[2], arguments[1]}, rowCount, arena);
+          long[] values = arena.allocateLongs(rowCount);
+          LongArrays.divideByConstant(
+              ((LongColumn) differences).getValues(), microCount, rowCount, values);
+          return new LongColumn(rowCount, values, differences.getNulls());
+        };
   }
 
   private static Kernel bindAddition(CallSignature call) {

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.kernel;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
@@ -37,14 +38,7 @@ public final class Decimals {
     if (column instanceof LongColumn longs) {
       return longs.getValues();
     }
-    Int128Column wide = (Int128Column) column;
-    long[] highWords = wide.getHighWords();
-    long[] lowWords = wide.getLowWords();
-    long differences = 0;
-    for (int rowIndex = 0; rowIndex < wide.getRowCount(); rowIndex++) {
-      differences |= highWords[rowIndex] ^ (lowWords[rowIndex] >> 63);
-    }
-    return differences == 0 ? lowWords : null;
+    return ((Int128Column) column).tryNarrowValues();
   }
 
   /**
@@ -53,17 +47,17 @@ public final class Decimals {
    * @return null if {@code values} is, or if a result does not fit 64 bits
    */
   public static long @Nullable [] rescaleValues(
-      long @Nullable [] values, int rowCount, int scaleChange) {
+      long @Nullable [] values, int rowCount, int scaleChange, ArrayArena arena) {
     if (values == null || scaleChange == 0) {
       return values;
     }
     if (Math.abs(scaleChange) >= POWERS_OF_TEN.length) {
       return null;
     }
-    long[] result = new long[rowCount];
+    long[] result = arena.allocateLongs(rowCount);
     long factor = POWERS_OF_TEN[Math.abs(scaleChange)];
     if (scaleChange > 0) {
-      return LongArrays.multiplyByConstant(values, factor, result) ? result : null;
+      return LongArrays.multiplyByConstant(values, factor, rowCount, result) ? result : null;
     }
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       result[rowIndex] = divideRounded(values[rowIndex], factor);
@@ -85,7 +79,11 @@ public final class Decimals {
    * @return null if {@code values} is, or if a value is out of range for {@code type}
    */
   public static @Nullable Column createColumn(
-      DataType type, int rowCount, long @Nullable [] values, boolean @Nullable [] nulls) {
+      DataType type,
+      int rowCount,
+      long @Nullable [] values,
+      boolean @Nullable [] nulls,
+      ArrayArena arena) {
     if (values == null) {
       return null;
     }
@@ -95,11 +93,7 @@ public final class Decimals {
           ? new LongColumn(rowCount, values, nulls)
           : null;
     }
-    long[] highWords = new long[rowCount];
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      highWords[rowIndex] = values[rowIndex] >> 63;
-    }
-    return new Int128Column(rowCount, highWords, values, nulls);
+    return Int128Column.widenValues(rowCount, values, nulls, arena);
   }
 
   public static BigDecimal getDecimal(Column column, int rowIndex, int scale) {

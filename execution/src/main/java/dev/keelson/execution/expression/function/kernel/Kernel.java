@@ -15,7 +15,7 @@ public interface Kernel {
    */
   Column computeColumn(Column[] arguments, int rowCount);
 
-  /** Like {@link #computeColumn(Column[], int)}; a 64-bit result may be in {@code arena}. */
+  /** Like {@link #computeColumn(Column[], int)}; a fixed-width result may be in {@code arena}. */
   default Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
     return computeColumn(arguments, rowCount);
   }

@@ -1,15 +1,15 @@
 package dev.keelson.execution.expression.function.kernel;
 
 /**
- * Element-wise 64-bit arithmetic. Each operation fills {@code result} and returns false if any
- * element overflows or has a zero divisor; the other elements are still correct.
+ * Element-wise 64-bit arithmetic. Each operation fills {@code result[0..count)} and returns false
+ * if any element overflows or has a zero divisor; the other elements are still correct.
  */
 public final class LongArrays {
   private LongArrays() {}
 
-  public static boolean addArrays(long[] left, long[] right, long[] result) {
+  public static boolean addArrays(long[] left, long[] right, int count, long[] result) {
     long overflow = 0;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       long first = left[index];
       long second = right[index];
       long sum = first + second;
@@ -19,9 +19,9 @@ public final class LongArrays {
     return overflow >= 0;
   }
 
-  public static boolean subtractArrays(long[] left, long[] right, long[] result) {
+  public static boolean subtractArrays(long[] left, long[] right, int count, long[] result) {
     long overflow = 0;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       long first = left[index];
       long second = right[index];
       long difference = first - second;
@@ -31,10 +31,10 @@ public final class LongArrays {
     return overflow >= 0;
   }
 
-  public static boolean multiplyArrays(long[] left, long[] right, long[] result) {
+  public static boolean multiplyArrays(long[] left, long[] right, int count, long[] result) {
     long leftMagnitudes = 0;
     long rightMagnitudes = 0;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       long first = left[index];
       long second = right[index];
       leftMagnitudes |= first ^ (first >> 63);
@@ -46,30 +46,37 @@ public final class LongArrays {
       return true;
     }
     long overflow = 0;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       overflow |= Math.multiplyHigh(left[index], right[index]) ^ (result[index] >> 63);
     }
     return overflow == 0;
   }
 
-  static boolean multiplyByConstant(long[] values, long positiveFactor, long[] result) {
-    for (int index = 0; index < result.length; index++) {
+  static boolean multiplyByConstant(long[] values, long positiveFactor, int count, long[] result) {
+    for (int index = 0; index < count; index++) {
       result[index] = values[index] * positiveFactor;
     }
     return isInRange(
-        values, result.length, Long.MIN_VALUE / positiveFactor, Long.MAX_VALUE / positiveFactor);
+        values, count, Long.MIN_VALUE / positiveFactor, Long.MAX_VALUE / positiveFactor);
   }
 
   /** Divides, rounding toward zero. */
-  public static void divideByConstant(long[] values, long positiveDivisor, long[] result) {
-    for (int index = 0; index < result.length; index++) {
-      result[index] = values[index] / positiveDivisor;
+  public static void divideByConstant(
+      long[] values, long positiveDivisor, int count, long[] result) {
+    long reciprocal = Long.divideUnsigned(-1, positiveDivisor);
+    for (int index = 0; index < count; index++) {
+      long magnitude = Math.abs(values[index]);
+      long quotient = Math.unsignedMultiplyHigh(magnitude, reciprocal);
+      // The estimate is at most 1 too small.
+      quotient += (positiveDivisor - 1 - (magnitude - quotient * positiveDivisor)) >>> 63;
+      long sign = values[index] >> 63;
+      result[index] = (quotient ^ sign) - sign;
     }
   }
 
-  public static boolean divideArrays(long[] left, long[] right, long[] result) {
+  public static boolean divideArrays(long[] left, long[] right, int count, long[] result) {
     boolean isExact = true;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       long divisor = right[index];
       isExact &= divisor != 0 && left[index] != Long.MIN_VALUE;
       result[index] = divisor == 0 ? 0 : left[index] / divisor;
@@ -77,9 +84,9 @@ public final class LongArrays {
     return isExact;
   }
 
-  public static boolean computeRemainders(long[] left, long[] right, long[] result) {
+  public static boolean computeRemainders(long[] left, long[] right, int count, long[] result) {
     boolean isExact = true;
-    for (int index = 0; index < result.length; index++) {
+    for (int index = 0; index < count; index++) {
       long divisor = right[index];
       isExact &= divisor != 0;
       result[index] = divisor == 0 ? 0 : left[index] % divisor;

@@ -1,12 +1,12 @@
 package dev.keelson.execution.expression.function.kernel;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import java.math.BigDecimal;
-import java.util.Arrays;
 
 /**
  * Casts between numbers. As in PostgreSQL, a floating-point number rounds half to even when it
@@ -26,7 +26,9 @@ public final class NumericCasts {
             : Kernel.IDENTITY;
       }
       return Types.isInteger(target)
-          ? (arguments, _) -> convertFloatsToIntegers((LongColumn) arguments[0], target)
+          ? (ArenaKernel)
+              (arguments, _, arena) ->
+                  convertFloatsToIntegers((LongColumn) arguments[0], target, arena)
           : bindFloatToDecimal(source, target, false);
     }
     return target.isFloatingPoint()
@@ -60,19 +62,18 @@ public final class NumericCasts {
                     output, target, Decimals.getDecimal(arguments[0], rowIndex, source.scale()));
               }
             });
-    return (arguments, rowCount) -> {
-      long[] values =
-          Decimals.rescaleValues(
-              Decimals.narrowColumn(arguments[0]), rowCount, target.scale() - source.scale());
-      if (target.getLayout() == ColumnLayout.INT128
-          && target.scale() == source.scale()
-          && arguments[0] instanceof LongColumn longs) {
-        // The argument's array may be reused, whereas a consumer may retain an Int128Column.
-        values = Arrays.copyOf(longs.getValues(), rowCount);
-      }
-      Column result = Decimals.createColumn(target, rowCount, values, arguments[0].getNulls());
-      return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] values =
+              Decimals.rescaleValues(
+                  Decimals.narrowColumn(arguments[0]),
+                  rowCount,
+                  target.scale() - source.scale(),
+                  arena);
+          Column result =
+              Decimals.createColumn(target, rowCount, values, arguments[0].getNulls(), arena);
+          return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
+        };
   }
 
   /** Both paths round correctly, so a row's result does not depend on the rest of its batch. */
@@ -83,7 +84,7 @@ public final class NumericCasts {
       return isReal
           ? RowKernels.mapLongs(value -> LongColumn.encodeDouble((float) value))
           : (SpeculativeKernel)
-              (arguments, _) -> convertIntegersToDoubles((LongColumn) arguments[0]);
+              (arguments, _, arena) -> convertIntegersToDoubles((LongColumn) arguments[0], arena);
     }
     Kernel exactKernel =
         RowKernels.computeLongs(
@@ -95,27 +96,29 @@ public final class NumericCasts {
       return exactKernel;
     }
     double divisor = (double) Decimals.getPowerOfTen(scale);
-    return (arguments, rowCount) -> {
-      long[] input = Decimals.narrowColumn(arguments[0]);
-      if (input == null
-          || !LongArrays.isInRange(input, rowCount, -MAX_EXACT_INTEGER, MAX_EXACT_INTEGER)) {
-        return exactKernel.computeColumn(arguments, rowCount);
-      }
-      long[] values = new long[rowCount];
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        values[rowIndex] = Double.doubleToRawLongBits(input[rowIndex] / divisor);
-      }
-      return new LongColumn(rowCount, values, arguments[0].getNulls());
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] input = Decimals.narrowColumn(arguments[0]);
+          if (input == null
+              || !LongArrays.isInRange(input, rowCount, -MAX_EXACT_INTEGER, MAX_EXACT_INTEGER)) {
+            return exactKernel.computeColumn(arguments, rowCount);
+          }
+          long[] values = arena.allocateLongs(rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            values[rowIndex] = Double.doubleToRawLongBits(input[rowIndex] / divisor);
+          }
+          return new LongColumn(rowCount, values, arguments[0].getNulls());
+        };
   }
 
-  private static Column convertIntegersToDoubles(LongColumn column) {
+  private static Column convertIntegersToDoubles(LongColumn column, ArrayArena arena) {
     long[] input = column.getValues();
-    long[] values = new long[column.getRowCount()];
-    for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+    int rowCount = column.getRowCount();
+    long[] values = arena.allocateLongs(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       values[rowIndex] = Double.doubleToRawLongBits((double) input[rowIndex]);
     }
-    return new LongColumn(values.length, values, column.getNulls());
+    return new LongColumn(rowCount, values, column.getNulls());
   }
 
   /** Returns the bits of a magnitude up to which every double rounds to a value of {@code type}. */
@@ -123,23 +126,25 @@ public final class NumericCasts {
     return Double.doubleToRawLongBits(Math.nextDown((double) Types.getMaxValue(type)));
   }
 
-  private static Column convertFloatsToIntegers(LongColumn column, DataType target) {
+  private static Column convertFloatsToIntegers(
+      LongColumn column, DataType target, ArrayArena arena) {
     long[] input = column.getValues();
-    long[] values = new long[column.getRowCount()];
+    int rowCount = column.getRowCount();
+    long[] values = arena.allocateLongs(rowCount);
     long largestBits = getLargestSafeBits(target);
     long signs = 0;
-    for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       values[rowIndex] = (long) Math.rint(Double.longBitsToDouble(input[rowIndex]));
       signs |= largestBits - (input[rowIndex] & Long.MAX_VALUE);
     }
-    for (int rowIndex = 0; signs < 0 && rowIndex < values.length; rowIndex++) {
+    for (int rowIndex = 0; signs < 0 && rowIndex < rowCount; rowIndex++) {
       double rounded = Math.rint(column.getDouble(rowIndex));
       double minValue = (double) Types.getMinValue(target);
       if (Double.isNaN(rounded) || rounded < minValue || rounded >= -minValue) {
         throw Decimals.createOverflowError(column.getDouble(rowIndex), target);
       }
     }
-    return new LongColumn(values.length, values, column.getNulls());
+    return new LongColumn(rowCount, values, column.getNulls());
   }
 
   /**

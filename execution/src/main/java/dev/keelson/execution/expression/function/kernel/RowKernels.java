@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.kernel;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * argument is NULL and the function does not see it.
  */
 public final class RowKernels {
+  private static final int SIZE_SAMPLE_ROW_COUNT = 128;
+
   private RowKernels() {}
 
   /** Computes the stored value of one row. */
@@ -44,43 +47,49 @@ public final class RowKernels {
 
   /** Applies {@code function} to the last argument, which follows any constant options. */
   public static Kernel mapLongs(LongUnaryOperator function) {
-    return (arguments, rowCount) -> {
-      long[] input = ((LongColumn) arguments[arguments.length - 1]).getValues();
-      boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
-      long[] values = new long[rowCount];
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (!Nulls.isNull(nulls, rowIndex)) {
-          values[rowIndex] = function.applyAsLong(input[rowIndex]);
-        }
-      }
-      return new LongColumn(rowCount, values, nulls);
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] input = ((LongColumn) arguments[arguments.length - 1]).getValues();
+          boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
+          long[] values = arena.allocateLongs(rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            values[rowIndex] =
+                Nulls.isNull(nulls, rowIndex) ? 0 : function.applyAsLong(input[rowIndex]);
+          }
+          return new LongColumn(rowCount, values, nulls);
+        };
   }
 
   /** Applies {@code function} to the last two arguments. */
   public static Kernel mapLongPairs(LongBinaryOperator function) {
-    return (arguments, rowCount) -> {
-      long[] left = ((LongColumn) arguments[arguments.length - 2]).getValues();
-      long[] right = ((LongColumn) arguments[arguments.length - 1]).getValues();
-      boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
-      long[] values = new long[rowCount];
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (!Nulls.isNull(nulls, rowIndex)) {
-          values[rowIndex] = function.applyAsLong(left[rowIndex], right[rowIndex]);
-        }
-      }
-      return new LongColumn(rowCount, values, nulls);
-    };
+    return (ArenaKernel)
+        (arguments, rowCount, arena) -> {
+          long[] left = ((LongColumn) arguments[arguments.length - 2]).getValues();
+          long[] right = ((LongColumn) arguments[arguments.length - 1]).getValues();
+          boolean[] nulls = Nulls.mergeNulls(arguments, rowCount);
+          long[] values = arena.allocateLongs(rowCount);
+          for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            values[rowIndex] =
+                Nulls.isNull(nulls, rowIndex)
+                    ? 0
+                    : function.applyAsLong(left[rowIndex], right[rowIndex]);
+          }
+          return new LongColumn(rowCount, values, nulls);
+        };
   }
 
   public static Kernel computeLongs(LongFunction function) {
-    return (arguments, rowCount) ->
-        computeLongColumn(function, arguments, rowCount, Nulls.mergeNulls(arguments, rowCount));
+    return (ArenaKernel)
+        (arguments, rowCount, arena) ->
+            computeLongColumn(
+                function, arguments, rowCount, Nulls.mergeNulls(arguments, rowCount), arena);
   }
 
   /** Passes NULL arguments to {@code function}; no result is NULL. */
   public static Kernel computeLongsWithNulls(LongFunction function) {
-    return (arguments, rowCount) -> computeLongColumn(function, arguments, rowCount, null);
+    return (ArenaKernel)
+        (arguments, rowCount, arena) ->
+            computeLongColumn(function, arguments, rowCount, null, arena);
   }
 
   public static Kernel writeRows(DataType type, RowWriter<ColumnBuilder> writer) {
@@ -114,17 +123,22 @@ public final class RowKernels {
     if (first.equals(Kernel.IDENTITY) || second.equals(Kernel.IDENTITY)) {
       return first.equals(Kernel.IDENTITY) ? second : first;
     }
-    return (arguments, rowCount) ->
-        second.computeColumn(new Column[] {first.computeColumn(arguments, rowCount)}, rowCount);
+    return (ArenaKernel)
+        (arguments, rowCount, arena) ->
+            second.computeColumn(
+                new Column[] {first.computeColumn(arguments, rowCount, arena)}, rowCount, arena);
   }
 
   private static Column computeLongColumn(
-      LongFunction function, Column[] arguments, int rowCount, boolean @Nullable [] nulls) {
-    long[] values = new long[rowCount];
+      LongFunction function,
+      Column[] arguments,
+      int rowCount,
+      boolean @Nullable [] nulls,
+      ArrayArena arena) {
+    long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (!Nulls.isNull(nulls, rowIndex)) {
-        values[rowIndex] = function.computeRow(arguments, rowIndex);
-      }
+      values[rowIndex] =
+          Nulls.isNull(nulls, rowIndex) ? 0 : function.computeRow(arguments, rowIndex);
     }
     return new LongColumn(rowCount, values, nulls);
   }
@@ -136,6 +150,9 @@ public final class RowKernels {
         output.appendNull();
       } else {
         writer.writeRow(arguments, rowIndex, output);
+      }
+      if (rowIndex == SIZE_SAMPLE_ROW_COUNT && output instanceof BytesColumnBuilder strings) {
+        strings.expectSimilarRows(rowCount);
       }
     }
     return output.build();

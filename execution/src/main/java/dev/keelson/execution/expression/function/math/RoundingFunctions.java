@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.math;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
@@ -35,25 +36,27 @@ final class RoundingFunctions {
     }
     Kernel kernel =
         call.getArgumentCount() == 1
-            ? (SpeculativeKernel) (arguments, _) -> roundFloats((LongColumn) arguments[0], mode)
+            ? (SpeculativeKernel)
+                (arguments, _, arena) -> roundFloats((LongColumn) arguments[0], mode, arena)
             : RowKernels.mapLongPairs(
                 (bits, digitCount) -> roundFloat(call, bits, digitCount, mode));
     DataType kernelType = call.getArgumentCount() == 1 ? source : DataType.DOUBLE;
     return RowKernels.chainKernels(kernel, CastFunctions.bindCast(kernelType, target));
   }
 
-  private static Column roundFloats(LongColumn column, RoundingMode mode) {
+  private static Column roundFloats(LongColumn column, RoundingMode mode, ArrayArena arena) {
     long[] input = column.getValues();
-    long[] values = new long[column.getRowCount()];
+    int rowCount = column.getRowCount();
+    long[] values = arena.allocateLongs(rowCount);
     if (mode == RoundingMode.FLOOR) {
-      for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         // The floor of a canonical double is canonical.
         values[rowIndex] =
             Double.doubleToRawLongBits(Math.floor(Double.longBitsToDouble(input[rowIndex])));
       }
     } else {
       boolean isNearest = mode == RoundingMode.HALF_UP || mode == RoundingMode.HALF_EVEN;
-      for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         double value = Double.longBitsToDouble(input[rowIndex]);
         boolean isCeiling = mode == RoundingMode.CEILING || value < 0;
         double directed = isCeiling ? Math.ceil(value) : Math.floor(value);
@@ -61,7 +64,7 @@ final class RoundingFunctions {
         values[rowIndex] = LongColumn.encodeDouble(isNearest ? Math.rint(value) : directed);
       }
     }
-    return new LongColumn(values.length, values, column.getNulls());
+    return new LongColumn(rowCount, values, column.getNulls());
   }
 
   private static long roundFloat(
@@ -127,8 +130,9 @@ final class RoundingFunctions {
           Decimals.createColumn(
               target,
               rowCount,
-              Decimals.rescaleValues(quotients, rowCount, scaleChange),
-              arguments[0].getNulls());
+              Decimals.rescaleValues(quotients, rowCount, scaleChange, ArrayArena.NO_REUSE),
+              arguments[0].getNulls(),
+              ArrayArena.NO_REUSE);
       return result != null ? result : exactKernel.computeColumn(arguments, rowCount);
     };
   }

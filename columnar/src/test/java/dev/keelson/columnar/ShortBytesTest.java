@@ -9,7 +9,7 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class ShortCopyTest {
+class ShortBytesTest {
   @Test
   void preservesComponentsOfEachLengthNearTheEndsOfTheirArrays() {
     Random random = new Random(1);
