@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -24,18 +25,55 @@ final class DistinctAggregates {
   /** Returns whether there are DISTINCT calls, and the rewrite keeps every bit of the result. */
   static boolean canSplit(AggregateNode aggregate) {
     return aggregate.getCallsList().stream().anyMatch(AggregateCall::getIsDistinct)
-        && aggregate.getCallsList().stream().allMatch(DistinctAggregates::canAggregateTwice);
+        && (canAggregateTwice(aggregate) || canMergeStatesTwice(aggregate));
+  }
+
+  private static boolean canAggregateTwice(AggregateNode aggregate) {
+    return aggregate.getCallsList().stream().allMatch(DistinctAggregates::canAggregateTwice);
+  }
+
+  private static boolean canMergeStatesTwice(AggregateNode aggregate) {
+    return listArgumentSets(aggregate).size() == 1
+        && aggregate.getCallsList().stream()
+            .allMatch(
+                call ->
+                    call.getIsDistinct()
+                        ? BuiltInAggregate.getFunction(call) == BuiltInAggregate.COUNT
+                            && call.getArgumentColumnsCount() == 1
+                            && canAggregateTwice(call)
+                        : AggregateFunctions.isDecomposable(call));
+  }
+
+  private static List<AggregateCall> listArgumentSets(AggregateNode aggregate) {
+    return aggregate.getCallsList().stream()
+        .filter(AggregateCall::getIsDistinct)
+        .map(DistinctAggregates::getArgumentSet)
+        .distinct()
+        .toList();
   }
 
   /**
-   * Returns whether it rewrote {@code node}. With many groups, one shuffle by the keys is cheaper.
+   * Returns whether it rewrote {@code node}. With many groups, one shuffle by the keys is cheaper,
+   * unless {@code inputKeys} already keep equal arguments in one task.
    */
-  static boolean splitAggregate(LogicalNode node) {
+  static boolean splitAggregate(LogicalNode node, HashKeys inputKeys) {
     AggregateNode aggregate = node.getOperator().getAggregate();
-    if (!canSplit(aggregate) || aggregate.getHighCardinalityKeysCount() > 0) {
+    boolean isLocal =
+        listArgumentSets(aggregate).stream()
+            .allMatch(
+                set ->
+                    !set.hasFilterColumn()
+                        && inputKeys.isCoveredBy(
+                            Nodes.concatenate(
+                                aggregate.getKeyColumnsList(), set.getArgumentColumnsList())));
+    if (!canSplit(aggregate) || (aggregate.getHighCardinalityKeysCount() > 0 && !isLocal)) {
       return false;
     }
-    aggregateTwice(node);
+    if (canAggregateTwice(aggregate)) {
+      aggregateTwice(node);
+    } else {
+      mergeStatesTwice(node);
+    }
     return true;
   }
 
@@ -94,12 +132,7 @@ final class DistinctAggregates {
             .filter(call -> !call.getIsDistinct())
             .map(AggregateSteps::widenSum)
             .toList();
-    List<AggregateCall> sets =
-        aggregate.getCallsList().stream()
-            .filter(AggregateCall::getIsDistinct)
-            .map(DistinctAggregates::getArgumentSet)
-            .distinct()
-            .toList();
+    List<AggregateCall> sets = listArgumentSets(aggregate);
     // The last grouping also computes the calls without DISTINCT.
     LogicalNode groups =
         combineGroupings(
@@ -153,6 +186,62 @@ final class DistinctAggregates {
       }
     }
     node.replaceWith(outer.addProject(List.of(), outputs));
+  }
+
+  /**
+   * Passes states instead of results between the groupings, which suits every decomposable call.
+   */
+  private static void mergeStatesTwice(LogicalNode node) {
+    AggregateNode aggregate = node.getOperator().getAggregate();
+    AggregateCall set = listArgumentSets(aggregate).getFirst();
+    LogicalNode input = node.getInput(0);
+    List<Expression> columns = input.getColumns();
+    Expression argument =
+        Expressions.maskValue(
+            input.getColumn(set.getArgumentColumns(0)),
+            set.hasFilterColumn() ? input.getColumn(set.getFilterColumn()) : Expressions.TRUE);
+    List<Integer> groupColumns = new ArrayList<>(aggregate.getKeyColumnsList());
+    int argumentKey = Nodes.findOrAdd(groupColumns, Nodes.findOrAdd(columns, argument));
+    List<AggregateCall> innerCalls =
+        aggregate.getCallsList().stream().filter(call -> !call.getIsDistinct()).toList();
+    LogicalNode partial =
+        AggregateSteps.createStep(
+                AggregateNode.Step.PARTIAL, input.addProject(columns), groupColumns, innerCalls)
+            .setName(node.getName());
+    LogicalNode groups =
+        AggregateSteps.mergeStates(
+                AggregateNode.Step.INTERMEDIATE, partial, groupColumns.size(), innerCalls)
+            .setName(node.getName());
+    Expression count =
+        Expressions.createCall(
+            BuiltInScalar.CASE,
+            Expressions.BIGINT,
+            Expressions.createCall(
+                BuiltInScalar.IS_NULL, Expressions.BOOLEAN, groups.getColumn(argumentKey)),
+            Expressions.createLiteral(0, Expressions.BIGINT),
+            Expressions.createLiteral(1, Expressions.BIGINT));
+    List<Expression> states =
+        new ArrayList<>(groups.getColumns().subList(0, aggregate.getKeyColumnsCount()));
+    Iterator<AggregateCall> mergeCalls =
+        groups.getOperator().getAggregate().getCallsList().iterator();
+    for (AggregateCall call : aggregate.getCallsList()) {
+      if (call.getIsDistinct()) {
+        states.add(count);
+      } else {
+        mergeCalls
+            .next()
+            .getArgumentColumnsList()
+            .forEach(column -> states.add(groups.getColumn(column)));
+      }
+    }
+    node.replaceWith(
+        AggregateSteps.mergeStates(
+            AggregateNode.Step.FINAL,
+            groups.addProject(states),
+            aggregate.getKeyColumnsCount(),
+            aggregate.getCallsList().stream()
+                .map(call -> call.toBuilder().clearIsDistinct().build())
+                .toList()));
   }
 
   private static boolean canAggregateTwice(AggregateCall call) {

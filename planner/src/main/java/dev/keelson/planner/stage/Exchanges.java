@@ -48,7 +48,9 @@ final class Exchanges {
   static void distributeInput(LogicalNode node, List<Integer> keyColumns) {
     PlanNode operator = node.getOperator();
     LogicalNode input = node.getInput(0);
-    if (AggregateSteps.isDecomposable(node)) {
+    // An INTERMEDIATE step is created together with its partial step.
+    if (AggregateSteps.isDecomposable(node)
+        && operator.getAggregate().getStep() != AggregateNode.Step.INTERMEDIATE) {
       splitAggregate(node);
       return;
     }

@@ -211,7 +211,7 @@ final class NodePlacer {
     HashKeys formerKeys = input.get().formerKeys();
     if (!formerKeys.isCoveredBy(keyColumns)
         && node.getOperator().hasAggregate()
-        && DistinctAggregates.splitAggregate(node)) {
+        && DistinctAggregates.splitAggregate(node, input.get().keys())) {
       return computePlacement(node);
     }
     LogicalNode originalInput = node.getInput(0);

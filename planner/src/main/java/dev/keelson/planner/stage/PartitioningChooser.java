@@ -7,7 +7,6 @@ import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.JoinNode;
-import dev.keelson.protocol.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,11 +42,7 @@ final class PartitioningChooser {
     Optional<Preference> preference =
         consumers.isShared(exchange)
             ? Optional.empty()
-            : findPreference(
-                consumer,
-                HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0),
-                consumer.getOperator().getAggregate().getHighCardinalityKeysList(),
-                0);
+            : findPreference(consumer, HashKeys.ofColumns(keyColumns).mapThrough(consumer, 0));
     ExchangeWriteNode.Builder write =
         ExchangeWriteNode.newBuilder()
             .addAllHashColumns(
@@ -92,19 +87,41 @@ final class PartitioningChooser {
                 && SplitWindow.analyzeWindow(consumer).isEmpty()));
   }
 
-  private Optional<Preference> findPreference(
-      LogicalNode node, HashKeys keys, List<Integer> highCardinalityKeys, int depth) {
+  private Optional<Preference> findPreference(LogicalNode consumer, HashKeys keys) {
+    KeySubsets subsets =
+        new KeySubsets(
+            consumers,
+            consumer.getOperator().getAggregate().getHighCardinalityKeysList(),
+            this::isShuffledJoinInput);
+    return findPartitionedJoin(consumer, keys, 0)
+        .or(
+            () ->
+                subsets
+                    .chooseSubset(consumer, keys)
+                    .map(keyIndexes -> new Preference(keyIndexes, 0, 0)));
+  }
+
+  /**
+   * Returns whether the other input is certainly too large for a broadcast, or is as large as this
+   * one.
+   */
+  private boolean isShuffledJoinInput(Edge edge) {
+    LogicalNode other = edge.consumer().getInput(1 - edge.inputIndex());
+    return !edge.consumer().getOperator().getJoin().getIsBuildShared()
+        && (other.equals(edge.getInput()) || JoinInputs.hasKnownSize(other))
+        && !sizing.isLikelyBroadcast(
+            placer.estimateRows(other), other, placer.estimateRows(edge.getInput()));
+  }
+
+  private Optional<Preference> findPartitionedJoin(LogicalNode node, HashKeys keys, int depth) {
     for (Edge edge : consumers.getEdges(node)) {
       LogicalNode consumer = edge.consumer();
-      PlanNode operator = consumer.getOperator();
       Optional<Preference> preference =
           switch (consumer.getKind()) {
             case JOIN -> matchOtherInput(edge, keys);
-            case WINDOW, TOP_RANK, AGGREGATE -> matchGroups(operator, keys, highCardinalityKeys);
             case PROJECT ->
                 depth < MAX_SEARCH_DEPTH
-                    ? findPreference(
-                        consumer, keys.mapThrough(consumer, 0), highCardinalityKeys, depth + 1)
+                    ? findPartitionedJoin(consumer, keys.mapThrough(consumer, 0), depth + 1)
                     : Optional.empty();
             default -> Optional.empty();
           };
@@ -113,18 +130,6 @@ final class PartitioningChooser {
       }
     }
     return Optional.empty();
-  }
-
-  /** One column alone, or the keys of a second aggregation, often have too few values. */
-  private static Optional<Preference> matchGroups(
-      PlanNode operator, HashKeys keys, List<Integer> highCardinalityKeys) {
-    return findKeyIndexes(
-            NodePlacer.getGroupingColumns(operator).stream().map(Set::of).toList(), keys)
-        .filter(
-            keyIndexes ->
-                !Collections.disjoint(keyIndexes, highCardinalityKeys)
-                    || (keyIndexes.size() > 1 && !operator.hasAggregate()))
-        .map(keyIndexes -> new Preference(keyIndexes, 0, 0));
   }
 
   private Optional<Preference> matchOtherInput(Edge edge, HashKeys keys) {

@@ -6,6 +6,7 @@ import dev.keelson.planner.DuckDbOracle;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalJobRunner.JobResult;
 import dev.keelson.planner.PlanConfiguration;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.PlanNode.KindCase;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the aggregations that are shuffled by a key that has, or seems to have, many values. */
 class HighCardinalityKeyTest {
@@ -33,6 +35,12 @@ class HighCardinalityKeyTest {
           SELECT COUNT(*), SUM(m) FROM (
             SELECT MAX(n) AS m FROM (SELECT %1$s, SUM(id) AS n FROM visits GROUP BY page, %1$s) s
             GROUP BY %1$s) t
+          """,
+          """
+          SELECT COUNT(*), SUM(r * n) FROM (
+            SELECT n, RANK() OVER (PARTITION BY %1$s ORDER BY n + d.weight) AS r
+            FROM (SELECT %1$s, page, SUM(id) AS n FROM visits GROUP BY page, %1$s) s
+            JOIN (VALUES (0, 5), (1, 7), (2, 1)) d(remainder, weight) ON MOD(s.page, 4) = d.remainder) t
           """);
 
   @TempDir static Path directory;
@@ -55,6 +63,27 @@ class HighCardinalityKeyTest {
   @AfterAll
   static void closeOracle() throws SQLException {
     oracle.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"COUNT(DISTINCT page) FILTER (WHERE id > 50000)", "COUNT(DISTINCT browser)"})
+  void countsDistinctValuesBesideCallsWhoseResultsCannotBeCombined(String call)
+      throws SQLException {
+    String calls =
+        "MIN(id), "
+            + call
+            + ", AVG(CAST(page AS DOUBLE)), SUM(CAST(id AS DECIMAL(38, 2))) FILTER (WHERE page > 9), COUNT(*)";
+    for (String ending : List.of("GROUP BY browser", "", "WHERE MOD(id, 2) = 2")) {
+      String query = "SELECT " + calls + " FROM visits " + ending;
+      JobResult job =
+          LocalJobRunner.runScript(
+              oracle.getDeclarations() + query, directory, PlanConfiguration.SKEW_SPLITS, 0);
+
+      assertThat(job.listNodes(KindCase.AGGREGATE))
+          .anyMatch(node -> node.getAggregate().getStep() == AggregateNode.Step.INTERMEDIATE);
+      oracle.assertSameRows(query, PlanConfiguration.ALL);
+    }
   }
 
   @ParameterizedTest
