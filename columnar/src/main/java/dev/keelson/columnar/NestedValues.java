@@ -26,18 +26,22 @@ public final class NestedValues {
   private NestedValues() {}
 
   /**
-   * Returns the offset of the value of the component that follows components with {@code
-   * precedingLayouts} from {@code start} on, or {@link #NULL_COMPONENT}.
+   * Returns the offset of the value of component {@code componentIndex} of {@code
+   * data[start..end)}, or {@link #NULL_COMPONENT} if that is NULL or does not exist.
+   *
+   * @param layouts those of the fields of a ROW, or that of the elements of an ARRAY
    */
-  public static int findComponent(byte[] data, int start, ColumnLayout[] precedingLayouts) {
+  public static int findComponent(
+      byte[] data, int start, int end, ColumnLayout[] layouts, long componentIndex) {
     int offset = start;
-    for (ColumnLayout layout : precedingLayouts) {
+    for (int index = 0; index < componentIndex && offset < end; index++) {
       if (data[offset++] != 0) {
+        ColumnLayout layout = layouts[Math.min(index, layouts.length - 1)];
         offset =
             layout == ColumnLayout.LONG ? offset + Long.BYTES : skipWideValue(data, offset, layout);
       }
     }
-    return data[offset] == 0 ? NULL_COMPONENT : offset + 1;
+    return offset == end || data[offset] == 0 ? NULL_COMPONENT : offset + 1;
   }
 
   private static int skipWideValue(byte[] data, int offset, ColumnLayout layout) {

@@ -18,6 +18,9 @@ public final class PartitionOperator implements Operator {
   private static final int MIN_BATCH_ROW_COUNT = 64;
   private static final long MAX_BUFFERED_BYTES = 4 << 20;
 
+  /** Copying this many bytes into a larger array costs more than sending another batch. */
+  private static final long MAX_BATCH_BYTES = 192 << 10;
+
   private final int[] hashColumns;
   private final List<BatchConsumer> consumers;
   private final int defaultConsumerIndex;
@@ -88,7 +91,9 @@ public final class PartitionOperator implements Operator {
   private void sendIfFull(int index) {
     RowBatchBuilder buffer = buffers[index];
     if (buffer.getRowCount() >= batchRowCount
-        || (!buffer.isEmpty() && buffer.getRetainedBytes() > MAX_BUFFERED_BYTES / buffers.length)) {
+        || (!buffer.isEmpty()
+            && buffer.getRetainedBytes()
+                > Math.min(MAX_BATCH_BYTES, MAX_BUFFERED_BYTES / buffers.length))) {
       consumers.get(index).addBatch(buffer.build());
     }
   }

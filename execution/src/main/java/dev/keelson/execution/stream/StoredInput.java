@@ -193,27 +193,24 @@ public final class StoredInput {
       return lists.countNetRows();
     }
 
-    /** Returns the rows of an append-only input in one batch. */
-    public KeyedRows readKeyedRows() {
-      return removeWeights(lists.readRows(_ -> true));
+    /** Returns the rows of {@link #emitKeyedRows} in one batch. */
+    public KeyedRows readKeyedRows(IntPredicate isSelected) {
+      if (!lists.hasRetractions()) {
+        KeyedRows changes = lists.readRows(isSelected);
+        return new KeyedRows(Changes.removeWeights(changes.rows()), changes.keyIndexes());
+      }
+      List<RowBatch> batches = readRows(isSelected).collectBatches();
+      return findKeys(
+          batches.isEmpty() ? RowBatches.createEmpty(types) : RowBatches.concatenate(batches));
     }
 
     /** Emits the rows of the keys whose indexes satisfy {@code isSelected}. */
     public void emitKeyedRows(IntPredicate isSelected, Consumer<KeyedRows> output) {
       if (isLarge()) {
         readRows(isSelected).emitRows(rows -> output.accept(findKeys(rows)));
-      } else if (!lists.hasRetractions()) {
-        output.accept(removeWeights(lists.readRows(isSelected)));
       } else {
-        List<RowBatch> batches = readRows(isSelected).collectBatches();
-        if (!batches.isEmpty()) {
-          output.accept(findKeys(RowBatches.concatenate(batches)));
-        }
+        output.accept(readKeyedRows(isSelected));
       }
-    }
-
-    private static KeyedRows removeWeights(KeyedRows changes) {
-      return new KeyedRows(Changes.removeWeights(changes.rows()), changes.keyIndexes());
     }
 
     private KeyedRows findKeys(RowBatch rows) {

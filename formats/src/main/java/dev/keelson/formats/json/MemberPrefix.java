@@ -14,8 +14,6 @@ final class MemberPrefix {
   /** Keeps the words that {@link #matches} reads within the padding. */
   static final int MAX_LENGTH = BufferPool.PADDING_BYTES - Long.BYTES;
 
-  private static final int HEAD_LENGTH = 2 * Long.BYTES;
-
   enum Role {
     /** The member is no field. */
     UNUSED,
@@ -45,10 +43,15 @@ final class MemberPrefix {
   @Nullable MemberPrefix formerSuccessor;
 
   private final byte[] text;
+
+  // Three words, which may overlap, cover a prefix of up to 24 bytes without a branch on its
+  // length.
+  private final long wordMask;
   private final long firstWord;
-  private final long firstMask;
+  private final int secondWordOffset;
   private final long secondWord;
-  private final long secondMask;
+  private final int lastWordOffset;
+  private final long lastWord;
 
   /** Copies {@code bytes[start..end)}. */
   MemberPrefix(
@@ -66,30 +69,28 @@ final class MemberPrefix {
     this.field = field;
     acceptsScalars = role == Role.UNUSED || role == Role.SCALAR_FIELD;
     text = Arrays.copyOfRange(bytes, start, end);
-    firstMask = createMask(length);
-    firstWord = LittleEndian.getLong(bytes, start) & firstMask;
-    secondMask = createMask(Math.max(0, length - Long.BYTES));
-    secondWord = LittleEndian.getLong(bytes, start + Long.BYTES) & secondMask;
-  }
-
-  private static long createMask(int byteCount) {
-    return byteCount >= Long.BYTES ? -1 : (1L << (Byte.SIZE * byteCount)) - 1;
+    wordMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
+    lastWordOffset = Math.max(0, length - Long.BYTES);
+    secondWordOffset = Math.min(Long.BYTES, lastWordOffset);
+    firstWord = LittleEndian.getLong(bytes, start);
+    secondWord = LittleEndian.getLong(bytes, start + secondWordOffset);
+    lastWord = LittleEndian.getLong(bytes, start + lastWordOffset);
   }
 
   boolean matches(byte[] bytes, int offset) {
-    return (LittleEndian.getLong(bytes, offset + Long.BYTES) & secondMask) == secondWord
-        && (LittleEndian.getLong(bytes, offset) & firstMask) == firstWord
-        && (length <= HEAD_LENGTH || matchesTail(bytes, offset));
+    long difference =
+        (LittleEndian.getLong(bytes, offset) ^ firstWord)
+            | (LittleEndian.getLong(bytes, offset + secondWordOffset) ^ secondWord)
+            | (LittleEndian.getLong(bytes, offset + lastWordOffset) ^ lastWord);
+    return (difference & wordMask) == 0
+        && (lastWordOffset <= 2 * Long.BYTES || matchesInnerWords(bytes, offset));
   }
 
-  private boolean matchesTail(byte[] bytes, int offset) {
-    int index = length;
-    do {
-      index -= Long.BYTES;
-      if (LittleEndian.getLong(bytes, offset + index) != LittleEndian.getLong(text, index)) {
-        return false;
-      }
-    } while (index > HEAD_LENGTH);
-    return true;
+  private boolean matchesInnerWords(byte[] bytes, int offset) {
+    long difference = 0;
+    for (int index = 2 * Long.BYTES; index < lastWordOffset; index += Long.BYTES) {
+      difference |= LittleEndian.getLong(bytes, offset + index) ^ LittleEndian.getLong(text, index);
+    }
+    return difference == 0;
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
@@ -25,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -413,6 +416,37 @@ final class StreamPlanTest {
       assertThat(runner.getCommittedRows(0))
           .map(List::toString)
           .containsExactlyInAnyOrder("[1, 0]", "[1, 1]", "[1, 2]", "[2, 1]", "[2, 2]", "[2, 3]");
+    }
+  }
+
+  /**
+   * The changes of one checkpoint exceed the memory of the operator that reduces them to upserts.
+   */
+  @Test
+  void spillsUpsertsOfOneCheckpoint() {
+    String query =
+        "SELECT k, s FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY id DESC) AS r FROM a) WHERE r = 1 AND MOD(k + id, 5) > 0";
+    List<DataType> types = List.of(DataType.BIGINT, DataType.INTEGER, DataType.VARCHAR);
+    int keyCount = 12_000;
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(tables.planStream("", "", "k", query), directory, random)) {
+      for (int version : List.of(0, 1, 2, 3)) {
+        String text = String.valueOf(version).repeat(1000);
+        List<List<Object>> rows =
+            IntStream.range(0, keyCount)
+                .mapToObj(key -> List.<Object>of(version, key, key + text))
+                .toList();
+        runner.addRows("a", ColumnValues.createBatch(types, rows));
+        if (version % 2 == 1) {
+          runner.takeCheckpoint();
+          assertThat(Set.copyOf(runner.getCommittedRows(0)))
+              .isEqualTo(
+                  rows.stream()
+                      .filter(row -> ((int) row.get(1) + version) % 5 > 0)
+                      .map(row -> row.subList(1, 3))
+                      .collect(Collectors.toSet()));
+        }
+      }
     }
   }
 

@@ -85,7 +85,7 @@ final class AggregateEvaluator implements ChangeEvaluator {
   public boolean tryApplyChange(Change change, List<Selection> stored, Output output) {
     Selection groups = stored.getFirst();
     int keyCount = change.keys().getRowCount();
-    KeyedRows oldStates = groups.readKeyedRows();
+    KeyedRows oldStates = groups.readKeyedRows(_ -> true);
     KeyedRows newStates;
     KeyedRows newResults;
     try {

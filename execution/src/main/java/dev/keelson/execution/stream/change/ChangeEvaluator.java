@@ -1,5 +1,7 @@
 package dev.keelson.execution.stream.change;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorSpecification;
@@ -7,6 +9,7 @@ import dev.keelson.execution.stream.BodyFragment;
 import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.protocol.plan.IncrementalNode;
+import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +26,11 @@ public interface ChangeEvaluator {
    * @param keys the distinct keys of the rows; one constant key if the input has no key columns
    */
   record Change(
-      int inputIndex, RowBatch keys, List<KeyedRows> insertions, List<KeyedRows> deletions) {}
+      int inputIndex, RowBatch keys, List<KeyedRows> insertions, List<KeyedRows> deletions) {
+    List<KeyedRows> listParts() {
+      return ImmutableList.copyOf(Iterables.concat(insertions, deletions));
+    }
+  }
 
   /** Receives rows that all have one weight. */
   @FunctionalInterface
@@ -43,8 +50,17 @@ public interface ChangeEvaluator {
       return Optional.of(new AggregateEvaluator(body, reducer, specification.context()));
     }
     PlanNode operator = body.getFirst();
-    if (body.size() == 1 && JoinEvaluator.canEvaluate(operator)) {
-      return Optional.of(new JoinEvaluator(operator.getJoin(), specification));
+    if (body.size() == 1 && operator.hasJoin()) {
+      JoinNode join = operator.getJoin();
+      return switch (join.getType()) {
+        case INNER -> Optional.of(new JoinEvaluator(join, specification));
+        case LEFT, FULL, SEMI, ANTI ->
+            Optional.of(
+                join.hasResidualCondition()
+                    ? new ResidualJoinEvaluator(join, specification)
+                    : new JoinEvaluator(join, specification));
+        default -> Optional.empty();
+      };
     }
     return body.size() == 1 && node.getIsBodyReducing() && TopRankEvaluator.canEvaluate(operator)
         ? Optional.of(

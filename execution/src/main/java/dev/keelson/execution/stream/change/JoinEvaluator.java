@@ -1,49 +1,28 @@
 package dev.keelson.execution.stream.change;
 
-import com.google.common.collect.Iterables;
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.Column;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.Changes;
 import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.JoinNode;
-import dev.keelson.protocol.plan.PlanNode;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Joins a change of one input with the stored rows of the other. Without a residual condition, a
- * row has a match exactly if the other input has a row of its key. The row counts of the lists
- * therefore decide which rows are unmatched, and the changed input's own rows are never read.
+ * Joins a change of one input with the stored rows of the other. Only an inner join may have a
+ * residual condition. Without one, a row has a match exactly if the other input has a row of its
+ * key. The row counts of the lists therefore decide which rows are unmatched, and the changed
+ * input's own rows are never read.
  */
 final class JoinEvaluator implements ChangeEvaluator {
-  /**
-   * Beyond this many candidate pairs per row, a residual condition is left to the batch join, which
-   * can index its ranges.
-   */
-  private static final int MAX_PAIRS_PER_ROW = 8;
-
-  private final JoinNode node;
-  private final PairEmitter pairs;
-  private final boolean emitsPairs;
+  private final JoinMatcher matcher;
 
   JoinEvaluator(JoinNode node, OperatorSpecification specification) {
-    this.node = node;
-    pairs = new PairEmitter(node, specification);
-    emitsPairs = node.getType() != JoinNode.Type.SEMI && node.getType() != JoinNode.Type.ANTI;
-  }
-
-  static boolean canEvaluate(PlanNode operator) {
-    return operator.hasJoin()
-        && switch (operator.getJoin().getType()) {
-          case INNER -> true;
-          case LEFT, FULL, SEMI, ANTI -> !operator.getJoin().hasResidualCondition();
-          default -> false;
-        };
+    matcher = new JoinMatcher(node, specification);
   }
 
   @Override
@@ -56,23 +35,13 @@ final class JoinEvaluator implements ChangeEvaluator {
     Selection own = stored.get(change.inputIndex());
     Selection other = stored.get(1 - change.inputIndex());
     Evaluation evaluation = new Evaluation(change, own, other, output);
-    if (node.hasResidualCondition() && evaluation.hasManyPairs()) {
+    if (matcher.hasManyPairs(change.listParts(), evaluation.matchCounts)) {
       return false;
     }
     evaluation.emitRows(change.deletions(), Changes.DELETION);
     evaluation.emitRows(change.insertions(), Changes.INSERTION);
     own.writeRows(new BitSet(), change.insertions(), change.deletions());
     return true;
-  }
-
-  /** Returns whether the join emits a row of an input by itself, given whether it has a match. */
-  private boolean emitsSingleRow(int inputIndex, boolean hasMatch) {
-    return switch (node.getType()) {
-      case SEMI -> inputIndex == 0 && hasMatch;
-      case LEFT, ANTI -> inputIndex == 0 && !hasMatch;
-      case FULL -> !hasMatch;
-      default -> false;
-    };
   }
 
   private final class Evaluation {
@@ -92,21 +61,10 @@ final class JoinEvaluator implements ChangeEvaluator {
       this.ownIndex = change.inputIndex();
       this.other = other;
       this.output = output;
-      matchCounts = other.countNetRows();
-      for (int column = 0; column < node.getProbeKeyColumnsCount(); column++) {
-        if (node.getNullsMatchCount() == 0 || !node.getNullsMatch(column)) {
-          excludeNullKeys(change.keys().getColumn(column));
-        }
-      }
+      matchCounts = matcher.countCandidates(change.keys(), other);
       otherWeights = new long[matchCounts.length];
-      if (emitsSingleRow(1 - ownIndex, true) || emitsSingleRow(1 - ownIndex, false)) {
+      if (matcher.emitsSingleRows(1 - ownIndex)) {
         computeOtherWeights(own.countNetRows());
-      }
-    }
-
-    private void excludeNullKeys(Column keyColumn) {
-      for (int key = 0; key < matchCounts.length && keyColumn.getNulls() != null; key++) {
-        matchCounts[key] = keyColumn.isNull(key) ? 0 : matchCounts[key];
       }
     }
 
@@ -115,9 +73,9 @@ final class JoinEvaluator implements ChangeEvaluator {
       addCounts(change.insertions(), Changes.INSERTION, newCounts);
       addCounts(change.deletions(), Changes.DELETION, newCounts);
       for (int key = 0; key < matchCounts.length; key++) {
-        boolean isEmitted = emitsSingleRow(1 - ownIndex, newCounts[key] > 0);
-        if (matchCounts[key] > 0 && isEmitted != emitsSingleRow(1 - ownIndex, oldCounts[key] > 0)) {
-          otherWeights[key] = isEmitted ? Changes.INSERTION : Changes.DELETION;
+        if (matchCounts[key] > 0) {
+          otherWeights[key] =
+              matcher.getSingleRowWeight(1 - ownIndex, oldCounts[key], newCounts[key]);
         }
       }
     }
@@ -130,30 +88,19 @@ final class JoinEvaluator implements ChangeEvaluator {
       }
     }
 
-    boolean hasManyPairs() {
-      long rowCount = other.getRowCount();
-      long pairCount = 0;
-      for (KeyedRows part : Iterables.concat(change.insertions(), change.deletions())) {
-        rowCount += part.getRowCount();
-        for (int key : part.keyIndexes()) {
-          pairCount += matchCounts[key];
-        }
-      }
-      return pairCount > MAX_PAIRS_PER_ROW * rowCount;
-    }
-
     /** Emits all output with {@code weight}. {@code parts} are the changed rows of that weight. */
     void emitRows(List<KeyedRows> parts, long weight) {
       BatchConsumer consumer = rows -> output.emitRows(rows, weight);
-      if (emitsSingleRow(ownIndex, true) || emitsSingleRow(ownIndex, false)) {
+      if (matcher.emitsSingleRows(ownIndex)) {
         for (KeyedRows part : parts) {
-          KeyedRows rows = part.selectKeys(key -> emitsSingleRow(ownIndex, matchCounts[key] > 0));
-          pairs.emitSingleRows(ownIndex, rows.rows(), consumer);
+          KeyedRows rows =
+              part.selectKeys(key -> matcher.emitsSingleRow(ownIndex, matchCounts[key] > 0));
+          matcher.emitSingleRows(ownIndex, rows.rows(), consumer);
         }
       }
       IntPredicate isOtherEmitted = key -> otherWeights[key] == weight;
       boolean hasOtherRows = IntStream.range(0, otherWeights.length).anyMatch(isOtherEmitted);
-      boolean hasPairs = emitsPairs && !parts.isEmpty();
+      boolean hasPairs = matcher.emitsPairs() && !parts.isEmpty();
       if (!hasPairs && !hasOtherRows) {
         return;
       }
@@ -161,13 +108,13 @@ final class JoinEvaluator implements ChangeEvaluator {
           hasPairs ? key -> matchCounts[key] > 0 : isOtherEmitted,
           stored -> {
             if (hasOtherRows) {
-              pairs.emitSingleRows(
+              matcher.emitSingleRows(
                   1 - ownIndex, stored.selectKeys(isOtherEmitted).rows(), consumer);
             }
             if (hasPairs) {
               RowsByKey index = new RowsByKey(List.of(stored), matchCounts.length);
               parts.forEach(
-                  part -> pairs.emitPairs(ownIndex, part, stored.rows(), index, consumer));
+                  part -> matcher.emitPairs(ownIndex, part, stored.rows(), index, consumer));
             }
           });
     }

@@ -141,7 +141,8 @@ final class NetChanges {
   private void emitRows(long insertionValue, long deletionValue, BatchConsumer output) {
     int firstChange = 1;
     for (RowBatch batch : batches) {
-      output.addBatch(selectLiveRows(batch, firstChange, insertionValue, deletionValue));
+      RowBatches.emitInPieces(
+          selectLiveRows(batch, firstChange, insertionValue, deletionValue), output);
       firstChange += batch.getRowCount();
     }
   }

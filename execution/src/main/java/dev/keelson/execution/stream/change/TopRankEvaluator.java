@@ -70,7 +70,7 @@ final class TopRankEvaluator implements ChangeEvaluator {
     if (partitions.isLarge()) {
       return false;
     }
-    List<KeyedRows> parts = new ArrayList<>(List.of(partitions.readKeyedRows()));
+    List<KeyedRows> parts = new ArrayList<>(List.of(partitions.readKeyedRows(_ -> true)));
     parts.addAll(change.insertions());
     Ranking ranking = new Ranking(parts, change.keys().getRowCount());
     for (int key = 0; key < change.keys().getRowCount(); key++) {

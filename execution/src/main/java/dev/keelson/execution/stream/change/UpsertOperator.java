@@ -6,15 +6,18 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.memory.PartitionedSpill;
 import dev.keelson.execution.stream.BodyFragment;
 import dev.keelson.execution.stream.Changes;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the changes between two barriers to one upsert or deletion per primary key. Changes that
- * exceed memory go to the general operator, which has the same result and can spill.
+ * exceed memory are spilled, and reduced some keys at a time at the barrier.
  */
 public final class UpsertOperator implements Operator {
   private static final long MAX_BUFFER_BYTES = 256 << 20;
@@ -23,15 +26,21 @@ public final class UpsertOperator implements Operator {
   /** A key has two changes, plus those that have overtaken their opposites in other channels. */
   private static final int MAX_LIST_LENGTH = 64;
 
+  /** Changes that still exceed memory after this many divisions go to the general operator. */
+  private static final int MAX_SPILL_LEVEL = 2;
+
   private final List<DataType> types;
   private final int[] keyColumns;
   private final Operator generalOperator;
+  private final OperatorContext context;
   private final MemoryReservation reservation;
   private final BatchConsumer output;
-  private NetChanges changes;
-  private boolean usesGeneralOperator;
+  private Reduction reduction;
 
-  /** {@code generalOperator} evaluates the body of the node, which ranks the rows of each key. */
+  /**
+   * {@code generalOperator} evaluates the body of the node. It hashes whole rows, so it also
+   * handles a key with many changes that do not cancel each other soon.
+   */
   public UpsertOperator(OperatorSpecification specification, Operator generalOperator) {
     this.generalOperator = generalOperator;
     types = Changes.removeWeightType(specification.inputTypes().getFirst());
@@ -43,57 +52,104 @@ public final class UpsertOperator implements Operator {
             .map(node -> ColumnIndexes.toArray(node.getTopRank().getPartitionColumnsList()))
             .findFirst()
             .orElseThrow();
-    reservation = specification.context().createReservation("The buffered upserts");
+    context = specification.context();
+    reservation = context.createReservation("The buffered upserts");
     output = specification.output();
-    changes = new NetChanges(types, keyColumns);
+    reduction = new Reduction(0);
   }
 
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
-    addChanges(batch);
-    if (changes.getChangeCount()
-        > Math.max(MIN_COMPACTED_CHANGE_COUNT, 4L * changes.getLiveChangeCount())) {
-      takeChanges().emitChanges(this::addChanges);
-    }
-    long byteCount = changes.getRetainedBytes();
-    if (changes.getMaxListLength() > MAX_LIST_LENGTH
-        || byteCount > MAX_BUFFER_BYTES
-        || !reservation.tryResize(byteCount)) {
-      usesGeneralOperator = true;
-      takeChanges().emitChanges(this::addChanges);
-      reservation.resize(0);
-    }
-  }
-
-  private void addChanges(RowBatch batch) {
-    if (batch.getRowCount() == 0) {
-      return;
-    }
-    if (usesGeneralOperator) {
-      generalOperator.addBatch(0, batch);
-    } else {
-      changes.addChanges(batch);
-    }
-  }
-
-  private NetChanges takeChanges() {
-    NetChanges result = changes;
-    changes = new NetChanges(types, keyColumns);
-    return result;
+    reduction.addBatch(batch);
   }
 
   @Override
   public void flushOutput() {
-    takeChanges().emitUpserts(output);
-    reservation.resize(0);
-    generalOperator.flushOutput();
-    usesGeneralOperator = false;
+    reduction.emitUpserts();
+    reduction.close();
+    reduction = new Reduction(0);
   }
 
   @Override
   public void close() {
-    try (reservation) {
-      generalOperator.close();
+    try (reservation;
+        generalOperator) {
+      reduction.close();
+    }
+  }
+
+  /** Receives all changes of some keys. Only one reduction at a time holds changes in memory. */
+  private final class Reduction implements AutoCloseable {
+    private final int spillLevel;
+    private NetChanges changes = new NetChanges(types, keyColumns);
+    private @Nullable PartitionedSpill spill;
+
+    /** Once present, it receives all changes instead of {@link #changes}. */
+    private @Nullable BatchConsumer overflow;
+
+    Reduction(int spillLevel) {
+      this.spillLevel = spillLevel;
+    }
+
+    void addBatch(RowBatch batch) {
+      if (overflow != null) {
+        overflow.addBatch(batch);
+        return;
+      }
+      changes.addChanges(batch);
+      int maxChangeCount =
+          tryReserveMemory()
+              ? Math.max(MIN_COMPACTED_CHANGE_COUNT, 4 * changes.getLiveChangeCount())
+              : 2 * changes.getLiveChangeCount();
+      if (changes.getChangeCount() > maxChangeCount) {
+        takeChanges().emitChanges(rows -> changes.addChanges(rows));
+      }
+      boolean exceedsMemory = !tryReserveMemory();
+      if (changes.getMaxListLength() > MAX_LIST_LENGTH
+          || (exceedsMemory && spillLevel == MAX_SPILL_LEVEL)) {
+        redirectChanges(rows -> generalOperator.addBatch(0, rows));
+      } else if (exceedsMemory) {
+        spill = new PartitionedSpill(Changes.addWeightType(types), keyColumns, spillLevel, context);
+        redirectChanges(spill);
+      }
+    }
+
+    private boolean tryReserveMemory() {
+      long byteCount = changes.getRetainedBytes();
+      return byteCount <= RowBatch.TARGET_BYTE_COUNT
+          || (byteCount <= MAX_BUFFER_BYTES && reservation.tryResize(byteCount));
+    }
+
+    private NetChanges takeChanges() {
+      NetChanges result = changes;
+      changes = new NetChanges(types, keyColumns);
+      return result;
+    }
+
+    private void redirectChanges(BatchConsumer consumer) {
+      overflow = consumer;
+      reservation.resize(0);
+      takeChanges().emitChanges(consumer);
+    }
+
+    void emitUpserts() {
+      takeChanges().emitUpserts(output);
+      reservation.resize(0);
+      generalOperator.flushOutput();
+      for (int index = 0; spill != null && index < PartitionedSpill.PARTITION_COUNT; index++) {
+        try (Reduction partition = new Reduction(spillLevel + 1)) {
+          PartitionedSpill.readCombinedBatches(spill.getFile(index), context)
+              .forEachRemaining(partition::addBatch);
+          partition.emitUpserts();
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      if (spill != null) {
+        spill.close();
+      }
     }
   }
 }

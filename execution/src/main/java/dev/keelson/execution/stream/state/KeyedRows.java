@@ -12,11 +12,15 @@ public record KeyedRows(RowBatch rows, int[] keyIndexes) {
 
   /** Returns the rows whose key indexes satisfy {@code isSelected}. */
   public KeyedRows selectKeys(IntPredicate isSelected) {
+    return selectRows(row -> isSelected.test(keyIndexes[row]));
+  }
+
+  public KeyedRows selectRows(IntPredicate isSelected) {
     int[] rowIndexes = new int[getRowCount()];
     int count = 0;
     for (int row = 0; row < rowIndexes.length; row++) {
       rowIndexes[count] = row;
-      count += isSelected.test(keyIndexes[row]) ? 1 : 0;
+      count += isSelected.test(row) ? 1 : 0;
     }
     return selectRows(rowIndexes, count);
   }

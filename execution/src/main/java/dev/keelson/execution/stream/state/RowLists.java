@@ -223,6 +223,7 @@ public final class RowLists {
     HeadWriter(List<KeyedRows> parts) {
       rows = new RowsByKey(parts, keys.getKeyCount());
       rowWriters = parts.stream().map(part -> new RowWriter(part.rows())).toArray(RowWriter[]::new);
+      Arrays.stream(rowWriters).forEach(RowWriter::prefetchRows);
       weights =
           parts.stream()
               .map(part -> part.rows().getLongColumn(types.size() - 1).getValues())

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rows of one batch, in any order, in the format of {@link RowCodec}. */
 final class RowWriter {
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int ESTIMATED_WORD_BYTES = 6;
 
   private final RowBatch batch;
@@ -20,6 +21,9 @@ final class RowWriter {
 
   /** The most bytes of a row, apart from the content of its strings. */
   private final int maxWordBytes;
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads of prefetchRows.
+  private long prefetchChecksum;
 
   RowWriter(RowBatch batch) {
     this.batch = batch;
@@ -36,6 +40,33 @@ final class RowWriter {
         strings[index] = bytes;
       }
     }
+  }
+
+  /** Loads the batch into the CPU cache, in loops whose cache misses overlap. */
+  void prefetchRows() {
+    long checksum = 0;
+    int rowCount = batch.getRowCount();
+    for (int index = 0; index < words.length; index++) {
+      long[] values = words[index];
+      BytesColumn column = strings[index];
+      if (values != null) {
+        for (int row = 0; row < rowCount; row += CACHE_LINE_BYTES / Long.BYTES) {
+          checksum += values[row];
+        }
+      } else if (column != null) {
+        checksum += prefetchStrings(column);
+      }
+    }
+    prefetchChecksum = checksum;
+  }
+
+  private static long prefetchStrings(BytesColumn column) {
+    byte[] data = column.getData();
+    long checksum = 0;
+    for (int row = 0; row < column.getRowCount() && data.length > 0; row++) {
+      checksum += data[Math.max(0, column.getEnd(row) - 1)];
+    }
+    return checksum;
   }
 
   /** Returns a capacity that usually suffices for all rows. */

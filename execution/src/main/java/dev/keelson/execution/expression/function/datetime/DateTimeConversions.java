@@ -6,6 +6,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.arithmetic.DateTimeArithmetic;
 import dev.keelson.execution.expression.function.cast.CastFunctions;
@@ -108,17 +109,25 @@ public final class DateTimeConversions {
                 && call.findConstant(1) instanceof BytesColumn pattern
             ? DigitFormat.compileFormat(pattern.getString(0))
             : null;
-    return call.bindBytes(
-        "ts",
-        (arguments, row, output) -> {
-          long micros = getMicros(call, arguments, 0, row);
-          if (digits == null || !digits.tryAppend(micros, output)) {
-            output.appendString(
-                formatters
-                    .getValue(arguments, row)
-                    .format(hasDate ? toDateTime(micros) : toDateTime(micros).toLocalTime()));
-          }
-        });
+    Kernel rowKernel =
+        call.bindBytes(
+            "ts",
+            (arguments, row, output) -> {
+              long micros = getMicros(call, arguments, 0, row);
+              if (digits == null || !digits.tryAppend(micros, output)) {
+                output.appendString(
+                    formatters
+                        .getValue(arguments, row)
+                        .format(hasDate ? toDateTime(micros) : toDateTime(micros).toLocalTime()));
+              }
+            });
+    if (digits == null || call.getKind(0) == TypeKind.DATE) {
+      return rowKernel;
+    }
+    return (arguments, rowCount) -> {
+      Column texts = digits.tryFormatNearbyTimes((LongColumn) arguments[0]);
+      return texts == null ? rowKernel.computeColumn(arguments, rowCount) : texts;
+    };
   }
 
   private static ArgumentCache<DateTimeFormatter> createFormatterCache(

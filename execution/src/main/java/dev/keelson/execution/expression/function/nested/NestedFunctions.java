@@ -35,7 +35,7 @@ public final class NestedFunctions {
       case ITEM, ELEMENT_AT ->
           call.getKind(0) == TypeKind.MAP
               ? NestedKernels.readNested(call, "Ma", NestedFunctions::writeMapValue)
-              : NestedKernels.readNested(call, "Ai", NestedFunctions::writeElement);
+              : bindElement(call);
       case CARDINALITY -> bindCardinality(call);
       case MAP_CONTAINS_KEY ->
           NestedKernels.readNested(
@@ -100,7 +100,14 @@ public final class NestedFunctions {
     if (!(call.findConstant(1) instanceof LongColumn fieldIndex)) {
       throw call.createUnsupportedError();
     }
-    return new FieldKernel(call.getType(0), (int) fieldIndex.getLong(0));
+    return new ComponentKernel(call.getType(0), fieldIndex.getLong(0));
+  }
+
+  private static Kernel bindElement(CallSignature call) {
+    call.checkArguments("Ai");
+    return call.findConstant(1) instanceof LongColumn index && index.getLong(0) > 0
+        ? new ComponentKernel(call.getType(0), index.getLong(0) - 1)
+        : NestedKernels.readNested(call, "Ai", NestedFunctions::writeElement);
   }
 
   /** Indexes start at 1, and a negative one counts from the end. */

@@ -11,6 +11,8 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;
+import dev.keelson.execution.stream.Changes;
+import dev.keelson.execution.stream.StoredInput;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.Expression;
@@ -18,10 +20,23 @@ import dev.keelson.protocol.plan.JoinNode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the output rows of a join. It copies no string. */
-final class PairEmitter {
+/** Matches the rows of a join's inputs, and builds its output rows without copying a string. */
+final class JoinMatcher {
+  /**
+   * Beyond this many candidate pairs per row, a residual condition is left to the batch join, which
+   * can index its ranges.
+   */
+  private static final int MAX_PAIRS_PER_ROW = 8;
+
+  @FunctionalInterface
+  interface MatchVisitor {
+    void visitMatch(int row, int otherRow);
+  }
+
+  private final JoinNode node;
   private final int probeColumnCount;
   private final int[] outputColumns;
   private final List<DataType> outputTypes;
@@ -33,7 +48,8 @@ final class PairEmitter {
   private final RowBatch[] inputs = new RowBatch[2];
   private final int[][] rowIndexes = new int[2][RowBatch.TARGET_ROW_COUNT];
 
-  PairEmitter(JoinNode node, OperatorSpecification specification) {
+  JoinMatcher(JoinNode node, OperatorSpecification specification) {
+    this.node = node;
     boolean isProbeChanging =
         specification.node().getStream().getIncremental().getInputs(0).getIsChanging();
     probeColumnCount = specification.inputTypes().getFirst().size() - (isProbeChanging ? 1 : 0);
@@ -52,6 +68,62 @@ final class PairEmitter {
       residualColumns.set(expression.getColumnIndex());
     }
     expression.getCall().getArgumentsList().forEach(this::addResidualColumns);
+  }
+
+  boolean emitsPairs() {
+    return node.getType() != JoinNode.Type.SEMI && node.getType() != JoinNode.Type.ANTI;
+  }
+
+  /** Returns whether the join emits a row of an input by itself, given whether it has a match. */
+  boolean emitsSingleRow(int inputIndex, boolean hasMatch) {
+    return switch (node.getType()) {
+      case SEMI -> inputIndex == 0 && hasMatch;
+      case LEFT, ANTI -> inputIndex == 0 && !hasMatch;
+      case FULL -> !hasMatch;
+      default -> false;
+    };
+  }
+
+  boolean emitsSingleRows(int inputIndex) {
+    return emitsSingleRow(inputIndex, true) || emitsSingleRow(inputIndex, false);
+  }
+
+  /**
+   * Returns the weight with which a row is emitted by itself when its match count changes, or 0.
+   */
+  long getSingleRowWeight(int inputIndex, long oldMatchCount, long newMatchCount) {
+    return (emitsSingleRow(inputIndex, oldMatchCount > 0) ? Changes.DELETION : 0)
+        + (emitsSingleRow(inputIndex, newMatchCount > 0) ? Changes.INSERTION : 0);
+  }
+
+  /**
+   * Returns for each of {@code keys} the count of the rows in {@code stored} whose keys match it.
+   */
+  long[] countCandidates(RowBatch keys, StoredInput.Selection stored) {
+    long[] counts = stored.countNetRows();
+    for (int column = 0; column < node.getProbeKeyColumnsCount(); column++) {
+      boolean[] nulls = keys.getColumn(column).getNulls();
+      if (nulls != null && (node.getNullsMatchCount() == 0 || !node.getNullsMatch(column))) {
+        Arrays.setAll(counts, key -> nulls[key] ? 0 : counts[key]);
+      }
+    }
+    return counts;
+  }
+
+  /** Returns whether the residual condition would be evaluated too often for {@code parts}. */
+  boolean hasManyPairs(List<KeyedRows> parts, long[] candidateCounts) {
+    if (residualFilter == null) {
+      return false;
+    }
+    long rowCount = Arrays.stream(candidateCounts).sum();
+    long pairCount = 0;
+    for (KeyedRows part : parts) {
+      rowCount += part.getRowCount();
+      for (int key : part.keyIndexes()) {
+        pairCount += candidateCounts[key];
+      }
+    }
+    return pairCount > MAX_PAIRS_PER_ROW * rowCount;
   }
 
   /** Emits {@code rows} of one input, with NULL in the columns of the other. */
@@ -74,6 +146,44 @@ final class PairEmitter {
       RowBatch otherRows,
       RowsByKey otherIndex,
       BatchConsumer output) {
+    findMatches(
+        inputIndex,
+        rows,
+        otherRows,
+        otherIndex,
+        count -> {
+          Column[] columns = new Column[outputColumns.length];
+          Arrays.setAll(columns, index -> gatherColumn(outputColumns[index], count));
+          output.addBatch(new RowBatch(count, columns));
+        });
+  }
+
+  /** Passes the row indexes of the pairs of {@link #emitPairs} to {@code visitor}. */
+  void visitMatches(
+      int inputIndex,
+      KeyedRows rows,
+      RowBatch otherRows,
+      RowsByKey otherIndex,
+      MatchVisitor visitor) {
+    findMatches(
+        inputIndex,
+        rows,
+        otherRows,
+        otherIndex,
+        count -> {
+          for (int index = 0; index < count; index++) {
+            visitor.visitMatch(rowIndexes[inputIndex][index], rowIndexes[1 - inputIndex][index]);
+          }
+        });
+  }
+
+  /** Calls {@code listener} with a count whenever {@link #rowIndexes} has that many new matches. */
+  private void findMatches(
+      int inputIndex,
+      KeyedRows rows,
+      RowBatch otherRows,
+      RowsByKey otherIndex,
+      IntConsumer listener) {
     inputs[inputIndex] = rows.rows();
     inputs[1 - inputIndex] = otherRows;
     int[] ownIndexes = rowIndexes[inputIndex];
@@ -85,34 +195,30 @@ final class PairEmitter {
         ownIndexes[count] = row;
         otherIndexes[count++] = RowsByKey.getRowIndex(otherIndex.getReference(position));
         if (count == ownIndexes.length) {
-          emitMatches(count, output);
+          listener.accept(retainMatches(count));
           count = 0;
         }
       }
     }
     if (count > 0) {
-      emitMatches(count, output);
+      listener.accept(retainMatches(count));
     }
     Arrays.fill(inputs, new RowBatch(0));
   }
 
-  private void emitMatches(int pairCount, BatchConsumer output) {
+  /** Removes the pairs that fail the residual condition, and returns the count of the others. */
+  private int retainMatches(int pairCount) {
     context.checkCancellation();
-    int count = residualFilter == null ? pairCount : retainMatches(residualFilter, pairCount);
-    Column[] columns = new Column[outputColumns.length];
-    Arrays.setAll(columns, index -> gatherColumn(outputColumns[index], count));
-    output.addBatch(new RowBatch(count, columns));
-  }
-
-  /** Removes the pairs that fail {@code filter}, and returns the count of the others. */
-  private int retainMatches(Filter filter, int pairCount) {
+    if (residualFilter == null) {
+      return pairCount;
+    }
     Column unreadColumn = new LongColumn(pairCount, new long[pairCount], null);
     Column[] columns = new Column[residualColumns.length()];
     Arrays.setAll(
         columns,
         column -> residualColumns.get(column) ? gatherColumn(column, pairCount) : unreadColumn);
     int[] matchIndexes = new int[pairCount];
-    int matchCount = filter.selectRows(new RowBatch(pairCount, columns), matchIndexes);
+    int matchCount = residualFilter.selectRows(new RowBatch(pairCount, columns), matchIndexes);
     for (int[] indexes : rowIndexes) {
       for (int index = 0; index < matchCount; index++) {
         indexes[index] = indexes[matchIndexes[index]];

@@ -13,17 +13,19 @@ import dev.keelson.execution.expression.function.kernel.ExpressionMemory;
 import dev.keelson.execution.expression.function.kernel.Kernel;
 import org.jspecify.annotations.Nullable;
 
-/** Extracts one field of ROW values, without decoding the others. */
-final class FieldKernel implements Kernel {
-  private final ColumnLayout[] precedingLayouts;
+/**
+ * Extracts one field of ROW values, or one element of ARRAY values, without decoding the others.
+ */
+final class ComponentKernel implements Kernel {
+  private final ColumnLayout[] layouts;
+  private final long componentIndex;
   private final ColumnLayout layout;
 
-  FieldKernel(DataType rowType, int fieldIndex) {
-    precedingLayouts =
-        rowType.fields().subList(0, fieldIndex).stream()
-            .map(field -> field.type().getLayout())
-            .toArray(ColumnLayout[]::new);
-    layout = rowType.fields().get(fieldIndex).type().getLayout();
+  ComponentKernel(DataType type, long componentIndex) {
+    this.componentIndex = componentIndex;
+    layouts =
+        type.fields().stream().map(field -> field.type().getLayout()).toArray(ColumnLayout[]::new);
+    layout = layouts[(int) (componentIndex % layouts.length)];
   }
 
   @Override
@@ -39,12 +41,9 @@ final class FieldKernel implements Kernel {
     boolean[] nulls = new boolean[rowCount];
     boolean hasNull = false;
     for (int row = 0; row < rowCount; row++) {
-      // In a dictionary, the entry that NULL rows refer to is empty, but has no NULL flag.
-      int start = rows.getStart(row);
       starts[row] =
-          start == rows.getEnd(row)
-              ? NestedValues.NULL_COMPONENT
-              : NestedValues.findComponent(data, start, precedingLayouts);
+          NestedValues.findComponent(
+              data, rows.getStart(row), rows.getEnd(row), layouts, componentIndex);
       nulls[row] = starts[row] == NestedValues.NULL_COMPONENT;
       hasNull |= nulls[row];
     }
