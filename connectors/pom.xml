@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.keelson</groupId>
+      <artifactId>keelson-execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.keelson</groupId>
       <artifactId>keelson-formats</artifactId>
     </dependency>
     <dependency>

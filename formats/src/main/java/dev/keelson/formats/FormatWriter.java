@@ -1,6 +1,8 @@
 package dev.keelson.formats;
 
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.protocol.connector.ColumnStatistics;
+import java.util.List;
 
 /** Encodes rows into one file, whose upload the caller completes. */
 public interface FormatWriter extends BatchConsumer {
@@ -8,4 +10,9 @@ public interface FormatWriter extends BatchConsumer {
   long getWrittenBytes();
 
   void finishFile();
+
+  /** After {@link #finishFile}, returns the statistics that the table records for the file. */
+  default List<ColumnStatistics> listStatistics() {
+    return List.of();
+  }
 }

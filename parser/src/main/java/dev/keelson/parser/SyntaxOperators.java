@@ -29,6 +29,17 @@ public final class SyntaxOperators {
   public static final SqlOperator EXTRACT_DAY_OF_WEEK =
       new SqlSpecialOperator("$extract_day_of_week", SqlKind.OTHER);
 
+  /**
+   * An earlier version of a table. Its operands are the table's name, and the version's number as a
+   * string.
+   */
+  public static final SqlOperator VERSION_AS_OF =
+      new SqlInternalOperator("FOR VERSION AS OF", SqlKind.SNAPSHOT);
+
+  /** Like {@link #VERSION_AS_OF}, with the text of a timestamp. */
+  public static final SqlOperator TIMESTAMP_AS_OF =
+      new SqlInternalOperator("FOR TIMESTAMP AS OF", SqlKind.SNAPSHOT);
+
   private SyntaxOperators() {}
 
   /** Returns a function that the validator resolves by its name. */

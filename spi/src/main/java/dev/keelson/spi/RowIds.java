@@ -2,11 +2,14 @@ package dev.keelson.spi;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The two columns that identify a stored row. A scan of a table definition with {@code has_row_ids}
- * emits them, and {@link TableSink#createRowRemover} takes them.
+ * emits them, and the writer of a removal takes them.
  */
 public final class RowIds {
   /** Identifies the row's file. The value is opaque outside the connector. */
@@ -18,4 +21,17 @@ public final class RowIds {
   public static final List<Field> COLUMNS = List.of(FILE, POSITION);
 
   private RowIds() {}
+
+  /**
+   * Tells, by index, which {@code rows} of a {@code ROW_CHANGES} sink are the old or the new
+   * version of an updated row. A BOOLEAN column after the first {@code columnCount} has that,
+   * unless the statement updates no row.
+   */
+  public static IntPredicate getUpdateFlags(RowBatch rows, int columnCount) {
+    if (rows.getColumnCount() == columnCount) {
+      return _ -> false;
+    }
+    LongColumn flags = rows.getLongColumn(columnCount);
+    return rowIndex -> !flags.isNull(rowIndex) && flags.getLong(rowIndex) != 0;
+  }
 }

@@ -12,7 +12,7 @@ public final class SinkModes {
   public static boolean definesSchema(Mode mode) {
     return switch (mode) {
       case CREATE, REPLACE -> true;
-      case APPEND, OVERWRITE, UPSERT, ROW_CHANGES -> false;
+      case APPEND, OVERWRITE, UPSERT, ROW_CHANGES, COMMAND -> false;
       case UNRECOGNIZED -> throw createUnknownModeError();
     };
   }
@@ -23,7 +23,7 @@ public final class SinkModes {
   public static boolean replacesRows(Mode mode) {
     return switch (mode) {
       case REPLACE, OVERWRITE -> true;
-      case APPEND, CREATE, UPSERT, ROW_CHANGES -> false;
+      case APPEND, CREATE, UPSERT, ROW_CHANGES, COMMAND -> false;
       case UNRECOGNIZED -> throw createUnknownModeError();
     };
   }
@@ -36,7 +36,7 @@ public final class SinkModes {
   public static boolean isIncremental(Mode mode) {
     return switch (mode) {
       case APPEND, UPSERT -> true;
-      case CREATE, REPLACE, OVERWRITE, ROW_CHANGES -> false;
+      case CREATE, REPLACE, OVERWRITE, ROW_CHANGES, COMMAND -> false;
       case UNRECOGNIZED -> throw createUnknownModeError();
     };
   }

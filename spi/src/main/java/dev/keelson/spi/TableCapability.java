@@ -29,6 +29,12 @@ public enum TableCapability {
    */
   REMOVES_ROWS,
 
+  /**
+   * The source is {@link TableSource.Correctable}, and reads the {@code version}, the history and
+   * the planned commands of its definition. The sink takes the mode {@code COMMAND}.
+   */
+  HAS_HISTORY,
+
   /** The sink computes the defaults of {@code SinkDefinition.defaulted_columns} when it commits. */
   APPLIES_DEFAULTS_AT_COMMIT,
 

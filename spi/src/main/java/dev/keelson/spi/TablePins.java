@@ -27,6 +27,11 @@ public interface TablePins {
     pinTable(tableIdentity);
   }
 
+  /** Pins a table as if at {@code timeMillis}, for a job that reads the version of that time. */
+  default void pinTableSince(String tableIdentity, long timeMillis) {
+    pinTable(tableIdentity);
+  }
+
   /** Pins a table whose rows the job reads, after any publication to it has ended. */
   default void beginRead(String tableIdentity) {
     pinTable(tableIdentity);

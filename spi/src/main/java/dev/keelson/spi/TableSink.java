@@ -1,6 +1,8 @@
 package dev.keelson.spi;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.plan.ReadSet;
+import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
@@ -94,11 +96,13 @@ public interface TableSink {
   SinkWriter createWriter(String jobId, String writerName);
 
   /**
-   * Creates a writer whose rows are the {@link RowIds} of rows to remove. Only a table with {@link
-   * TableCapability#REMOVES_ROWS} has one.
+   * Creates the writer of a batch task's {@code node}. Its rows are {@link RowIds} if the node is a
+   * removal, and units of work in the mode {@code COMMAND}. The default suits a table that has
+   * neither {@link TableCapability#REMOVES_ROWS} nor {@link TableCapability#HAS_HISTORY}.
    */
-  default SinkWriter createRowRemover(String jobId, String writerName, TaskServices task) {
-    throw new UnsupportedOperationException(getTableIdentity() + " cannot remove single rows");
+  default SinkWriter createBatchWriter(
+      SinkNode node, String jobId, String writerName, TaskServices task) {
+    return createWriter(jobId, writerName);
   }
 
   SinkCommitter createCommitter(FencingToken token);
@@ -123,5 +127,18 @@ public interface TableSink {
    */
   default TableDefinition resolveColumnNames(TableDefinition table) {
     return table;
+  }
+
+  /**
+   * While a job is planned, returns what its writers must know of the stored table. Throws if the
+   * table rules out the sink's mode or commands.
+   */
+  default ByteString resolveWriteFormat() {
+    return ByteString.EMPTY;
+  }
+
+  /** While a job is planned, returns the stored table's rules for the rows that the job adds. */
+  default RowRules resolveRowRules() {
+    return RowRules.NONE;
   }
 }

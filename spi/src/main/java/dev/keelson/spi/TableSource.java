@@ -112,6 +112,9 @@ public sealed interface TableSource {
 
     /** Returns the columns of the primary key that the table has stored, if any. */
     List<String> getKeyColumnNames();
+
+    /** Returns the number of the pinned version. */
+    long getVersionNumber();
   }
 
   /**

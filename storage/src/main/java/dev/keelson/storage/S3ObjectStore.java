@@ -53,7 +53,15 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
       return Optional.empty();
     }
     return readIfPresent(location, () -> requestMetadata(location))
-        .map(response -> new ObjectMetadata(uri, response.contentLength(), response.eTag()));
+        .map(
+            response ->
+                new ObjectMetadata(
+                    uri,
+                    response.contentLength(),
+                    response.eTag(),
+                    response.lastModified() == null
+                        ? ObjectMetadata.UNKNOWN_TIME
+                        : response.lastModified().toEpochMilli()));
   }
 
   private HeadObjectResponse requestMetadata(S3Location location) {

@@ -9,6 +9,7 @@ import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.planner.script.MetadataQuery;
 import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.TableStatement;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
@@ -432,7 +433,7 @@ final class ShellScript {
   /** Returns whether {@code text} changes neither a table nor the session. */
   boolean isQuery(String text) {
     return switch (parseStatement(text)) {
-      case Statement.Select _, MetadataQuery _ -> true;
+      case Statement.Select _, MetadataQuery _, TableStatement.DescribeHistory _ -> true;
       case Statement.Explain explain ->
           !explain.isAnalysis() || explain.statement() instanceof Statement.Select;
       default -> false;

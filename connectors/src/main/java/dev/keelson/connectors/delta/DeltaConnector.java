@@ -2,14 +2,18 @@ package dev.keelson.connectors.delta;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import dev.keelson.connectors.delta.command.CommandSource;
+import dev.keelson.connectors.delta.history.HistorySource;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.schema.TablePropertyCheck;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
@@ -21,6 +25,7 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -30,6 +35,7 @@ public final class DeltaConnector implements Connector {
       String tableUri,
       ParquetFormat format,
       DeltaRetention retention,
+      Map<String, String> properties,
       boolean skipsLostFiles,
       List<String> ignoredProperties) {}
 
@@ -45,7 +51,8 @@ public final class DeltaConnector implements Connector {
         TableCapability.STORES_SCHEMA,
         TableCapability.HAS_FILE_SPLITS,
         TableCapability.REJECTS_ROWS,
-        TableCapability.REMOVES_ROWS);
+        TableCapability.REMOVES_ROWS,
+        TableCapability.HAS_HISTORY);
   }
 
   @Override
@@ -67,7 +74,19 @@ public final class DeltaConnector implements Connector {
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTableDuringPlanning(ObjectUris.resolveCanonicalUri(options.tableUri));
-    return new DeltaSource(context, options.tableUri, options.format, table);
+    if (!table.getIsHistory() && table.getPlannedCommandsCount() == 0) {
+      return new DeltaSource(context, options.tableUri, options.format, table);
+    }
+    DeltaSource rows =
+        new DeltaSource(
+            context, options.tableUri, options.format, table.toBuilder().clearColumns().build());
+    return table.getIsHistory()
+        ? new HistorySource(context, options.tableUri, rows::getSnapshot)
+        : new CommandSource(
+            context,
+            options.tableUri,
+            rows::getSnapshot,
+            Messages.parseMessages(TableCommand.parser(), table.getPlannedCommandsList()));
   }
 
   @Override
@@ -79,7 +98,8 @@ public final class DeltaConnector implements Connector {
         new StoredDeltaTable(
             () -> new DeltaLog(context, options.format, options.tableUri),
             () -> createDeltaSink(creation, context),
-            options.retention));
+            options.retention,
+            options.properties));
   }
 
   @Override
@@ -114,11 +134,13 @@ public final class DeltaConnector implements Connector {
             options.getPathUri(),
             ParquetFormat.createFormat(context.objectStore(), options),
             DeltaRetention.parseOptions(options),
+            DeltaTarget.parseProperties(options),
             options.getChoice("sink.on-data-loss", "fail", "skip").equals("skip"),
             Splitter.on(',')
                 .trimResults()
                 .splitToList(
                     options.findString(TablePropertyCheck.IGNORED_PROPERTIES_OPTION).orElse("")));
+
     options.rejectUnknownOptions();
     return parsed;
   }

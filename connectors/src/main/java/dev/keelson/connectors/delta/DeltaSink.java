@@ -1,24 +1,37 @@
 package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.keelson.connectors.delta.command.CommandSource;
+import dev.keelson.connectors.delta.command.CommandWriter;
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
-import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.publish.DeltaCommitter;
 import dev.keelson.connectors.delta.schema.ColumnNameCheck;
 import dev.keelson.connectors.delta.schema.ColumnProperties;
+import dev.keelson.connectors.delta.schema.MetadataActions;
+import dev.keelson.connectors.delta.schema.MetadataEditor;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
+import dev.keelson.connectors.delta.schema.StoredRules;
 import dev.keelson.connectors.delta.schema.TablePropertyCheck;
-import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.connectors.delta.schema.WriteFormats;
+import dev.keelson.connectors.delta.write.RowInserter;
 import dev.keelson.connectors.delta.write.RowRemover;
+import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.RowRules;
 import dev.keelson.spi.SinkModes;
+import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -54,12 +67,24 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return DeltaWriterFactory.createWriter(target, jobId, writerName);
+    // The committer merges the rows of an upsert into the table's files.
+    return target.mode() == Mode.UPSERT
+        ? new RowStagingWriter(target.context(), jobId, writerName)
+        : new RowInserter(target, jobId, writerName, target.context()::createMemoryReservation);
   }
 
   @Override
-  public SinkWriter createRowRemover(String jobId, String writerName, TaskServices task) {
-    return new RowRemover(target, jobId, writerName, task);
+  public SinkWriter createBatchWriter(
+      SinkNode node, String jobId, String writerName, TaskServices task) {
+    return switch (target.mode()) {
+      case APPEND, CREATE, REPLACE, OVERWRITE, UPSERT -> createWriter(jobId, writerName);
+      case ROW_CHANGES ->
+          node.hasRowRemoval()
+              ? new RowRemover(target, jobId, writerName, task)
+              : new RowInserter(target, jobId, writerName, task.reservations());
+      case COMMAND -> new CommandWriter(target, jobId, writerName, task);
+      case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
+    };
   }
 
   @Override
@@ -69,14 +94,26 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
 
   @Override
   public Optional<ReadSet.Scan> trackScan(TableSource source) {
-    if (!(source instanceof DeltaSource table) || !isTarget(table.getTableUri())) {
+    DeltaSnapshot snapshot;
+    if (source instanceof DeltaSource table
+        && !table.hasFixedVersion()
+        && isTarget(table.getTableUri())) {
+      snapshot = table.getSnapshot();
+    } else if (source instanceof CommandSource work && isTarget(work.tableUri())) {
+      snapshot = work.snapshot().get();
+    } else {
       return Optional.empty();
     }
-    if (SinkModes.replacesRows(target.mode()) || target.mode() == Mode.ROW_CHANGES) {
+    if (SinkModes.replacesRows(target.mode())
+        || target.mode() == Mode.ROW_CHANGES
+        || target.mode() == Mode.COMMAND) {
       target.context().pins().pinTable(target.getRewritePinName());
     }
-    target.context().pins().pinTable(resolveCanonicalIdentity());
-    DeltaSnapshot snapshot = table.getSnapshot();
+    boolean isVacuum = TableCommands.findVacuum(target.definition().getCommandsList()).isPresent();
+    target
+        .context()
+        .pins()
+        .pinTable(isVacuum ? target.getVacuumPinName() : resolveCanonicalIdentity());
     return Optional.of(
         ReadSet.Scan.newBuilder()
             .setTableVersion(snapshot.getVersion())
@@ -86,27 +123,82 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
 
   @Override
   public TableDefinition resolveColumnNames(TableDefinition table) {
-    try (DeltaLog log = target.openLog()) {
-      DeltaSnapshot snapshot = log.refreshSnapshot();
-      DeltaProtocol.checkWritable(snapshot);
-      TablePropertyCheck.checkProperties(snapshot, ignoredProperties);
-      JsonNode schema = snapshot.getSchema();
-      TableDefinition resolved = table;
-      if (SinkModes.definesSchema(target.mode()) || !snapshot.exists()) {
-        ColumnNameCheck.checkNames(target, schema);
-        schema = ColumnProperties.createSchema(target, schema);
-      } else {
-        StoredPrimaryKey.checkDeclaredKey(target, snapshot);
-        resolved = DeltaCompatibility.adoptStoredNames(snapshot, table);
-      }
-      ColumnProperties.checkNestedConstraints(schema, target);
-      return ColumnProperties.adoptLengths(schema, resolved);
+    DeltaSnapshot snapshot = resolveSnapshot();
+    TablePropertyCheck.checkProperties(snapshot, ignoredProperties);
+    TableDefinition resolved = table;
+    if (!definesSchema(snapshot)) {
+      StoredPrimaryKey.checkDeclaredKey(target, snapshot);
+      TablePropertyCheck.checkDeclaredProperties(target.getDeclaredProperties(), snapshot);
+      resolved = DeltaCompatibility.adoptStoredNames(snapshot, table);
     }
+    JsonNode schema = createMetadata(snapshot).schema();
+    ColumnProperties.checkNestedConstraints(schema, target);
+    return ColumnProperties.adoptLengths(schema, resolved);
+  }
+
+  @Override
+  public ByteString resolveWriteFormat() {
+    DeltaSnapshot snapshot = resolveSnapshot();
+    List<TableCommand> commands = target.definition().getCommandsList();
+    if (!commands.isEmpty()
+        && TableCommands.getGroup(commands.getFirst()) == TableCommands.Group.ALTER) {
+      // ALTER TABLE accepts a property that Keelson does not implement, so that it can turn that
+      // off.
+      var _ = MetadataEditor.applyCommands(snapshot, commands);
+      return ByteString.EMPTY;
+    }
+    TablePropertyCheck.checkProperties(snapshot, ignoredProperties);
+    DeltaMetadata metadata = createMetadata(snapshot);
+    return WriteFormats.createFormat(
+            snapshot, metadata, new FileActionCodec(target.tableUri(), metadata))
+        .toByteString();
+  }
+
+  @Override
+  public RowRules resolveRowRules() {
+    return new StoredRules(target.tableUri(), createMetadata(resolveSnapshot())).translateRules();
+  }
+
+  /** Returns the state of the table, which one planning of a job reads once for all its sinks. */
+  private DeltaSnapshot resolveSnapshot() {
+    DeltaSnapshot snapshot =
+        target
+            .context()
+            .inputVersions()
+            .resolveOnce(
+                DeltaSnapshot.class,
+                List.of(DeltaSink.class, target.tableUri()),
+                () -> {
+                  try (DeltaLog log = target.openLog()) {
+                    return log.refreshSnapshot();
+                  }
+                });
+    DeltaProtocol.checkWritable(snapshot);
+    return snapshot;
+  }
+
+  private boolean definesSchema(DeltaSnapshot snapshot) {
+    return SinkModes.definesSchema(target.mode()) || !snapshot.exists();
+  }
+
+  /** Returns the metadata that the table will have after the job. */
+  private DeltaMetadata createMetadata(DeltaSnapshot snapshot) {
+    if (!definesSchema(snapshot)) {
+      return snapshot.getTableMetadata();
+    }
+    DeltaMetadata metadata = MetadataActions.createMetadata(target, snapshot, false);
+    ColumnNameCheck.checkNames(
+        target.tableUri(),
+        target.layout().columns(),
+        new DeltaMetadata(metadata.action(), snapshot.getSchema()));
+    return metadata;
   }
 
   /** Refuses, without I/O, a definition from which no table can be created. */
   void validateCreation() {
-    ColumnNameCheck.checkNames(target, DeltaSchema.encodeColumns(List.of()));
+    try (DeltaLog unreadLog = target.openLog()) {
+      var _ = createMetadata(unreadLog.getSnapshot());
+    }
   }
 
   @Override
@@ -114,7 +206,7 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
     try (DeltaLog log = target.openLog()) {
       List<String> warnings = new ArrayList<>(DetachedCommits.listWarnings(log.getFiles()));
       if (target.mode() == Mode.REPLACE && target.layout().partitionIndexes().isEmpty()) {
-        List<String> names = log.refreshSnapshot().getPartitionColumnNames();
+        List<String> names = resolveSnapshot().getPartitionColumnNames();
         if (!names.isEmpty()) {
           warnings.add(
               "%s will no longer be partitioned; to keep its partitioning, add PARTITIONED BY (%s)"

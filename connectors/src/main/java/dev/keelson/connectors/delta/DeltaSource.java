@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.delta.history.TimeTravel;
 import dev.keelson.connectors.delta.integrity.CommitDigests;
 import dev.keelson.connectors.delta.metadata.DeltaFileList;
 import dev.keelson.connectors.delta.metadata.DeltaListing;
@@ -53,12 +54,14 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
   private final Supplier<DeltaListing> listing;
   private final FileTableSource dataFiles;
   private final boolean hasRowIds;
+  private final boolean hasFixedVersion;
   private final Set<String> warnings = new ConcurrentSkipListSet<>();
   private final TableSource.Bounded files;
 
   DeltaSource(
       ConnectorContext context, String tableUri, ParquetFormat format, TableDefinition table) {
     hasRowIds = table.getHasRowIds();
+    hasFixedVersion = table.getVersion().hasNumber();
     List<Field> declaredColumns =
         TypeCodec.decodeFields(table.getColumnsList())
             .subList(0, table.getColumnsCount() - (hasRowIds ? RowIds.COLUMNS.size() : 0));
@@ -69,7 +72,7 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
         Suppliers.memoize(
             () ->
                 DeltaListing.createListing(
-                    context.objectStore(), resolveSnapshot(), declaredColumns));
+                    context.objectStore(), resolveSnapshot(table), declaredColumns));
     dataFiles =
         new FileTableSource(
             declaredColumns,
@@ -88,7 +91,30 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
     return hasRowIds ? new RowIdSource(context.objectStore(), source) : source;
   }
 
-  private DeltaSnapshot resolveSnapshot() {
+  private DeltaSnapshot resolveSnapshot(TableDefinition table) {
+    DeltaSnapshot latest = resolveLatestSnapshot();
+    if (!table.hasVersion() || !latest.exists()) {
+      return latest;
+    }
+    return context
+        .inputVersions()
+        .resolveOnce(
+            DeltaSnapshot.class,
+            List.of(ObjectUris.resolveCanonicalUri(tableUri), table.getVersion()),
+            () ->
+                TimeTravel.loadVersion(
+                    new DeltaLog(context, format, tableUri),
+                    latest,
+                    table.getVersion(),
+                    context.pins()));
+  }
+
+  /** Returns whether the definition selects a version, so that no later commit changes the rows. */
+  boolean hasFixedVersion() {
+    return hasFixedVersion;
+  }
+
+  private DeltaSnapshot resolveLatestSnapshot() {
     return context
         .inputVersions()
         .resolveOnce(
@@ -129,6 +155,11 @@ final class DeltaSource implements TableSource.Correctable, VersionedSource {
   @Override
   public List<String> getPartitionColumnNames() {
     return getSnapshot().getPartitionColumnNames();
+  }
+
+  @Override
+  public long getVersionNumber() {
+    return getSnapshot().getVersion();
   }
 
   @Override

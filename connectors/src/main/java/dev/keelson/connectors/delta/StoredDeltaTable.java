@@ -6,6 +6,7 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.schema.ColumnProperties;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
+import dev.keelson.connectors.delta.schema.TablePropertyCheck;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.StoredTable;
 import dev.keelson.spi.publish.FencingToken;
@@ -13,7 +14,9 @@ import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -22,7 +25,10 @@ import java.util.function.Supplier;
  * @param sinkFactory creates the sink that creates the table
  */
 record StoredDeltaTable(
-    Supplier<DeltaLog> logFactory, Supplier<DeltaSink> sinkFactory, DeltaRetention retention)
+    Supplier<DeltaLog> logFactory,
+    Supplier<DeltaSink> sinkFactory,
+    DeltaRetention retention,
+    Map<String, String> declaredProperties)
     implements StoredTable {
   /**
    * All creators of a table share this owner and token, so the commit marker lets only the first
@@ -61,6 +67,18 @@ record StoredDeltaTable(
                     .addAllPrimaryKey(StoredPrimaryKey.getStoredKey(snapshot))
                     .setComment(snapshot.getMetadata().path("description").asText(""))
                     .build());
+  }
+
+  @Override
+  public Set<String> listStoredOptionKeys() {
+    return declaredProperties.keySet();
+  }
+
+  @Override
+  public void validateStoredOptions() {
+    if (!declaredProperties.isEmpty()) {
+      TablePropertyCheck.checkDeclaredProperties(declaredProperties, readSnapshot());
+    }
   }
 
   @Override

@@ -82,8 +82,8 @@ class DeltaPropertiesTest extends DeltaTableFixture {
   @CsvSource({
     "delta.compatibility.symlinkFormatManifest.enabled, true",
     "delta.universalFormat.enabledFormats, hudi",
-    "delta.constraints.positive, id > 0",
-    "delta.enableChangeDataFeed, true"
+    "delta.enableRowTracking, true",
+    "delta.enableIcebergCompatV2, true"
   })
   void neverIgnoresPropertyOnWhichReadersDepend(String key, String value) {
     writeIds(Mode.APPEND, 0);
@@ -92,6 +92,20 @@ class DeltaPropertiesTest extends DeltaTableFixture {
 
     assertFailure(ErrorCode.UNSUPPORTED, () -> writeIds(Mode.APPEND, 1), key);
     assertIds(0);
+  }
+
+  @Test
+  void refusesRowsIfTheTableGotConstraintAfterPlanning() {
+    writeIds(Mode.APPEND, 1);
+    setProperty("delta.constraints.positive", "id > 0");
+    table =
+        table.toBuilder()
+            .putOptions("sink.ignored-properties", "delta.constraints.positive")
+            .build();
+
+    assertFailure(
+        ErrorCode.SINK_CONFLICT, () -> writeIds(Mode.APPEND, 0), "CHECK constraint positive");
+    assertIds(1);
   }
 
   @Test

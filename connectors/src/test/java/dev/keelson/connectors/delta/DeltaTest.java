@@ -196,15 +196,15 @@ class DeltaTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"columnMapping,true", "v2Checkpoint,false", "deletionVectors,true"})
+  @CsvSource({"rowTracking,true", "v2Checkpoint,false", "icebergCompatV2,true"})
   void refusesUnsupportedFeatureByName(String feature, boolean isReadable) throws IOException {
     tables.writeRows(table, Mode.CREATE, List.of());
     Files.writeString(
         tablePath.resolve("_delta_log/00000000000000000001.json"),
         """
-      {"protocol":{"minReaderVersion":3,"minWriterVersion":7,"readerFeatures":["%s"]}}
+      {"protocol":{"minReaderVersion":3,"minWriterVersion":7,"%s":["%s"]}}
       """
-            .formatted(feature));
+            .formatted(isReadable ? "writerFeatures" : "readerFeatures", feature));
 
     if (isReadable) {
       assertThat(tables.readRows(table)).isEmpty();

@@ -6,19 +6,16 @@ import dev.keelson.columnar.BytesDictionary;
 import dev.keelson.columnar.Column;
 import dev.keelson.formats.parquet.encoding.HybridEncoder;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 
 /** Writes byte strings as dictionary indexes until the dictionary is full, and then in PLAIN. */
 final class BytesEncoder extends ValueEncoder {
   private static final int MAX_ENTRY_COUNT = 8192;
-  private static final int MAX_BOUND_BYTES = 256;
 
   private final BytesDictionary dictionary;
   private final ByteWriter plainPage = new ByteWriter(0);
+  private final BytesBounds bounds = new BytesBounds();
   private int[] indexes = new int[0];
   private int indexCount;
   private boolean isDictionaryFull;
@@ -33,7 +30,10 @@ final class BytesEncoder extends ValueEncoder {
     BytesColumn strings = (BytesColumn) column;
     for (int row = isDictionaryFull ? 0 : addIndexes(strings); row < strings.getRowCount(); row++) {
       if (!strings.isNull(row)) {
-        writePlain(strings.getData(), strings.getStart(row), strings.getEnd(row), plainPage);
+        int start = strings.getStart(row);
+        int end = strings.getEnd(row);
+        bounds.addValue(strings.getData(), start, end);
+        writePlain(strings.getData(), start, end, plainPage);
       }
     }
   }
@@ -69,21 +69,11 @@ final class BytesEncoder extends ValueEncoder {
 
   @Override
   void setBounds(Statistics statistics) {
-    if (isDictionaryFull || dictionary.getEntryCount() == 0) {
-      return;
-    }
     int[] offsets = dictionary.getOffsets();
-    List<byte[]> entries =
-        IntStream.range(0, dictionary.getEntryCount())
-            .mapToObj(
-                entry ->
-                    Arrays.copyOfRange(dictionary.getData(), offsets[entry], offsets[entry + 1]))
-            .toList();
-    byte[] min = Collections.min(entries, Arrays::compareUnsigned);
-    byte[] max = Collections.max(entries, Arrays::compareUnsigned);
-    if (min.length + max.length <= MAX_BOUND_BYTES) {
-      statistics.setMin_value(min).setMax_value(max);
+    for (int entry = 0; entry < dictionary.getEntryCount(); entry++) {
+      bounds.addValue(dictionary.getData(), offsets[entry], offsets[entry + 1]);
     }
+    bounds.setBounds(statistics);
   }
 
   /** Returns the index of the first row that the dictionary cannot hold, or the row count. */

@@ -15,8 +15,18 @@ import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The rows of a file that a Delta deletion vector marks as deleted. */
-record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
+public record DeletedRows(DeletionVector source, RoaringBitmap rowIndexes) {
   private static final int MAGIC = 1681511377;
+
+  /** Returns {@code rowIndexes} as a file stores them: with their length and their checksum. */
+  public static byte[] encodeVector(RoaringBitmap rowIndexes) {
+    int length = 2 * Integer.BYTES + Long.BYTES + rowIndexes.serializedSizeInBytes();
+    ByteBuffer bytes = ByteBuffer.allocate(length + 2 * Integer.BYTES).putInt(length);
+    rowIndexes.serialize(bytes.order(ByteOrder.LITTLE_ENDIAN).putInt(MAGIC).putLong(1).putInt(0));
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes.array(), Integer.BYTES, length);
+    return bytes.order(ByteOrder.BIG_ENDIAN).putInt((int) checksum.getValue()).array();
+  }
 
   static DeletedRows readVector(ObjectStore store, DeletionVector vector) {
     ByteBuffer bytes =

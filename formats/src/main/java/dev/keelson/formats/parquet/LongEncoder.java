@@ -19,6 +19,9 @@ final class LongEncoder extends ValueEncoder {
   private int valueCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
+  // These become NaN if a value is.
+  private double minDouble = Double.POSITIVE_INFINITY;
+  private double maxDouble = Double.NEGATIVE_INFINITY;
 
   LongEncoder(Type type) {
     this.type = type;
@@ -61,7 +64,10 @@ final class LongEncoder extends ValueEncoder {
     }
     if (type == Type.BOOLEAN) {
       writeBooleans(count, output);
-    } else if (type == Type.FLOAT) {
+      return Encoding.PLAIN;
+    }
+    updateDoubleBounds(count);
+    if (type == Type.FLOAT) {
       for (int index = 0; index < count; index++) {
         output.writeInt(Float.floatToRawIntBits((float) Double.longBitsToDouble(values[index])));
       }
@@ -77,7 +83,26 @@ final class LongEncoder extends ValueEncoder {
   void setBounds(Statistics statistics) {
     if (min <= max) {
       statistics.setMin_value(encodeBound(min)).setMax_value(encodeBound(max));
+    } else if (minDouble <= maxDouble) {
+      statistics
+          .setMin_value(encodeDoubleBound(minDouble))
+          .setMax_value(encodeDoubleBound(maxDouble));
     }
+  }
+
+  private void updateDoubleBounds(int count) {
+    for (int index = 0; index < count; index++) {
+      double value = Double.longBitsToDouble(values[index]);
+      if (!(value > minDouble && value < maxDouble)) {
+        minDouble = Math.min(minDouble, value);
+        maxDouble = Math.max(maxDouble, value);
+      }
+    }
+  }
+
+  private byte[] encodeDoubleBound(double value) {
+    return encodeBound(
+        type == Type.FLOAT ? Float.floatToIntBits((float) value) : Double.doubleToLongBits(value));
   }
 
   private void updateBounds(int count) {
@@ -110,6 +135,6 @@ final class LongEncoder extends ValueEncoder {
   private byte[] encodeBound(long value) {
     byte[] bytes = new byte[Long.BYTES];
     LittleEndian.setLong(bytes, 0, value);
-    return type == Type.INT32 ? Arrays.copyOf(bytes, Integer.BYTES) : bytes;
+    return type == Type.INT32 || type == Type.FLOAT ? Arrays.copyOf(bytes, Integer.BYTES) : bytes;
   }
 }

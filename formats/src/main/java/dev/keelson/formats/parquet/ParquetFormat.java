@@ -40,17 +40,26 @@ public final class ParquetFormat implements FileFormat {
   private final ObjectStore store;
 
   private final CompressionCodec codec;
+  private final ParquetWriteOptions writeOptions;
 
-  private ParquetFormat(ObjectStore store, CompressionCodec codec) {
+  private ParquetFormat(
+      ObjectStore store, CompressionCodec codec, ParquetWriteOptions writeOptions) {
     this.store = store;
-
     this.codec = codec;
+    this.writeOptions = writeOptions;
   }
 
   /** Reads the {@code parquet.*} options. */
   public static ParquetFormat createFormat(ObjectStore store, TableOptions options) {
     String codec = options.getChoice("parquet.compression", "zstd", "snappy", "uncompressed");
-    return new ParquetFormat(store, CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)));
+    return new ParquetFormat(
+        store,
+        CompressionCodec.valueOf(codec.toUpperCase(Locale.ROOT)),
+        ParquetWriteOptions.DEFAULT);
+  }
+
+  public ParquetFormat withWriteOptions(ParquetWriteOptions options) {
+    return new ParquetFormat(store, codec, options);
   }
 
   @Override
@@ -222,7 +231,7 @@ public final class ParquetFormat implements FileFormat {
 
   @Override
   public FormatWriter createWriter(List<Field> columns, ObjectUpload output) {
-    return new ParquetWriter(columns, codec, output);
+    return new ParquetWriter(columns, codec, writeOptions, output);
   }
 
   private void validateColumn(ParquetFooter footer, Field column) {

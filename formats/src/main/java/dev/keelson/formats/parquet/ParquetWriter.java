@@ -7,6 +7,7 @@ import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.FormatWriter;
+import dev.keelson.protocol.connector.ColumnStatistics;
 import dev.keelson.storage.ObjectUpload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +37,8 @@ final class ParquetWriter implements FormatWriter {
   private static final int MAX_PAGE_BYTES = 512 << 10;
   private static final long ROW_GROUP_ROW_COUNT = 1 << 19;
 
+  private final List<Field> tableColumns;
+  private final ParquetWriteOptions options;
   private final List<Field> columns;
   private final List<SchemaElement> schema;
   private final SchemaNode root;
@@ -50,10 +53,17 @@ final class ParquetWriter implements FormatWriter {
   private long bufferedRowCount;
   private long filePosition;
 
-  ParquetWriter(List<Field> columns, CompressionCodec codec, ObjectUpload output) {
-    this.columns = columns;
+  ParquetWriter(
+      List<Field> tableColumns,
+      CompressionCodec codec,
+      ParquetWriteOptions options,
+      ObjectUpload output) {
+    this.tableColumns = tableColumns;
+    this.options = options;
+    this.columns = tableColumns.stream().map(options.columnRenamer()).toList();
     this.schema = LogicalTypes.createSchema(columns);
     this.root = SchemaNode.parseSchema(schema);
+    options.assignFieldIds(root, "");
     this.leafCount = root.getLeaves().size();
     this.codec = codec;
     this.output = output;
@@ -98,6 +108,24 @@ final class ParquetWriter implements FormatWriter {
     tail.writeInt(footer.size());
     tail.writeInt(ParquetFooter.MAGIC);
     output.write(tail.getArray(), 0, tail.getSize());
+  }
+
+  @Override
+  public List<ColumnStatistics> listStatistics() {
+    List<ColumnStatistics> statistics = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      SchemaNode node = root.children().get(index);
+      Field column = tableColumns.get(index);
+      if (node.isFlat() && options.isIndexedColumn().test(column.name())) {
+        statistics.add(
+            StatisticsBounds.mergeChunks(
+                column,
+                rowGroups.stream()
+                    .map(group -> group.getColumns().get(node.leafIndex()).getMeta_data())
+                    .toList()));
+      }
+    }
+    return statistics;
   }
 
   private void addRows(RowBatch rows) {

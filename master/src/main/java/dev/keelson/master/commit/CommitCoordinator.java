@@ -222,9 +222,13 @@ public final class CommitCoordinator {
       long nowMillis) {
     String jobId = queued.operation.jobId();
     LogRecord.Builder record = LogRecord.newBuilder().setJobId(jobId);
-    response
-        .getWarningsList()
-        .forEach(warning -> appendRecord(DecisionLog.createWarning(jobId, warning)));
+    // The client of a batch job prints the warnings in its status.
+    for (String warning : response.getWarningsList()) {
+      appendRecord(
+          queued.operation.submission().getIsStream()
+              ? DecisionLog.createWarning(jobId, warning)
+              : DecisionLog.createStatusWarning(jobId, warning));
+    }
     switch (queued.describeAttempt()) {
       case SinkOperation.Probe _ -> {
         idlePublishersByJobId.put(jobId, publisher);
@@ -251,6 +255,13 @@ public final class CommitCoordinator {
         idlePublishersByJobId.put(jobId, publisher);
         queued.scheduleRetry(nowMillis);
         queued.findPublication().orElseThrow().resumeWrites();
+        logProgress(queued);
+        return;
+      }
+      case Publication _ when response.getHasPendingDeletions() -> {
+        idlePublishersByJobId.put(jobId, publisher);
+        queued.scheduleRetry(nowMillis);
+        queued.findPublication().orElseThrow().recordOutcomes(response.getOutcomesMap());
         logProgress(queued);
         return;
       }

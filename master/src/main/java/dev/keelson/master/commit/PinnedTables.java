@@ -42,6 +42,12 @@ public final class PinnedTables {
     }
 
     @Override
+    public void pinTableSince(String tableIdentity, long timeMillis) {
+      pinTable(tableIdentity);
+      pinMillisByTable.merge(tableIdentity, timeMillis, Math::min);
+    }
+
+    @Override
     public void pinTableDuringPlanning(String tableIdentity) {
       pinMillisByTable.putIfAbsent(tableIdentity, clock.millis());
     }

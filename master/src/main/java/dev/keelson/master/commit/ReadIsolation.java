@@ -128,6 +128,11 @@ public final class ReadIsolation {
         }
 
         @Override
+        public void pinTableSince(String tableIdentity, long timeMillis) {
+          pins.pinTableSince(tableIdentity, timeMillis);
+        }
+
+        @Override
         public void pinTableDuringPlanning(String tableIdentity) {
           pins.pinTableDuringPlanning(tableIdentity);
         }

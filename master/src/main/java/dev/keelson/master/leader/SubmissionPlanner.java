@@ -10,9 +10,9 @@ import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.migration.stream.PlannedResume;
+import dev.keelson.master.planning.ConcurrentWriters;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
-import dev.keelson.master.planning.UpsertingStreams;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.stream.resume.ResumedStream;
 import dev.keelson.master.stream.resume.StatefulOperator;
@@ -158,7 +158,7 @@ final class SubmissionPlanner {
     context
         .blobs()
         .writeSinks(
-            UpsertingStreams.checkCorrections(plan.getSinksList(), submission.build(), context),
+            ConcurrentWriters.checkSinks(plan.getSinksList(), submission.build(), context),
             submission);
     if (resume != null) {
       ResumedStream resumed = streamAdmission.addResumedCommit(jobId, resume, submission);

@@ -22,6 +22,7 @@ import dev.keelson.protocol.plan.DroppedTable;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.StoredTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,8 +134,16 @@ final class CatalogRelations {
       analysis.getConnectors().findStoredTable(declared).orElseThrow().createIfAbsent();
       editor.confirmCreation(entry);
     }
-    Table table = createTable(entry, located, false);
-    if (analysis.getConnectors().findStoredTable(located).isPresent()) {
+    Optional<StoredTable> stored = analysis.getConnectors().findStoredTable(located);
+    // ALTER TABLE may have changed a property since the entry declared it.
+    TableDefinition.Builder current = located.toBuilder();
+    stored
+        .filter(
+            storage ->
+                !storage.listStoredOptionKeys().isEmpty() && storage.readSchema().isPresent())
+        .ifPresent(storage -> storage.listStoredOptionKeys().forEach(current::removeOptions));
+    Table table = createTable(entry, current.build(), false);
+    if (stored.isPresent()) {
       table.useStoredLayout();
     }
     tablesById.put(entry.getTableId(), table);

@@ -119,6 +119,9 @@ final class CatalogTableCreator {
       putEntry(entry, defineOwnStorage());
     } else if (!isManaged
         && storage.get().readSchema().orElse(null) instanceof TableDefinition stored) {
+      if (!replacesStorage()) {
+        storage.get().validateStoredOptions();
+      }
       putEntry(
           entry, defineTable(omitStoredClauses(stored)).setDeclaredSchema(getDeclaredSchema()));
     } else if (declared.getColumnsCount() > 0) {

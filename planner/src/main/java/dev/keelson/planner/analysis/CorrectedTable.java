@@ -1,5 +1,6 @@
 package dev.keelson.planner.analysis;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.catalog.TableName;
@@ -10,9 +11,12 @@ import dev.keelson.planner.optimizer.SinkOrdering;
 import dev.keelson.planner.script.ExpressionText;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.AliasedRows.Alias;
+import dev.keelson.planner.write.StoredExpressions;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.RowIds;
+import dev.keelson.spi.TableSink;
 import java.util.List;
 import java.util.Optional;
 
@@ -93,6 +97,24 @@ record CorrectedTable(ScriptAnalysis analysis, QueryAnalyzer queries, Token name
               .formatted(name.value()));
     }
     return extended;
+  }
+
+  /** See {@link StoredExpressions#computeColumns}. */
+  LogicalNode computeColumns(LogicalNode newRows, List<Token> assignedNames, boolean isUpdate) {
+    TableDefinition definition = getSinkDefinition();
+    TableSink sink =
+        name.reportErrors(
+            () ->
+                analysis
+                    .getConnectors()
+                    .createSink(
+                        SinkDefinition.newBuilder()
+                            .setMode(SinkDefinition.Mode.ROW_CHANGES)
+                            .setTable(definition)
+                            .build()));
+    return new StoredExpressions(name, sink)
+        .computeColumns(
+            newRows, definition, Lists.transform(assignedNames, Token::value), isUpdate);
   }
 
   /** Makes later statements that read the table fail, unless the statement is only explained. */

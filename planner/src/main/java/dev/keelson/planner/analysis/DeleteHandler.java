@@ -10,6 +10,7 @@ record DeleteHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
   public void handleStatement(Correction.Delete statement, WritePlanner writes) {
     CorrectedTable target = CorrectedTable.resolveTable(analysis, queries, statement.subject());
     target.removeRows(statement.alias(), statement.condition(), writes);
+    writes.setStatementName(statement.subject(), "DELETE");
     target.recordWrite(writes);
   }
 }

@@ -31,6 +31,11 @@ record EmptySource(TableDefinition table) implements TableSource.Correctable {
   }
 
   @Override
+  public long getVersionNumber() {
+    return -1;
+  }
+
+  @Override
   public List<String> getKeyColumnNames() {
     return table.getPrimaryKeyList();
   }

@@ -20,6 +20,7 @@ record MergeHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
               statement.sourceAlias().orElseThrow(), statement.sourceColumnNames(), source);
     }
     new MergePlanner(statement, target, source).addWrites(writes);
+    writes.setStatementName(statement.subject(), "MERGE");
     target.recordWrite(writes);
   }
 }

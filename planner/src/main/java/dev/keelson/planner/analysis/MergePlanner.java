@@ -248,7 +248,9 @@ final class MergePlanner {
                 targetAlias.columns(),
                 columnNames,
                 View.createUnnamed(rows.selectColumns(valueIndexes)));
-    newRows.add(CorrectedTable.addUpdateFlag(assignedRows, isUpdate));
+    newRows.add(
+        CorrectedTable.addUpdateFlag(
+            target.computeColumns(assignedRows, columnNames, isUpdate), isUpdate));
   }
 
   /** The commit compares the new keys with those of the rows that stay. */

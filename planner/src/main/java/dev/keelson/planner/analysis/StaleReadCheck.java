@@ -54,7 +54,8 @@ final class StaleReadCheck {
       LogicalNode node = pendingNodes.pop();
       if (!createdTables.contains(node) && visitedNodes.add(node)) {
         pendingNodes.addAll(node.getInputs());
-        if (scans.getSource(node) instanceof TableSource.Bounded) {
+        if (scans.getSource(node) instanceof TableSource.Bounded
+            && !node.getOperator().getScan().getTable().hasVersion()) {
           checkScan(statement, node.getOperator().getScan().getTable());
         }
       }

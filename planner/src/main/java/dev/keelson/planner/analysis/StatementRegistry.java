@@ -17,6 +17,8 @@ import dev.keelson.planner.script.SelectParser;
 import dev.keelson.planner.script.SettingParser;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
+import dev.keelson.planner.script.TableStatement;
+import dev.keelson.planner.script.TableStatementParser;
 import dev.keelson.planner.write.WritePlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +48,16 @@ public final class StatementRegistry {
         .addHandler(Correction.Replace.class, ReplaceHandler::new);
     addFamily((cursor, _) -> new MergeParser(cursor))
         .addHandler(Correction.Merge.class, MergeHandler::new);
+    addFamily((cursor, _) -> new TableStatementParser(cursor))
+        .addHandler(
+            TableStatement.Change.class,
+            context -> new TableStatementHandler(context)::handleChange)
+        .addHandler(
+            TableStatement.Restore.class,
+            context -> new TableStatementHandler(context)::handleRestore)
+        .addHandler(
+            TableStatement.DescribeHistory.class,
+            context -> new TableStatementHandler(context)::handleHistory);
     addFamily((cursor, _) -> new CatalogParser(cursor))
         .addHandler(
             Statement.Use.class,

@@ -1,5 +1,6 @@
 package dev.keelson.planner.analysis;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -10,15 +11,19 @@ import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.TableVersion;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A declared table. Its source is created on first use, and then pins one version. */
@@ -228,6 +233,62 @@ public final class Table implements Relation {
           "The script both replaces and corrects table %s; declare it without OR REPLACE"
               .formatted(name.value()));
     }
+  }
+
+  /**
+   * Returns another view of the stored table. {@code editor} gets a definition with only the
+   * declared name and options.
+   */
+  Table deriveTable(UnaryOperator<TableDefinition.Builder> editor) {
+    if (!hasCapability(TableCapability.HAS_HISTORY)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Table %s has the connector '%s', which does not support ALTER TABLE, AS OF, DESCRIBE HISTORY, RESTORE, OPTIMIZE or VACUUM"
+              .formatted(name.value(), Connectors.getConnectorName(definition)));
+    }
+    if (isNew || isReplaced) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The script creates or replaces table %s, so only a later script can alter it, maintain it or read its history"
+              .formatted(name.value()));
+    }
+    isUsed = true;
+    TableDefinition.Builder bare =
+        TableDefinition.newBuilder()
+            .setName(definition.getName())
+            .putAllOptions(definition.getOptionsMap());
+    return new Table(name, editor.apply(bare).build(), false, connectors, scans);
+  }
+
+  long resolveVersionNumber(TableVersion version) {
+    return ((TableSource.Correctable) deriveTable(bare -> bare.setVersion(version)).getSource())
+        .getVersionNumber();
+  }
+
+  /**
+   * A version has its own columns, unless the declared ones differ from the table's current ones.
+   * It then has those of the declared columns that existed.
+   */
+  @Override
+  public Relation getVersion(TableVersion version) {
+    TableVersion number =
+        TableVersion.newBuilder().setNumber(resolveVersionNumber(version)).build();
+    Table stored = deriveTable(bare -> bare.setVersion(number));
+    if (definition.getColumnsCount() == 0
+        || TypeCodec.decodeFields(definition.getColumnsList())
+            .equals(deriveTable(UnaryOperator.identity()).getColumns())) {
+      return stored;
+    }
+    List<String> storedNames = Lists.transform(stored.getColumns(), Field::name);
+    List<FieldDescriptor> declaredColumns =
+        definition.getColumnsList().stream()
+            .filter(column -> TableColumns.findName(storedNames, column.getName()).isPresent())
+            .toList();
+    return deriveTable(
+        bare ->
+            bare.setVersion(number)
+                .addAllColumns(
+                    declaredColumns.isEmpty() ? definition.getColumnsList() : declaredColumns));
   }
 
   /** Returns the same version of the table, with its {@link RowIds} as further columns. */

@@ -47,8 +47,12 @@ record UpdateHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             columnNames,
             values,
             Nodes.listRange(oldRows.getColumnCount(), values.getColumnCount()));
-    writes.addChangedRows(name, definition, CorrectedTable.addUpdateFlag(newRows, true));
+    writes.addChangedRows(
+        name,
+        definition,
+        CorrectedTable.addUpdateFlag(target.computeColumns(newRows, columnNames, true), true));
     writes.markKeysPreserved();
+    writes.setStatementName(statement.subject(), "UPDATE");
     target.recordWrite(writes);
   }
 }

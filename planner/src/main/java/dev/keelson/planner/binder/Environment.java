@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlOperatorTable;
@@ -10,6 +11,11 @@ import org.apache.calcite.sql.SqlOperatorTable;
 public interface Environment {
   /** Returns the columns of the table or view {@code name}. */
   Optional<List<Field>> findColumns(TableName name);
+
+  /**
+   * Like {@link #findColumns}, for an earlier version. Throws if the relation has no such version.
+   */
+  Optional<List<Field>> findVersionColumns(TableName name, TableVersion version);
 
   /** Returns, for each of {@link #findColumns}, the full name of the table that can qualify it. */
   List<TableName> listQualifiers(TableName name);

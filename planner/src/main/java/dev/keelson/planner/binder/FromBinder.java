@@ -1,11 +1,14 @@
 package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.parser.SyntaxOperators;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.catalog.TableVersions;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.relational.BoundRelation;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +19,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlPivot;
 import org.apache.calcite.sql.SqlTableFunction;
@@ -54,6 +58,10 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     return switch (item) {
       case SqlJoin join -> new JoinBinder(this, join).bindJoin();
       case SqlIdentifier name -> bindNameWithoutAlias(name);
+      case SqlCall version
+          when version.getKind() == SqlKind.SNAPSHOT
+              && version.operand(0) instanceof SqlIdentifier name ->
+          FromItem.createTable(name.getComponent(name.names.size() - 1), bindVersion(version));
       case SqlCall alias when alias.getKind() == SqlKind.AS -> bindAlias(alias);
       default -> FromItem.createTable(null, bindTable(item));
     };
@@ -79,6 +87,7 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
       case IDENTIFIER -> bindName((SqlIdentifier) table);
       case LATERAL ->
           new FromBinder(lateralContext, lateralContext).bindTable(((SqlCall) table).operand(0));
+      case SNAPSHOT -> bindVersion((SqlCall) table);
       case UNNEST -> bindUnnest((SqlCall) table);
       case COLLECTION_TABLE -> bindFunction(((SqlCall) table).operand(0));
       case PIVOT -> createPivotBinder(((SqlPivot) table).query).bindPivot((SqlPivot) table);
@@ -129,10 +138,33 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     return context
         .environment()
         .findColumns(name)
-        .map(
-            fields ->
-                new BoundQuery(
-                    new BoundRelation.Scan(name), listFields(TypeMapping.toRowType(fields))));
+        .map(fields -> createScan(name, Optional.empty(), fields));
+  }
+
+  private BoundQuery bindVersion(SqlCall call) {
+    if (!(call.operand(0) instanceof SqlIdentifier identifier)
+        || findCommonTable(identifier).isPresent()) {
+      throw new BindException(
+          call, call.getOperator().getName() + " applies only to a stored table");
+    }
+    String text = call.<SqlLiteral>operand(1).getValueAs(String.class);
+    TableVersion version =
+        SqlUtil.isCallTo(call, SyntaxOperators.VERSION_AS_OF)
+            ? TableVersions.parseNumber(text)
+            : TableVersions.parseTime(text);
+    TableName name = parseTableName(identifier);
+    return context
+        .environment()
+        .findVersionColumns(name, version)
+        .map(fields -> createScan(name, Optional.of(version), fields))
+        .orElseThrow(
+            () -> new BindException(identifier, "Table '%s' not found".formatted(identifier)));
+  }
+
+  private static BoundQuery createScan(
+      TableName name, Optional<TableVersion> version, List<Field> fields) {
+    return new BoundQuery(
+        new BoundRelation.Scan(name, version), listFields(TypeMapping.toRowType(fields)));
   }
 
   private static List<Column> listFields(RelDataType rowType) {

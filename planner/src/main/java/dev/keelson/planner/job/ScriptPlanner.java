@@ -44,7 +44,7 @@ public final class ScriptPlanner {
     if (isStream && writes.findCorrection().orElse(null) instanceof Token table) {
       throw table.createError(
           ErrorCode.UNSUPPORTED,
-          "A stream job cannot remove rows of table %s; correct it in a script whose tables are all bounded"
+          "A stream job cannot remove rows of table %s, alter it or maintain it; do that in a script whose tables are all bounded"
               .formatted(table.value()));
     }
     writes.applyRequiredConditions();

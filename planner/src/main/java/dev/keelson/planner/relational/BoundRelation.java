@@ -2,7 +2,9 @@ package dev.keelson.planner.relational;
 
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -22,7 +24,7 @@ public sealed interface BoundRelation {
   }
 
   /** A table or a view of the script. */
-  record Scan(TableName name) implements BoundRelation {}
+  record Scan(TableName name, Optional<TableVersion> version) implements BoundRelation {}
 
   record Values(List<RelDataType> types, List<List<RexNode>> rows) implements BoundRelation {}
 

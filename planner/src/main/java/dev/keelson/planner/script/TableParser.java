@@ -5,6 +5,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,24 @@ final class TableParser {
         .addAllPrimaryKey(resolveColumns(primaryKey));
     return new Statement.CreateTable(
         name, policy, isTemporary, table.build(), decimalWithoutPrecision);
+  }
+
+  /** Parses the column of {@code ALTER TABLE ... ADD COLUMN}. */
+  TableCommand.AddColumn.Builder parseAddedColumn() {
+    Token name = cursor.readIdentifier();
+    TableCommand.AddColumn.Builder column =
+        TableCommand.AddColumn.newBuilder()
+            .setColumn(
+                TypeCodec.encodeFields(List.of(new Field(name.value(), parseType(0)))).getFirst());
+    declaredLength.ifPresent(column::setMaxLength);
+    if (parseNotNull()) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "The added column %s cannot be NOT NULL, because the stored rows have NULL in it"
+              .formatted(name.value()));
+    }
+    cursor.readComment().ifPresent(column::setComment);
+    return column;
   }
 
   private void parseOptions() {

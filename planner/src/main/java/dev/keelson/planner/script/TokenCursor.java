@@ -75,6 +75,16 @@ public final class TokenCursor {
     return true;
   }
 
+  /** Runs {@code parser}, and consumes nothing if it returns nothing. */
+  <T> Optional<T> tryParse(Supplier<Optional<T>> parser) {
+    int startIndex = index;
+    Optional<T> result = parser.get();
+    if (result.isEmpty()) {
+      index = startIndex;
+    }
+    return result;
+  }
+
   void expect(String... texts) {
     for (String text : texts) {
       if (!accept(text)) {

@@ -122,7 +122,8 @@ final class RelTranslator {
     }
     return switch (relation) {
       case Scan scan -> {
-        LogicalNode node = scriptScope.findRelation(scan.name()).orElseThrow().getNode();
+        Relation table = scriptScope.findRelation(scan.name()).orElseThrow();
+        LogicalNode node = scan.version().map(table::getVersion).orElse(table).getNode();
         namedNodes.add(node);
         yield node;
       }

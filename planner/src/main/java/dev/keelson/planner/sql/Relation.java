@@ -9,6 +9,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,13 @@ public interface Relation {
 
   /** Returns the node for one reference to the relation. */
   LogicalNode getNode();
+
+  /** Returns the relation as it was at {@code version}. */
+  default Relation getVersion(TableVersion version) {
+    throw new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        "AS OF applies to a stored table, but not to a view or to a table that the script creates");
+  }
 
   /** A planned query. Every reference gets the same node, so it is computed once. */
   record View(List<Field> columns, LogicalNode node) implements Relation {

@@ -11,6 +11,7 @@ import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.PurityAnalysis;
 import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.PlanningRules;
+import dev.keelson.protocol.plan.TableVersion;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import java.util.Collections;
@@ -250,6 +251,12 @@ public final class ScriptScope implements Environment {
     return relation instanceof AliasedRows rows
         ? rows.listQualifiers()
         : Collections.nCopies(relation.getColumns().size(), resolveName(name));
+  }
+
+  @Override
+  public Optional<List<Field>> findVersionColumns(TableName name, TableVersion version) {
+    viewDependencies.recordRead(name.toString());
+    return findRelation(name).map(relation -> relation.getVersion(version).getColumns());
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.ExchangeLayout;
 import dev.keelson.spi.RowIds;
@@ -27,6 +28,10 @@ record SinkPlacer(
     }
     LogicalNode input = sink.getInput(0);
     Optional<Placement> placement = placer.placeNode(input);
+    // The rows of a command are units of work, not rows of its table.
+    if (sink.getOperator().getSink().getSink().getMode() == SinkDefinition.Mode.COMMAND) {
+      return placement.map(units -> units.mapThrough(sink, 0));
+    }
     List<Integer> keyColumns = listVaryingPartitionColumns(sink);
     if (placement.isPresent()
         && !keyColumns.isEmpty()

@@ -1,5 +1,6 @@
 package dev.keelson.planner.write;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
@@ -23,12 +24,15 @@ import dev.keelson.protocol.plan.RowRemoval;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.SinkNode;
+import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.TableCapability;
+import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
@@ -39,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** The sinks and results of a job, which are the roots of its plan. */
 public final class WritePlanner {
@@ -124,11 +129,32 @@ public final class WritePlanner {
     }
     String identity = name.reportErrors(declaredSink::getTableIdentity);
     Sink earlier = sinks.get(identity);
+    if (earlier != null && earlier.getDefinition().getMode() == Mode.COMMAND) {
+      throw createCommandError(name, earlier, identity);
+    }
     // After a statement that replaces the table, its stored constraints no longer apply.
     TableSink resolvingSink =
         earlier != null && SinkModes.definesSchema(earlier.getDefinition().getMode())
             ? connectors.createSink(earlier.getDefinition())
             : declaredSink;
+    StoredExpressions rules = new StoredExpressions(name, resolvingSink);
+    List<String> assignedNames =
+        columnNames.isEmpty() ? allNames : Lists.transform(columnNames, Token::value);
+    if (mode == Mode.APPEND && table.getPrimaryKeyCount() > 0) {
+      rules.validateUpsert(assignedNames);
+    }
+    // A write that removes rows must not replace the values of an undeclared column by its default.
+    List<Field> computedColumns =
+        rules.listComputedColumns(assignedNames).stream()
+            .filter(
+                column ->
+                    mode == Mode.APPEND
+                        || rules.isGenerated(column)
+                        || TableColumns.findName(allNames, column.name()).isPresent())
+            .toList();
+    if (!computedColumns.isEmpty()) {
+      return addComputingSink(name, declaration, rules, assignedNames, computedColumns, rows);
+    }
     SinkDefinition definition =
         declaration.toBuilder()
             .addAllDefaultedColumns(
@@ -146,7 +172,11 @@ public final class WritePlanner {
                     .map(key -> ColumnAssignment.findColumn(name, allNames, key))
                     .toList())
             .setTable(
-                name.reportErrors(() -> resolvingSink.resolveColumnNames(declaration.getTable())))
+                name
+                    .reportErrors(() -> resolvingSink.resolveColumnNames(declaration.getTable()))
+                    .toBuilder()
+                    .setWriteFormat(name.reportErrors(resolvingSink::resolveWriteFormat))
+                    .addAllRowChecks(rules.compileChecks(declaration.getTable())))
             .build();
     if (earlier != null
         && earlier.getDefinition().getMode() == Mode.ROW_CHANGES
@@ -210,6 +240,87 @@ public final class WritePlanner {
   }
 
   /**
+   * Adds a sink whose statement also supplies the {@code computedColumns}, which need not be
+   * declared.
+   */
+  private View addComputingSink(
+      Token name,
+      SinkDefinition declaration,
+      StoredExpressions rules,
+      List<String> assignedNames,
+      List<Field> computedColumns,
+      LogicalNode rows) {
+    List<Field> columns =
+        new ArrayList<>(TypeCodec.decodeFields(declaration.getTable().getColumnsList()));
+    List<String> allNames = Lists.transform(columns, Field::name);
+    computedColumns.stream()
+        .filter(column -> TableColumns.findName(allNames, column.name()).isEmpty())
+        .forEachOrdered(columns::add);
+    TableDefinition table = TableDefinitions.withColumns(declaration.getTable(), columns);
+    List<String> suppliedNames =
+        Nodes.concatenate(assignedNames, Lists.transform(computedColumns, Field::name));
+    LogicalNode values =
+        rules
+            .computeColumns(rows, table, assignedNames, false)
+            .selectColumns(
+                Lists.transform(
+                    suppliedNames, column -> ColumnAssignment.findColumn(name, allNames, column)));
+    return addSink(
+        name,
+        table,
+        declaration.getMode(),
+        Lists.transform(
+            suppliedNames,
+            column -> new Token(Token.Kind.WORD, column, "", name.line(), name.column())),
+        View.createUnnamed(values));
+  }
+
+  /**
+   * Applies {@code commands} to {@code storedTable}, after those of the same group that earlier
+   * statements have added.
+   *
+   * @param workScanner returns the scan of the work of all the table's commands
+   */
+  public void addCommands(
+      Token name,
+      TableDefinition storedTable,
+      List<TableCommand> commands,
+      Function<List<TableCommand>, LogicalNode> workScanner) {
+    SinkDefinition.Builder definition =
+        SinkDefinition.newBuilder()
+            .setMode(Mode.COMMAND)
+            .setTable(storedTable)
+            .setPreservesKeys(true);
+    String identity =
+        name.reportErrors(() -> connectors.createSink(definition.build()).getTableIdentity());
+    SinkNode.Builder node = SinkNode.newBuilder().setSinkIndex(sinks.size());
+    if (sinks.get(identity) instanceof Sink earlier) {
+      List<TableCommand> earlierCommands = earlier.getDefinition().getCommandsList();
+      if (!TableCommands.canFollow(earlierCommands, commands.getFirst())) {
+        throw createCommandError(name, earlier, identity);
+      }
+      definition.addAllCommands(earlierCommands);
+      node.setSinkIndex(earlier.node().getOperator().getSink().getSinkIndex());
+      roots.remove(earlier.node());
+    }
+    definition.addAllCommands(commands);
+    definition
+        .getTableBuilder()
+        .setWriteFormat(
+            name.reportErrors(
+                () -> connectors.createSink(definition.build()).resolveWriteFormat()));
+    addNode(
+        name, identity, node.setSink(definition), workScanner.apply(definition.getCommandsList()));
+  }
+
+  private static SqlException createCommandError(Token name, Sink earlier, String identity) {
+    return name.createError(
+        ErrorCode.UNSUPPORTED,
+        "Line %d already changes %s, and a script commits once. Only ALTER TABLE can follow ALTER TABLE, and OPTIMIZE and VACUUM each other; use two scripts"
+            .formatted(earlier.name().line(), identity));
+  }
+
+  /**
    * Removes the rows with the {@link RowIds} {@code rowIds} from {@code storedTable}. Insertions
    * can follow.
    */
@@ -232,7 +343,11 @@ public final class WritePlanner {
         identity,
         SinkNode.newBuilder()
             .setSinkIndex(sinks.size())
-            .setSink(definition)
+            .setSink(
+                definition.toBuilder()
+                    .setTable(
+                        storedTable.toBuilder()
+                            .setWriteFormat(name.reportErrors(sink::resolveWriteFormat))))
             .setRowRemoval(RowRemoval.getDefaultInstance()),
         rowIds);
   }
@@ -254,12 +369,19 @@ public final class WritePlanner {
    *     one
    */
   public void addChangedRows(Token name, TableDefinition table, LogicalNode rows) {
-    addSink(
-        name,
-        table,
-        Mode.ROW_CHANGES,
-        List.of(),
-        View.createUnnamed(rows.selectColumns(Nodes.listRange(0, table.getColumnsCount()))));
+    View written =
+        addSink(
+            name,
+            table,
+            Mode.ROW_CHANGES,
+            List.of(),
+            View.createUnnamed(rows.selectColumns(Nodes.listRange(0, table.getColumnsCount()))));
+    if (written.columns().size() > table.getColumnsCount()) {
+      throw name.createError(
+          ErrorCode.SCHEMA_MISMATCH,
+          "The declaration of %s lacks column %s; declare all columns or none"
+              .formatted(name.value(), written.columns().getLast().name()));
+    }
     roots.getLast().setInput(0, rows);
     rootsWithUpdateFlag.add(roots.getLast());
   }
@@ -271,10 +393,25 @@ public final class WritePlanner {
     roots.getLast().setOperator(operator);
   }
 
-  /** Returns the position of a statement that corrects a table. */
+  /**
+   * Names the correction with the target {@code name} in its table's history, if it has added a
+   * sink.
+   */
+  public void setStatementName(Token name, String statementName) {
+    for (Sink sink : sinks.values()) {
+      if (sink.name().equals(name)) {
+        PlanNode.Builder operator = sink.node().getOperator().toBuilder();
+        operator.getSinkBuilder().getSinkBuilder().setStatementName(statementName);
+        sink.node().setOperator(operator);
+      }
+    }
+  }
+
+  /** Returns the position of a statement that corrects a table or applies a command to it. */
   public Optional<Token> findCorrection() {
     return sinks.values().stream()
-        .filter(sink -> sink.getDefinition().getMode() == Mode.ROW_CHANGES)
+        .filter(
+            sink -> Set.of(Mode.ROW_CHANGES, Mode.COMMAND).contains(sink.getDefinition().getMode()))
         .map(Sink::name)
         .findFirst();
   }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other writers commit to a table after a correction has read it, and before that commits. */
@@ -53,8 +54,11 @@ class CorrectionConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3})
-  void commitsAfterAppendsAndCompactionsOfStream(int compactionCount) {
+  @CsvSource({"0, false", "1, false", "3, false", "2, true"})
+  void commitsAfterAppendsAndCompactionsOfStream(int compactionCount, boolean hasDeletionVectors) {
+    if (hasDeletionVectors) {
+      tables.runScript(TABLE + "ALTER TABLE t SET ('delta.enableDeletionVectors' = 'true')");
+    }
     IntStream.range(0, 5).forEach(_ -> appendStreamRow());
     LocalJobRunner.JobResult deletion = tables.runTasks(TABLE + "DELETE FROM t WHERE id % 2 = 0");
     appendStreamRow();

@@ -81,9 +81,9 @@ class CorrectionInteropTest {
   /** A refusal at the commit would leave copies of the rows, because no cleanup runs there. */
   @ParameterizedTest
   @CsvSource({
-    "delta.enableDeletionVectors, true, deletionVectors",
-    "delta.columnMapping.mode, name, columnMapping",
-    "delta.enableChangeDataFeed, true, changeDataFeed",
+    "delta.enableRowTracking, true, rowTracking",
+    "delta.columnMapping.mode, id, columnMapping mode id",
+    "delta.enableTypeWidening, true, typeWidening",
     "delta.randomizeFilePrefixes, true, delta.randomizeFilePrefixes"
   })
   void refusesUnwritableTableAtSubmission(String key, String value, String expectedName) {

@@ -11,7 +11,6 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -206,17 +205,7 @@ class CorrectionModelTest {
   }
 
   private List<String> queryModel(String query) throws SQLException {
-    List<String> rows = new ArrayList<>();
-    try (ResultSet result = model.executeQuery(query)) {
-      while (result.next()) {
-        List<String> values = new ArrayList<>();
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          values.add(result.getString(column));
-        }
-        rows.add(LocalTables.formatRow(values));
-      }
-    }
-    return rows.stream().sorted().toList();
+    return LocalTables.queryModel(model, query);
   }
 
   private String generateQuery() {

@@ -1,5 +1,7 @@
 package dev.keelson.planner.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
@@ -10,6 +12,7 @@ import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
@@ -18,7 +21,13 @@ import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.spi.write.TaskServices;
 import dev.keelson.storage.ObjectUris;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +36,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs batch scripts in this process, and commits them to real tables below {@code directory}. */
 public record LocalTables(Path directory) {
@@ -48,6 +58,21 @@ public record LocalTables(Path directory) {
 
   public static String formatRow(List<?> values) {
     return values.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  /** Returns the rows of a query of another database as sorted text. */
+  static List<String> queryModel(Statement model, String query) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (ResultSet result = model.executeQuery(query)) {
+      while (result.next()) {
+        List<String> values = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          values.add(result.getString(column));
+        }
+        rows.add(formatRow(values));
+      }
+    }
+    return rows.stream().sorted().toList();
   }
 
   TableSink createSink(SinkDefinition definition) {
@@ -74,7 +99,10 @@ public record LocalTables(Path directory) {
                 sink,
                 committer -> {
                   committer.publishCommit(commit);
-                  committer.deleteStagedData(jobId, commit.pendingWrites());
+                  if (TableCommands.findVacuum(sink.getCommandsList()).isPresent()) {
+                    assertThat(committer.deleteExpiredFiles(commit)).isEmpty();
+                  }
+                  committer.deleteStagedData(jobId, commit.pendingWrites(), List.of(commit));
                 }));
   }
 
@@ -88,10 +116,8 @@ public record LocalTables(Path directory) {
     TableSink sink = createSink(input.node().getSink());
     String writerName = UUID.randomUUID().toString();
     try (SinkWriter writer =
-        input.node().hasRowRemoval()
-            ? sink.createRowRemover(
-                jobId, writerName, new TaskServices(FixedReservation::new, () -> {}))
-            : sink.createWriter(jobId, writerName)) {
+        sink.createBatchWriter(
+            input.node(), jobId, writerName, new TaskServices(FixedReservation::new, () -> {}))) {
       input.batches().forEach(writer::addBatch);
       writer.finishInput();
       return writer.prepareCommit();
@@ -103,6 +129,18 @@ public record LocalTables(Path directory) {
     Set<String> uris = new TreeSet<>();
     readSnapshot(path).getFiles().forEachFile(file -> uris.add(file.uri()));
     return uris;
+  }
+
+  /** Returns the files below {@code path}, except for the Delta log and Hadoop's checksums. */
+  List<Path> listStoredFiles(String path) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(path))) {
+      return files
+          .filter(
+              file ->
+                  Files.isRegularFile(file)
+                      && !file.toString().matches(".*(/_delta_log/.*|\\.crc)"))
+          .toList();
+    }
   }
 
   DeltaSnapshot readSnapshot(String path) {

@@ -67,6 +67,17 @@ public interface SinkCommitter extends AutoCloseable {
   }
 
   /**
+   * Deletes the expired files after the {@code commit} of a VACUUM is published. The context's pins
+   * were collected after the publication, so they include every job that reads an earlier version.
+   * Repeating the call is harmless.
+   *
+   * @return warnings about the files that stay
+   */
+  default List<String> deleteExpiredFiles(SinkCommit commit) {
+    return List.of();
+  }
+
+  /**
    * Keeps the table's record of {@code lastCommit} from expiring. It is called for each checkpoint
    * that has nothing for this table; {@code lastCommit} has no pending writes.
    */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
@@ -90,9 +91,17 @@ class CorrectionClusterTest {
       var _ = producer.scheduleWithFixedDelay(this::produceEvents, 0, 50, TimeUnit.MILLISECONDS);
       waitUntil("the stream compacts", () -> Files.exists(directory.resolve("charges/merged")));
       for (int roundIndex = 0; roundIndex < ROUND_COUNT; roundIndex++) {
+        if (roundIndex == 2) {
+          runJob(
+              "ALTER TABLE charges SET ('delta.enableDeletionVectors' = 'true'); ALTER TABLE charges ADD COLUMN note INT");
+          runJob("ALTER TABLE charges DROP COLUMN note");
+        }
         addVisibleEventsToModel();
         String script =
-            generateCorrection() + "; INSERT INTO audit VALUES (%d)".formatted(roundIndex);
+            (roundIndex % 8 == 4 || roundIndex % 8 == 6
+                    ? "OPTIMIZE charges; VACUUM charges RETAIN 0 HOURS"
+                    : generateCorrection())
+                + "; INSERT INTO audit VALUES (%d)".formatted(roundIndex);
         String jobId =
             cluster
                 .getClient()
@@ -111,8 +120,17 @@ class CorrectionClusterTest {
     }
 
     addVisibleEventsToModel();
+    for (String statement :
+        List.of(
+            "ALTER TABLE charges RENAME COLUMN cents TO amount",
+            "RESTORE TABLE charges TO VERSION AS OF 1")) {
+      assertThatThrownBy(() -> runJob(statement))
+          .hasMessageContaining("running stream job " + streamId);
+    }
     assertThat(cluster.getClient().getJob(streamId).state()).isEqualTo(JobState.RUNNING);
     stopStream(streamId);
+    assertThatThrownBy(() -> runJob("ALTER TABLE charges DROP COLUMN cents"))
+        .hasMessageContaining("writes its column cents and can be resumed");
     assertThat(runQuery("SELECT * FROM audit")).hasSize(ROUND_COUNT).doesNotHaveDuplicates();
     assertThat(
             DeltaRs.runQuery(
@@ -139,6 +157,43 @@ class CorrectionClusterTest {
         "CREATE OR REPLACE TABLE totals WITH ('connector' = 'delta', 'path' = '${directory}/totals') AS SELECT 0 AS depot, CAST(0 AS BIGINT) AS event_count");
     runJob(deletion);
     assertThat(runQuery("SELECT * FROM totals")).isEmpty();
+  }
+
+  @Test
+  void vacuumKeepsAndReportsFilesThatAnotherJobReads() throws Exception {
+    runJob("INSERT INTO audit VALUES (1), (2)");
+    runJob("DELETE FROM audit WHERE round_index = 2");
+    assertThat(runVacuum().warnings()).isEmpty();
+    assertThatThrownBy(() -> runQuery("SELECT * FROM audit FOR VERSION AS OF 0"))
+        .hasMessageContaining("is missing");
+
+    String version = runQuery("DESCRIBE HISTORY audit LIMIT 1").getFirst().getFirst();
+    runJob("UPDATE audit SET round_index = 3");
+    String earlierRows = "audit FOR VERSION AS OF " + version;
+    String streamId =
+        startStream(
+            "INSERT INTO charges SELECT id, round_index, depot FROM events CROSS JOIN "
+                + earlierRows);
+
+    assertThat(runVacuum().warnings())
+        .singleElement()
+        .asString()
+        .contains("kept up to 1 expired files");
+    assertThat(runQuery("SELECT * FROM " + earlierRows)).containsExactly(List.of("1"));
+    stopStream(streamId);
+    runJob("RESTORE TABLE audit TO VERSION AS OF " + version);
+    assertThat(runQuery("SELECT * FROM audit")).containsExactly(List.of("1"));
+  }
+
+  private JobStatus runVacuum() {
+    JobStatus status =
+        cluster
+            .getClient()
+            .waitForJob(
+                cluster.getClient().submitJob(createRequest("VACUUM audit RETAIN 0 HOURS")),
+                _ -> {});
+    assertThat(status.error()).isNull();
+    return status;
   }
 
   @Test
@@ -197,7 +252,7 @@ class CorrectionClusterTest {
   private void injectFault(int roundIndex) throws IOException, InterruptedException {
     String workerId = "worker-" + random.nextInt(1, 3);
     switch (roundIndex % 8) {
-      case 1, 7 -> cluster.restartNode(workerId);
+      case 1, 4, 7 -> cluster.restartNode(workerId);
       case 3 -> cluster.restartNode(cluster.getLeaderId());
       case 5 -> {
         cluster.pauseNodes(List.of(workerId));

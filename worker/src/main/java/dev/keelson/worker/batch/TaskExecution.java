@@ -236,14 +236,13 @@ final class TaskExecution implements AttemptBody {
       case SINK -> {
         TableSink sink = services.connectors().createSink(node.getSink().getSink());
         SinkWriter writer =
-            node.getSink().hasRowRemoval()
-                ? sink.createRowRemover(
-                    getJobId(),
-                    name,
-                    new TaskServices(
-                        () -> specification.context().createReservation("File rewrite"),
-                        specification.context()::checkCancellation))
-                : sink.createWriter(getJobId(), name);
+            sink.createBatchWriter(
+                node.getSink(),
+                getJobId(),
+                name,
+                new TaskServices(
+                    () -> specification.context().createReservation("File rewrite"),
+                    specification.context()::checkCancellation));
 
         sinks.add(
             new SinkOperator(

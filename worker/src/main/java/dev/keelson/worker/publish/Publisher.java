@@ -12,6 +12,7 @@ import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.WriteOutcome;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRow;
@@ -231,6 +232,7 @@ final class Publisher implements AutoCloseable {
     }
     if (isComplete) {
       publishRejectedRows(request, progress);
+      deleteExpiredFiles(request, progress);
       for (SinkWrites writes : idleSinks) {
         progress.setCurrentSink(writes.getSinkIndex());
         committers
@@ -248,6 +250,25 @@ final class Publisher implements AutoCloseable {
 
   private CommitProbe createProbe(PublishRequest request, RequestProgress progress) {
     return new CommitProbe(new WriteFence(context, request, token), committers, progress);
+  }
+
+  /** Only a request that names a sink as published is known to have pins from after its commit. */
+  private void deleteExpiredFiles(PublishRequest request, RequestProgress progress) {
+    for (SinkWrites writes : request.getWritesList()) {
+      int sinkIndex = writes.getSinkIndex();
+      if (TableCommands.findVacuum(request.getSinks(sinkIndex).getCommandsList()).isEmpty()) {
+        continue;
+      }
+      progress.setCurrentSink(sinkIndex);
+      if (request.getPublishedSinkIndexesList().contains(sinkIndex)) {
+        progress.addWarnings(
+            committers
+                .getCommitter(request, sinkIndex)
+                .deleteExpiredFiles(createCommit(request, writes, progress, WriteTracker.NONE)));
+      } else {
+        progress.reportPendingDeletions();
+      }
+    }
   }
 
   private void publishGroup(

@@ -81,6 +81,14 @@ final class RequestProgress {
     response.setRejectedRowCount(response.getRejectedRowCount() + rowCount).addWarnings(warning);
   }
 
+  synchronized void addWarnings(List<String> warnings) {
+    response.addAllWarnings(warnings);
+  }
+
+  synchronized void reportPendingDeletions() {
+    response.setHasPendingDeletions(true);
+  }
+
   synchronized void addSinkWarnings(List<String> warnings) {
     response.addAllSinkWarnings(warnings);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
@@ -17,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -59,7 +62,7 @@ public final class CommitFile implements LogEntries {
     this.head = head;
   }
 
-  static CommitFile readCommit(ObjectStore store, ObjectMetadata object) {
+  public static CommitFile readCommit(ObjectStore store, ObjectMetadata object) {
     byte[] head = new byte[(int) Math.min(object.length(), MAX_HEAD_BYTES)];
     store.readRange(object, 0, ByteBuffer.wrap(head));
     return new CommitFile(store, object.uri(), object.length(), head);
@@ -102,6 +105,15 @@ public final class CommitFile implements LogEntries {
 
   public boolean isWrittenByKeelson() {
     return hasEntry(entry -> entry.at("/commitInfo/engineInfo").asText().equals(ENGINE_NAME));
+  }
+
+  /** Returns the {@code commitInfo} action, which is empty if the commit has none. */
+  public JsonNode readInformation() {
+    AtomicReference<JsonNode> information = new AtomicReference<>(DeltaJson.createObject());
+    forEachEntry(
+        entry ->
+            entry.optional("commitInfo").filter(JsonNode::isObject).ifPresent(information::set));
+    return requireNonNull(information.get());
   }
 
   public boolean hasEntry(Predicate<JsonNode> condition) {

@@ -57,6 +57,11 @@ public record DeltaCheckpoint(ParquetFormat format, List<ObjectMetadata> parts)
               new Field("version", DataType.BIGINT),
               new Field("lastUpdated", DataType.BIGINT)),
           createRow(
+              "domainMetadata",
+              new Field("domain", DataType.VARCHAR),
+              new Field("configuration", DataType.VARCHAR),
+              new Field("removed", DataType.BOOLEAN)),
+          createRow(
               "add",
               new Field("path", DataType.VARCHAR),
               new Field("partitionValues", STRING_MAP),
@@ -64,6 +69,7 @@ public record DeltaCheckpoint(ParquetFormat format, List<ObjectMetadata> parts)
               new Field("modificationTime", DataType.BIGINT),
               new Field("dataChange", DataType.BOOLEAN),
               new Field("stats", DataType.VARCHAR),
+              new Field("clusteringProvider", DataType.VARCHAR),
               new Field("tags", STRING_MAP),
               DELETION_VECTOR),
           createRow(
@@ -86,9 +92,11 @@ public record DeltaCheckpoint(ParquetFormat format, List<ObjectMetadata> parts)
     readColumns(ENTRY_TYPE.fields(), output);
   }
 
-  /** Emits the {@code protocol}, {@code metaData} and {@code txn} entries. */
+  /**
+   * Emits the {@code protocol}, {@code metaData}, {@code txn} and {@code domainMetadata} entries.
+   */
   void forEachNonFileEntry(Consumer<JsonNode> output) {
-    readColumns(ENTRY_TYPE.fields().subList(0, 3), output);
+    readColumns(ENTRY_TYPE.fields().subList(0, 4), output);
   }
 
   private void readColumns(List<Field> columns, Consumer<JsonNode> output) {

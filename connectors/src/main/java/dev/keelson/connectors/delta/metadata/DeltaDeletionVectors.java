@@ -1,6 +1,8 @@
 package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -11,9 +13,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Interprets the {@code deletionVector} of a file action. */
-final class DeltaDeletionVectors {
+/** Interprets and creates the {@code deletionVector} of a file action. */
+public final class DeltaDeletionVectors {
+  /** Captures the directory, relative to the table, and the UUID. */
+  private static final Pattern FILE_PATH = Pattern.compile("(.*)/deletion_vector_([^/]+)\\.bin");
+
   private static final String Z85_DIGITS =
       "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#";
   private static final int Z85_GROUP_LENGTH = 5;
@@ -32,7 +39,40 @@ final class DeltaDeletionVectors {
         : "";
   }
 
-  static Optional<DeletionVector> findVector(String tableUri, JsonNode action) {
+  public static String formatFileName(UUID id) {
+    return "deletion_vector_" + id + ".bin";
+  }
+
+  /** Describes {@code vector}, whose file has {@code relativePath} in a directory of the table. */
+  static ObjectNode createDescriptor(String relativePath, DeletionVector vector) {
+    Matcher path = FILE_PATH.matcher(relativePath);
+    Preconditions.checkArgument(path.matches(), "%s is not a deletion vector file", relativePath);
+    UUID id = UUID.fromString(path.group(2));
+    return DeltaJson.createObject()
+        .put("storageType", "u")
+        .put(
+            "pathOrInlineDv",
+            path.group(1)
+                + encodeZ85(id.getMostSignificantBits())
+                + encodeZ85(id.getLeastSignificantBits()))
+        .put("offset", Math.toIntExact(vector.getOffset()))
+        .put("sizeInBytes", vector.getLength())
+        .put("cardinality", vector.getCardinality());
+  }
+
+  private static String encodeZ85(long value) {
+    StringBuilder digits = new StringBuilder();
+    for (long word : new long[] {value & 0xFFFF_FFFFL, value >>> Integer.SIZE}) {
+      long remainder = word;
+      for (int index = 0; index < Z85_GROUP_LENGTH; index++) {
+        digits.append(Z85_DIGITS.charAt((int) (remainder % Z85_DIGITS.length())));
+        remainder /= Z85_DIGITS.length();
+      }
+    }
+    return digits.reverse().toString();
+  }
+
+  public static Optional<DeletionVector> findVector(String tableUri, JsonNode action) {
     JsonNode descriptor = action.path("deletionVector");
     if (!descriptor.isObject()) {
       return Optional.empty();
@@ -63,11 +103,11 @@ final class DeltaDeletionVectors {
     }
     String directory = text.substring(0, text.length() - ENCODED_UUID_LENGTH);
     ByteBuffer uuid = decodeZ85(tableUri, text.substring(directory.length()));
-    return "%s/%sdeletion_vector_%s.bin"
+    return "%s/%s%s"
         .formatted(
             tableUri,
             directory.isEmpty() ? "" : directory + "/",
-            new UUID(uuid.getLong(), uuid.getLong()));
+            formatFileName(new UUID(uuid.getLong(), uuid.getLong())));
   }
 
   private static ByteBuffer decodeZ85(String tableUri, String text) {

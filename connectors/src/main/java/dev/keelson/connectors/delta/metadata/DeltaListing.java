@@ -1,29 +1,20 @@
 package dev.keelson.connectors.delta.metadata;
 
-import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
-import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.FileListing;
 import dev.keelson.connectors.file.metadata.FileSample;
-import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.formats.RangeFilter;
 import dev.keelson.protocol.connector.FileSplit;
-import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.storage.ObjectStore;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * The files of one version of a Delta table.
- *
- * @param storedColumns {@code columns} with the names that the files and the log use
- */
-public record DeltaListing(
-    ObjectStore store, DeltaSnapshot snapshot, List<Field> columns, List<Field> storedColumns)
+/** The files of one version of a Delta table. */
+public record DeltaListing(ObjectStore store, DeltaSnapshot snapshot, List<Field> columns)
     implements FileListing {
   /** Returns the files of {@code snapshot}, which must have {@code declaredColumns}. */
   public static DeltaListing createListing(
@@ -54,13 +45,7 @@ public record DeltaListing(
                     columns.stream().map(Field::name).toList()));
       }
     }
-    return new DeltaListing(
-        store,
-        snapshot,
-        columns,
-        DeltaProtocol.mapsColumns(snapshot)
-            ? DeltaSchema.decodeStoredColumns(snapshot.getSchema())
-            : columns);
+    return new DeltaListing(store, snapshot, columns);
   }
 
   @Override
@@ -82,39 +67,14 @@ public record DeltaListing(
 
   @Override
   public void forEachFile(RangeFilter filter, Consumer<FileSplit> output) {
-    ColumnMapping mapping =
-        storedColumns.equals(columns)
-            ? ColumnMapping.NONE
-            : ColumnMapping.createMapping(columns, storedColumns);
+    FileActionCodec codec = snapshot.getCodec();
     snapshot
         .getFiles()
         .forEachFile(
             file -> {
-              List<PartitionValue> partitionValues = getPartitionValues(file);
-              if (PartitionPaths.canMatch(partitionValues, filter)) {
-                FileSplit.Builder split =
-                    FileSplit.newBuilder()
-                        .setUri(file.uri())
-                        .setLength(file.getSize())
-                        .addAllPartitionValues(partitionValues)
-                        .putAllStoredNames(mapping.storedNamesByPath());
-                DeltaDeletionVectors.findVector(snapshot.getTableUri(), file.action())
-                    .ifPresent(split::setDeletionVector);
-                output.accept(split.build());
+              if (codec.canMatch(file, filter)) {
+                output.accept(codec.describeFile(file));
               }
             });
-  }
-
-  private List<PartitionValue> getPartitionValues(FileAction file) {
-    List<String> storedNames = Lists.transform(storedColumns, Field::name);
-    return file.getPartitionValues().stream()
-        .map(
-            value -> {
-              int index = storedNames.indexOf(value.getColumn());
-              return index < 0
-                  ? value
-                  : value.toBuilder().setColumn(columns.get(index).name()).build();
-            })
-        .toList();
   }
 }

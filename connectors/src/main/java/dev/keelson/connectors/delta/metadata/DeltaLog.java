@@ -40,7 +40,7 @@ public final class DeltaLog implements AutoCloseable {
 
   public DeltaLog(ConnectorContext context, ParquetFormat format, String tableUri) {
     this.tableUri = tableUri;
-    this.files = new DeltaLogFiles(context.objectStore(), tableUri + "/_delta_log");
+    this.files = DeltaLogFiles.ofTable(context.objectStore(), tableUri);
     this.format = format;
     this.reservations = context::createMemoryReservation;
     this.snapshot = new DeltaSnapshot(tableUri, reservations);
@@ -55,6 +55,25 @@ public final class DeltaLog implements AutoCloseable {
       replayCommits();
     }
     return snapshot;
+  }
+
+  /** Returns the state at {@code version}, or nothing if the log cannot reconstruct it. */
+  public Optional<DeltaSnapshot> loadVersion(long version) {
+    clearSnapshot();
+    List<ObjectMetadata> logFiles = files.listFilesOfVersion(version);
+    List<DeltaLogFiles.Checkpoint> candidates = files.findCheckpoints(logFiles);
+    if (!candidates.isEmpty()) {
+      applyCheckpoint(candidates.getLast());
+    }
+    replayListedCommits(logFiles);
+    if (lastCommit == null) {
+      lastCommit = files.readCommit(version).orElse(null);
+    }
+    if (snapshot.getVersion() != version) {
+      clearSnapshot();
+      return Optional.empty();
+    }
+    return Optional.of(snapshot);
   }
 
   /**

@@ -13,9 +13,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Names and lists the files in the {@code _delta_log} of a table. Thread-safe. */
 public record DeltaLogFiles(ObjectStore store, String logUri) {
@@ -25,6 +29,10 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
 
   /** A classic checkpoint, or all parts of a multi-part one. */
   public record Checkpoint(long version, List<ObjectMetadata> parts) {}
+
+  public static DeltaLogFiles ofTable(ObjectStore store, String tableUri) {
+    return new DeltaLogFiles(store, tableUri + "/_delta_log");
+  }
 
   public String getCommitUri(long version) {
     return getPrefix(version) + ".json";
@@ -69,6 +77,60 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
         .toList();
   }
 
+  /**
+   * Returns the files up to {@code version} from its latest single-part checkpoint on, in ascending
+   * order. A log can have millions of files, so the others are dropped as soon as that is known.
+   */
+  List<ObjectMetadata> listFilesOfVersion(long version) {
+    TreeMap<String, ObjectMetadata> filesByUri = new TreeMap<>();
+    AtomicLong firstVersion = new AtomicLong();
+    visitFiles(
+        file -> {
+          long fileVersion = getVersion(file);
+          if (fileVersion < firstVersion.get() || fileVersion > version) {
+            return;
+          }
+          filesByUri.put(file.uri(), file);
+          if (file.uri().endsWith(".checkpoint.parquet")) {
+            firstVersion.set(fileVersion);
+            filesByUri.headMap(getPrefix(fileVersion)).clear();
+          }
+        });
+    return List.copyOf(filesByUri.values());
+  }
+
+  /**
+   * Returns the first version from which all commit files up to {@code lastVersion} exist. That is
+   * {@code lastVersion + 1} if its own is missing.
+   */
+  public long findFirstVersion(long lastVersion) {
+    RoaringBitmap distances = new RoaringBitmap();
+    visitFiles(
+        file -> {
+          long distance = lastVersion - getVersion(file);
+          if (isCommit(file) && distance >= 0 && distance < Integer.MAX_VALUE) {
+            distances.add((int) distance);
+          }
+        });
+    return lastVersion + 1 - distances.nextAbsentValue(0);
+  }
+
+  /** Visits the files that belong to a version, in any order. */
+  public void visitFiles(Consumer<ObjectMetadata> visitor) {
+    store.visitObjects(
+        logUri,
+        file -> {
+          if (VERSIONED_NAME.matcher(getName(file)).matches()) {
+            visitor.accept(file);
+          }
+        });
+  }
+
+  public boolean isCommit(ObjectMetadata file) {
+    String name = getName(file);
+    return name.substring(name.indexOf('.')).equals(".json");
+  }
+
   /** Returns the version of a result of {@link #listFiles}. */
   public long getVersion(ObjectMetadata file) {
     return Long.parseLong(getName(file), 0, getName(file).indexOf('.'), 10);
@@ -97,12 +159,9 @@ public record DeltaLogFiles(ObjectStore store, String logUri) {
   public List<ObjectMetadata> listOldestFiles(int maxCount) {
     TreeSet<ObjectMetadata> files = new TreeSet<>(Comparator.comparing(ObjectMetadata::uri));
     try {
-      store.visitObjects(
-          logUri,
+      visitFiles(
           file -> {
-            if (VERSIONED_NAME.matcher(getName(file)).matches()
-                && files.add(file)
-                && files.size() > maxCount) {
+            if (files.add(file) && files.size() > maxCount) {
               files.removeLast();
               if (!ObjectUris.isFileUri(logUri)) {
                 throw new ListingCompleteException();

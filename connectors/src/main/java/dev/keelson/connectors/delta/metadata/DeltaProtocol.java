@@ -2,41 +2,63 @@ package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** The table features that this connector supports. It refuses every other one by name. */
 public final class DeltaProtocol {
-  private static final String TIMESTAMP_NTZ = "timestampNtz";
   private static final int READER_FEATURES_VERSION = 3;
   private static final int WRITER_FEATURES_VERSION = 7;
-  private static final Set<String> SUPPORTED_FEATURES =
-      Set.of(TIMESTAMP_NTZ, "vacuumProtocolCheck", "appendOnly", "invariants");
+  private static final String COLUMN_MAPPING = "columnMapping";
+  private static final String DELETION_VECTORS = "deletionVectors";
 
   /** A table may declare variantType without using it; a column of that type is refused. */
-  private static final Set<String> READ_ONLY_FEATURES =
-      Set.of("columnMapping", "deletionVectors", "variantType");
+  private static final Set<String> READER_FEATURES =
+      Set.of(
+          COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "vacuumProtocolCheck", "variantType");
 
-  /** The feature that each legacy writer version from 3 adds. */
-  private static final List<String> LEGACY_WRITER_FEATURES =
-      List.of("checkConstraints", "changeDataFeed", "columnMapping", "identityColumns");
+  private static final Set<String> WRITER_FEATURES =
+      Set.of("allowColumnDefaults", "clustering", "domainMetadata", "inCommitTimestamp");
+
+  /**
+   * Also supported: the features that a writer version below 7 implies, with the first such
+   * version.
+   */
+  private static final Map<String, Integer> WRITER_VERSIONS_BY_FEATURE =
+      Map.of(
+          "appendOnly",
+          2,
+          "invariants",
+          2,
+          "checkConstraints",
+          3,
+          "changeDataFeed",
+          4,
+          "generatedColumns",
+          4,
+          COLUMN_MAPPING,
+          5,
+          "identityColumns",
+          6);
 
   /** Matches {@code key=value} of the properties without which another engine reads wrong rows. */
   private static final Pattern REQUIRED_PROPERTY =
       Pattern.compile(
 """
-delta\\.(constraints\\..*
-|universalFormat\\.enabledFormats=.+
+delta\\.(universalFormat\\.enabledFormats=.+
 |compatibility\\.symlinkFormatManifest\\.enabled=true
-|enable(ChangeDataFeed|InCommitTimestamps|RowTracking|IcebergCompatV\\d)=true)
+|enable(RowTracking|IcebergCompatV\\d)=true)
 """,
           Pattern.CASE_INSENSITIVE | Pattern.COMMENTS | Pattern.DOTALL);
 
@@ -45,102 +67,138 @@ delta\\.(constraints\\..*
   public static void checkReadable(DeltaSnapshot snapshot) {
     JsonNode protocol = snapshot.getProtocol();
     List<String> features = new ArrayList<>(DeltaJson.getStrings(protocol.path("readerFeatures")));
-    if (!Set.of("none", "name").contains(getColumnMappingMode(snapshot))) {
-      features.add("columnMapping mode " + getColumnMappingMode(snapshot));
+    features.removeAll(READER_FEATURES);
+    String mappingMode = snapshot.getTableMetadata().getColumnMappingMode();
+    if (!Set.of("none", "name").contains(mappingMode)) {
+      features.add("columnMapping mode " + mappingMode);
     }
     if (protocol.path("minReaderVersion").asInt() > READER_FEATURES_VERSION) {
       features.add("minReaderVersion " + protocol.path("minReaderVersion"));
     }
-    features.removeAll(READ_ONLY_FEATURES);
-    checkFeatures(snapshot, "read", features);
+    if (!features.isEmpty()) {
+      throw createFeatureError(snapshot.getTableUri(), "read", features);
+    }
   }
 
+  /**
+   * Checks what every change of the log or the files needs. {@code StoredRules} has what new rows
+   * need.
+   */
   public static void checkWritable(DeltaSnapshot snapshot) {
     checkReadable(snapshot);
+    Set<String> declaredFeatures = listFeatures(snapshot.getProtocol());
+    List<String> features = new ArrayList<>(declaredFeatures);
+    List.of(READER_FEATURES, WRITER_FEATURES, WRITER_VERSIONS_BY_FEATURE.keySet())
+        .forEach(features::removeAll);
     int version = snapshot.getProtocol().path("minWriterVersion").asInt();
-    List<String> features =
-        new ArrayList<>(DeltaJson.getStrings(snapshot.getProtocol().path("writerFeatures")));
-    features.addAll(DeltaJson.getStrings(snapshot.getProtocol().path("readerFeatures")));
-    if (mapsColumns(snapshot)) {
-      features.add("columnMapping");
-    }
     if (version > WRITER_FEATURES_VERSION) {
       features.add("minWriterVersion " + version);
-    } else if (version > 2 && version < WRITER_FEATURES_VERSION) {
-      features.addAll(LEGACY_WRITER_FEATURES.subList(0, version - 2));
     }
-    if (snapshot.getSchema().findValue("delta.invariants") != null) {
-      features.add("delta.invariants");
+    // Engines disagree on which names the files of such a table have.
+    if (snapshot.getTableMetadata().mapsColumns() && !declaredFeatures.contains(COLUMN_MAPPING)) {
+      features.add("columnMapping without its protocol version");
     }
-    checkFeatures(snapshot, "write", features);
-    checkFeatures(
-        snapshot,
-        "write",
-        snapshot.getProperties().entrySet().stream()
-            .filter(
-                property ->
-                    REQUIRED_PROPERTY
-                        .matcher(property.getKey() + "=" + property.getValue())
-                        .matches())
-            .map(Map.Entry::getKey)
-            .sorted()
-            .toList());
+    new TreeMap<>(snapshot.getProperties())
+        .forEach(
+            (key, value) -> {
+              if (REQUIRED_PROPERTY.matcher(key + "=" + value).matches()) {
+                features.add(key);
+              }
+            });
+    if (!features.isEmpty()) {
+      throw createFeatureError(snapshot.getTableUri(), "write", features);
+    }
   }
 
-  public static boolean mapsColumns(DeltaSnapshot snapshot) {
-    return !getColumnMappingMode(snapshot).equals("none");
+  public static boolean allowsNewDeletionVectors(DeltaSnapshot snapshot) {
+    return snapshot.getTableMetadata().isEnabled(DeltaMetadata.DELETION_VECTORS)
+        && supportsDeletionVectors(snapshot);
   }
 
-  private static String getColumnMappingMode(DeltaSnapshot snapshot) {
-    return snapshot.getProperty("delta.columnMapping.mode").orElse("none").toLowerCase(Locale.ROOT);
+  public static boolean supportsDeletionVectors(DeltaSnapshot snapshot) {
+    return listFeatures(snapshot.getProtocol()).contains(DELETION_VECTORS);
   }
 
-  /** Returns the protocol action that {@code schema} needs, unless the table already has it. */
-  public static Optional<JsonNode> createUpgrade(DeltaSnapshot snapshot, JsonNode schema) {
-    ObjectNode protocol = snapshot.getProtocol().deepCopy();
-    if (DeltaSchema.containsKind(DeltaSchema.decodeColumns(schema), TypeKind.TIMESTAMP)) {
-      addFeature(protocol, "readerFeatures", TIMESTAMP_NTZ);
-      addFeature(protocol, "writerFeatures", TIMESTAMP_NTZ);
-      if (protocol.path("minWriterVersion").asInt() == 2) {
-        addFeature(protocol, "writerFeatures", "appendOnly");
-        addFeature(protocol, "writerFeatures", "invariants");
+  /**
+   * Returns the protocol entry that {@code metadata} needs, unless the table already has it. It has
+   * the lowest versions that suffice, so that the most engines can open the table.
+   */
+  public static Optional<ObjectNode> createUpgradeEntry(
+      DeltaSnapshot snapshot, DeltaMetadata metadata) {
+    JsonNode current = snapshot.getProtocol();
+    Set<String> features = listFeatures(current);
+    if (!features.addAll(listRequiredFeatures(snapshot.getTableMetadata(), metadata))
+        && snapshot.exists()) {
+      return Optional.empty();
+    }
+    int writerVersion = Math.max(2, current.path("minWriterVersion").asInt());
+    int readerVersion = current.path("minReaderVersion").asInt(1);
+    for (String feature : features) {
+      writerVersion =
+          Math.max(
+              writerVersion,
+              WRITER_VERSIONS_BY_FEATURE.getOrDefault(feature, WRITER_FEATURES_VERSION));
+    }
+    List<String> readerFeatures = features.stream().filter(READER_FEATURES::contains).toList();
+    if (!readerFeatures.isEmpty()) {
+      readerVersion = writerVersion == WRITER_FEATURES_VERSION ? READER_FEATURES_VERSION : 2;
+    }
+    ObjectNode protocol =
+        DeltaJson.createObject()
+            .put("minReaderVersion", readerVersion)
+            .put("minWriterVersion", writerVersion);
+    if (readerVersion == READER_FEATURES_VERSION) {
+      readerFeatures.forEach(protocol.putArray("readerFeatures")::add);
+    }
+    if (writerVersion == WRITER_FEATURES_VERSION) {
+      features.forEach(protocol.putArray("writerFeatures")::add);
+    }
+    return Optional.of(DeltaJson.createEntry("protocol", protocol));
+  }
+
+  private static List<String> listRequiredFeatures(DeltaMetadata current, DeltaMetadata metadata) {
+    List<String> features = new ArrayList<>();
+    if (DeltaSchema.containsKind(metadata.getColumns(), TypeKind.TIMESTAMP)) {
+      features.add("timestampNtz");
+    }
+    // Spark counts NOT NULL as an invariant.
+    if (!DeltaCompatibility.listNotNullColumns(metadata.schema()).isEmpty()) {
+      features.add("invariants");
+    }
+    if (metadata.mapsColumns()) {
+      features.add(COLUMN_MAPPING);
+    }
+    Map.of(
+            DeltaMetadata.APPEND_ONLY,
+            "appendOnly",
+            DeltaMetadata.CHANGE_DATA_FEED,
+            "changeDataFeed",
+            DeltaMetadata.DELETION_VECTORS,
+            DELETION_VECTORS)
+        .forEach(
+            (property, feature) -> {
+              if (metadata.isEnabled(property) && !current.isEnabled(property)) {
+                features.add(feature);
+              }
+            });
+    return features;
+  }
+
+  private static Set<String> listFeatures(JsonNode protocol) {
+    Set<String> features =
+        new LinkedHashSet<>(DeltaJson.getStrings(protocol.path("writerFeatures")));
+    features.addAll(DeltaJson.getStrings(protocol.path("readerFeatures")));
+    int version = protocol.path("minWriterVersion").asInt();
+    if (version < WRITER_FEATURES_VERSION) {
+      features.addAll(
+          new TreeSet<>(
+              Maps.filterValues(WRITER_VERSIONS_BY_FEATURE, first -> first <= version).keySet()));
+      // Writer version 6 with reader version 1 allows identity columns, but no column mapping.
+      if (protocol.path("minReaderVersion").asInt() < 2) {
+        features.remove(COLUMN_MAPPING);
       }
-      protocol
-          .put("minReaderVersion", READER_FEATURES_VERSION)
-          .put("minWriterVersion", WRITER_FEATURES_VERSION);
-    } else if (!snapshot.exists()) {
-      protocol.put("minReaderVersion", 1).put("minWriterVersion", 2);
     }
-    // Spark counts NOT NULL as an invariant, which writer version 2 has introduced.
-    if (!DeltaCompatibility.listNotNullColumns(schema).isEmpty()) {
-      if (protocol.path("minWriterVersion").asInt() == WRITER_FEATURES_VERSION) {
-        addFeature(protocol, "writerFeatures", "invariants");
-      } else if (protocol.path("minWriterVersion").asInt() < 2) {
-        protocol.put("minWriterVersion", 2);
-      }
-    }
-    // The text is compared, because a checkpoint gives the same numbers another node type.
-    return protocol.toString().equals(snapshot.getProtocol().toString())
-        ? Optional.empty()
-        : Optional.of(protocol);
-  }
-
-  private static void addFeature(ObjectNode protocol, String listName, String feature) {
-    if (!DeltaJson.getStrings(protocol.path(listName)).contains(feature)) {
-      protocol.withArrayProperty(listName).add(feature);
-    }
-  }
-
-  private static void checkFeatures(
-      DeltaSnapshot snapshot, String operation, List<String> features) {
-    List<String> unsupported =
-        features.stream()
-            .filter(feature -> !SUPPORTED_FEATURES.contains(feature))
-            .distinct()
-            .toList();
-    if (!unsupported.isEmpty()) {
-      throw createFeatureError(snapshot.getTableUri(), operation, unsupported);
-    }
+    return features;
   }
 
   public static KeelsonException createFeatureError(

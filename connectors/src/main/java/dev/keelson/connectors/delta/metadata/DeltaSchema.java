@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
 
 /** Converts between columns and the {@code schemaString} of a Delta table. */
 public final class DeltaSchema {
+  /** The key of a field's metadata that has its stored name under column mapping. */
+  public static final String PHYSICAL_NAME = "delta.columnMapping.physicalName";
+
   private static final Pattern DECIMAL = Pattern.compile("decimal\\((\\d{1,2}), ?(\\d{1,2})\\)");
   private static final BiMap<String, DataType> PRIMITIVE_TYPES =
       ImmutableBiMap.<String, DataType>builder()
@@ -61,11 +64,7 @@ public final class DeltaSchema {
   public static List<Field> decodeStoredColumns(JsonNode struct) {
     return decodeFields(
         struct,
-        field ->
-            field
-                .path("metadata")
-                .path("delta.columnMapping.physicalName")
-                .asText(field.path("name").asText()));
+        field -> field.path("metadata").path(PHYSICAL_NAME).asText(field.path("name").asText()));
   }
 
   private static List<Field> decodeFields(JsonNode struct, Function<JsonNode, String> getName) {

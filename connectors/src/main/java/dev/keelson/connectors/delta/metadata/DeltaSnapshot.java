@@ -3,13 +3,14 @@ package dev.keelson.connectors.delta.metadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a Delta table after replaying its log up to a version. Not thread-safe. */
 public final class DeltaSnapshot {
@@ -19,8 +20,9 @@ public final class DeltaSnapshot {
   private final DeltaFileIndex files;
   private final Map<String, JsonNode> transactions = new TreeMap<>();
   private JsonNode protocol = DeltaJson.createObject();
-  private JsonNode metadata = DeltaJson.createObject();
-  private JsonNode schema = DeltaJson.createObject();
+  private final Map<String, JsonNode> domains = new TreeMap<>();
+  private DeltaMetadata metadata = DeltaMetadata.NONE;
+  private @Nullable FileActionCodec codec;
   private long version = -1;
 
   DeltaSnapshot(String tableUri, Supplier<MemoryReservation> reservations) {
@@ -54,9 +56,19 @@ public final class DeltaSnapshot {
       protocol = entry.get("protocol");
     }
     if (entry.hasNonNull("metaData")) {
-      metadata = entry.get("metaData");
-      schema =
-          DeltaJson.parseJson(metadata.path("schemaString").asText(), "The schema of " + tableUri);
+      JsonNode action = entry.get("metaData");
+      metadata =
+          new DeltaMetadata(
+              action,
+              DeltaJson.parseJson(
+                  action.path("schemaString").asText(), "The schema of " + tableUri));
+      codec = null;
+    }
+    if (entry.hasNonNull("domainMetadata")) {
+      JsonNode action = entry.get("domainMetadata");
+      domains.compute(
+          action.path("domain").asText(),
+          (_, _) -> action.path("removed").asBoolean() ? null : action);
     }
     if (entry.hasNonNull("txn")) {
       transactions.put(entry.at("/txn/appId").asText(), entry.get("txn"));
@@ -67,15 +79,24 @@ public final class DeltaSnapshot {
     return files;
   }
 
-  /** Returns a hash of the table's id, schema and partitioning. */
+  /** Returns the codec of the current metadata. */
+  public FileActionCodec getCodec() {
+    if (codec == null) {
+      codec = new FileActionCodec(tableUri, metadata);
+    }
+    return codec;
+  }
+
+  /** Returns a hash of the table's id, schema, column mapping and partitioning. */
   public long getSchemaFingerprint() {
-    return FingerprintMap.hashText(
+    List<Object> parts =
+        new ArrayList<>(
             List.of(
-                    metadata.path("id"),
-                    DeltaSchema.encodeColumns(DeltaSchema.decodeColumns(schema)),
-                    getPartitionColumnNames())
-                .toString())
-        .asLong();
+                getMetadata().path("id"),
+                DeltaSchema.encodeColumns(metadata.getColumns()),
+                getPartitionColumnNames()));
+    parts.addAll(getCodec().getColumnMapping().storedNamesByPath().entrySet());
+    return FingerprintMap.hashText(parts.toString()).asLong();
   }
 
   public String getTableUri() {
@@ -95,27 +116,32 @@ public final class DeltaSnapshot {
   }
 
   public JsonNode getMetadata() {
+    return metadata.action();
+  }
+
+  public DeltaMetadata getTableMetadata() {
     return metadata;
   }
 
   public JsonNode getSchema() {
-    return schema;
+    return metadata.schema();
   }
 
   public List<String> getPartitionColumnNames() {
-    return DeltaJson.getStrings(metadata.path("partitionColumns"));
+    return metadata.getPartitionColumnNames();
   }
 
   public Map<String, String> getProperties() {
-    return metadata
-        .path("configuration")
-        .propertyStream()
-        .filter(property -> property.getValue().isTextual())
-        .collect(Collectors.toMap(Map.Entry::getKey, property -> property.getValue().asText()));
+    return metadata.getProperties();
   }
 
   public Optional<String> getProperty(String key) {
-    return Optional.ofNullable(metadata.path("configuration").path(key).textValue());
+    return metadata.getProperty(key);
+  }
+
+  /** Returns the {@code domainMetadata} actions by domain. */
+  public Map<String, JsonNode> getDomains() {
+    return domains;
   }
 
   /** Returns the {@code txn} actions by application id. Callers may remove entries. */

@@ -5,14 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
-import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.RowBatch;
-import dev.keelson.connectors.encoding.RowKeys;
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.connector.DeletionVector;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.storage.ObjectUris;
@@ -20,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** An {@code add} action, or a {@code remove} action, which is also called a tombstone. */
 public record FileAction(String uri, JsonNode action, boolean isAdd) {
@@ -54,6 +51,10 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     return canonicalUri.substring(prefix.length());
   }
 
+  /**
+   * {@code file} has the stored names of its partition columns. The action has no column
+   * statistics.
+   */
   public static FileAction ofStagedFile(String tableUri, StagedFile file, boolean isDataChange) {
     String relativePath = relativizeStagedUri(tableUri, file.getUri());
     String path =
@@ -86,6 +87,70 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
             + DeltaDeletionVectors.getUniqueId(action));
   }
 
+  /**
+   * Returns whether the path is relative and normalized, so that the file has no other such path.
+   */
+  public boolean hasCanonicalPath() {
+    String path = action.path("path").asText();
+    return !DeltaSnapshot.isAbsolutePath(path) && isNormalized(PartitionPaths.decodePath(path));
+  }
+
+  public static boolean isNormalized(String relativePath) {
+    String segments = "/" + relativePath + "/";
+    return !segments.contains("//") && !segments.contains("/./") && !segments.contains("/../");
+  }
+
+  /** Returns the URIs of the data file and, if it has one, of its deletion vector's file. */
+  public List<String> listUris(String tableUri) {
+    return DeltaDeletionVectors.findVector(tableUri, action)
+        .filter(vector -> !vector.getUri().isEmpty())
+        .map(vector -> List.of(uri, vector.getUri()))
+        .orElse(List.of(uri));
+  }
+
+  /** Returns the number of rows in the file's deletion vector. */
+  public long getDeletedRowCount() {
+    return action.path("deletionVector").path("cardinality").asLong();
+  }
+
+  /** A tombstone without a time never expires. */
+  public long getDeletionMillis() {
+    return action.path("deletionTimestamp").asLong(Long.MAX_VALUE);
+  }
+
+  public FileStatistics parseStatistics() {
+    return FileStatistics.parseJson(action.path("stats").asText());
+  }
+
+  /**
+   * Returns the action that adds this file again. A tombstone must have its size and partition
+   * values.
+   */
+  public FileAction createAddAction(boolean isDataChange) {
+    ObjectNode addition = action.<ObjectNode>deepCopy().put("dataChange", isDataChange);
+    if (!isAdd) {
+      addition
+          .retain("path", "partitionValues", "size", "dataChange", "deletionVector")
+          .put("modificationTime", System.currentTimeMillis());
+    }
+    return new FileAction(uri, addition, true);
+  }
+
+  /**
+   * Returns this {@code add} action with a staged {@code vector}. The file stores {@code rowCount}
+   * rows.
+   */
+  public FileAction withDeletionVector(String tableUri, DeletionVector vector, long rowCount) {
+    ObjectNode addition = action.deepCopy();
+    addition
+        .put("stats", StatisticsEncoder.markWideBounds(action.path("stats").asText(), rowCount))
+        .set(
+            "deletionVector",
+            DeltaDeletionVectors.createDescriptor(
+                relativizeStagedUri(tableUri, vector.getUri()), vector));
+    return new FileAction(uri, addition, true);
+  }
+
   /** A {@code remove} action may omit them. */
   public boolean hasPartitionValues() {
     return action.path("partitionValues").isObject();
@@ -99,7 +164,10 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     return action.path("size").asLong();
   }
 
-  /** Returns the partition values, ordered by column. In a Delta log, an empty string is NULL. */
+  /**
+   * Returns the partition values, ordered by their stored names. In a Delta log, an empty string is
+   * NULL.
+   */
   public List<PartitionValue> getPartitionValues() {
     return action
         .path("partitionValues")
@@ -110,21 +178,6 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
                 PartitionPaths.createValue(
                     entry.getKey(), Strings.emptyToNull(entry.getValue().textValue())))
         .toList();
-  }
-
-  /**
-   * Returns the values of {@code partitionColumns} in a form that does not depend on the writer.
-   */
-  public HashCode getPartitionKey(List<Field> partitionColumns) {
-    Column[] values =
-        partitionColumns.stream()
-            .map(column -> PartitionPaths.findConstant(getPartitionValues(), column).orElseThrow())
-            .toArray(Column[]::new);
-    return Hashing.murmur3_128()
-        .hashBytes(
-            new RowKeys(IntStream.range(0, values.length).toArray())
-                .encodeKey(new RowBatch(1, values), 0)
-                .toByteArray());
   }
 
   public ObjectNode createEntry() {
@@ -142,6 +195,10 @@ public record FileAction(String uri, JsonNode action, boolean isAdd) {
     removal.set(
         "partitionValues",
         hasPartitionValues() ? action.get("partitionValues") : DeltaJson.createObject());
+    // The vector is part of the key, so without it the file would stay live.
+    if (action.hasNonNull("deletionVector")) {
+      removal.set("deletionVector", action.get("deletionVector"));
+    }
     if (isSuperseded) {
       removal.putObject("tags").put(SUPERSEDED_TAG, "true");
     }

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.google.common.hash.HashCode;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
@@ -8,16 +9,22 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowHasher;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.delta.read.RowIdSource;
+import dev.keelson.connectors.delta.write.FileEditor;
 import dev.keelson.connectors.encoding.RowKeys;
+import dev.keelson.connectors.file.metadata.ConditionFilter;
+import dev.keelson.formats.RangeFilter;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Literal;
-import dev.keelson.spi.TableSource;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.storage.ChunkBuffer;
 import java.util.Arrays;
@@ -31,14 +38,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows of a table that have one of the keys of an upsert. */
 final class ChangedRowFinder implements AutoCloseable {
-  private static final int KEY_OVERHEAD_BYTES = 116;
+  private static final int KEY_OVERHEAD_BYTES = 140;
+
+  /** The filter fits a core's cache, and passes 1% of the other rows for 20,000 keys. */
+  private static final int FILTER_BIT_COUNT = 1 << 21;
+
   private static final int FILE_OVERHEAD_BYTES = 2000;
 
   /**
@@ -49,24 +61,32 @@ final class ChangedRowFinder implements AutoCloseable {
   private static final int PARALLEL_FILE_COUNT = 256;
 
   private final DeltaTarget target;
+  private final FileActionCodec codec;
   private final Consumer<Consumer<FileAction>> fileTraversal;
   private final int[] keyIndexes;
   private final RowKeys keyEncoder;
   private final LongSummaryStatistics[] keyRanges;
-  private final Map<String, ChangedFile> changedFilesByUri = new LinkedHashMap<>();
+  private final Map<HashCode, ChangedFile> changedFilesByKey = new LinkedHashMap<>();
   private final MemoryReservation memory;
 
-  /** For each key of the current search, whether a row of the table has it. */
-  private Map<ByteString, AtomicBoolean> keys = new HashMap<>();
+  /** A bit for the hash of each key of the current search. It spares encoding most other keys. */
+  private final BitSet keyFilter = new BitSet();
+
+  private final RoaringBitmap foundOrdinals = new RoaringBitmap();
+  private Map<ByteString, SearchedKey> keys = new HashMap<>();
 
   private volatile @Nullable String repeatedKey;
   private long keyBytes;
   private long resultBytes;
 
-  record ChangedFile(FileAction file, BitSet rowIndexes) {}
+  record ChangedFile(FileAction file, FileEditor.Removal removal) {}
+
+  private record SearchedKey(int ordinal, AtomicBoolean isFound) {}
 
   /** {@code fileTraversal} passes each file to search to its argument. */
-  ChangedRowFinder(DeltaTarget target, Consumer<Consumer<FileAction>> fileTraversal) {
+  ChangedRowFinder(
+      DeltaTarget target, FileActionCodec codec, Consumer<Consumer<FileAction>> fileTraversal) {
+    this.codec = codec;
     this.target = target;
     this.fileTraversal = fileTraversal;
     keyIndexes = Ints.toArray(target.keyIndexes());
@@ -76,10 +96,21 @@ final class ChangedRowFinder implements AutoCloseable {
     memory = target.context().createMemoryReservation();
   }
 
+  /** Adds the keys of {@code rows}, which get no new version. */
   void addKeys(RowBatch rows) {
+    addKeys(rows, _ -> -1);
+  }
+
+  /**
+   * Adds the keys of new rows. {@code ordinals} gives each row index its number for {@link
+   * #isFound}.
+   */
+  void addKeys(RowBatch rows, IntUnaryOperator ordinals) {
+    long[] hashes = RowHasher.hashRows(rows, keyIndexes);
     for (int row = 0; row < rows.getRowCount(); row++) {
       ByteString key = keyEncoder.encodeKey(rows, row);
-      keys.put(key, new AtomicBoolean());
+      keys.put(key, new SearchedKey(ordinals.applyAsInt(row), new AtomicBoolean()));
+      keyFilter.set(getFilterBit(hashes[row]));
       keyBytes += KEY_OVERHEAD_BYTES + key.size();
     }
     for (int index = 0; index < keyIndexes.length; index++) {
@@ -97,7 +128,15 @@ final class ChangedRowFinder implements AutoCloseable {
     if (!keys.isEmpty()) {
       searchTable();
     }
-    return changedFilesByUri.values();
+    return changedFilesByKey.values();
+  }
+
+  /**
+   * After {@link #findChangedFiles}, returns whether a row of the table has the key of {@code
+   * ordinal}.
+   */
+  boolean isFound(int ordinal) {
+    return foundOrdinals.contains(ordinal);
   }
 
   /** After {@link #findChangedFiles}, returns an added key that several of the rows have. */
@@ -110,14 +149,34 @@ final class ChangedRowFinder implements AutoCloseable {
     memory.close();
   }
 
+  private static int getFilterBit(long hash) {
+    return (int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1);
+  }
+
   private void searchTable() {
+    List<Expression> conditions =
+        IntStream.range(0, keyIndexes.length)
+            .filter(index -> keyRanges[index].getCount() > 0)
+            .mapToObj(this::createRangeCondition)
+            .toList();
+    RangeFilter filter = new ConditionFilter(target.layout().columns(), conditions);
     ChunkBuffer<FileAction> files =
         new ChunkBuffer<>(
             PARALLEL_FILE_COUNT,
             chunk ->
-                ParallelRequests.mapInParallel(chunk, this::searchFile).forEach(this::addResult));
-    fileTraversal.accept(files);
+                ParallelRequests.mapInParallel(chunk, file -> searchFile(file, conditions))
+                    .forEach(this::addResult));
+    fileTraversal.accept(
+        file -> {
+          if (codec.canMatch(file, filter)) {
+            files.accept(file);
+          }
+        });
     files.flush();
+    keys.values().stream()
+        .filter(key -> key.ordinal >= 0 && key.isFound.get())
+        .forEach(key -> foundOrdinals.add(key.ordinal));
+    keyFilter.clear();
     keys = new HashMap<>();
     keyBytes = 0;
     Arrays.setAll(keyRanges, _ -> new LongSummaryStatistics());
@@ -125,54 +184,52 @@ final class ChangedRowFinder implements AutoCloseable {
   }
 
   private void addResult(ChangedFile result) {
-    if (result.rowIndexes.isEmpty()) {
+    FileEditor.Removal rows = result.removal;
+    if (rows.positions().isEmpty()) {
       return;
     }
-    ChangedFile earlier = changedFilesByUri.putIfAbsent(result.file.uri(), result);
+    ChangedFile earlier = changedFilesByKey.putIfAbsent(result.file.getKey(), result);
     if (earlier == null) {
-      resultBytes += FILE_OVERHEAD_BYTES + result.rowIndexes.size() / Byte.SIZE;
-      memory.resize(Math.max(memory.getReservedBytes(), resultBytes));
+      resultBytes += FILE_OVERHEAD_BYTES + rows.getRetainedBytes();
     } else {
-      earlier.rowIndexes.or(result.rowIndexes);
+      resultBytes -= earlier.removal.getRetainedBytes();
+      earlier.removal.positions().or(rows.positions());
+      earlier.removal.updatedPositions().or(rows.updatedPositions());
+      resultBytes += earlier.removal.getRetainedBytes();
     }
+    memory.resize(Math.max(memory.getReservedBytes(), resultBytes));
   }
 
   /** Several threads run it at once. */
-  private ChangedFile searchFile(FileAction file) {
-    TableSource.Bounded source =
-        new DeltaFileReader(target.getStore(), target.format(), target.layout().columns())
-            .openFiles(List.of(DeltaFileReader.describeFile(file)));
-    List<Expression> conditions =
-        IntStream.range(0, keyIndexes.length)
-            .filter(index -> keyRanges[index].getCount() > 0)
-            .mapToObj(this::createRangeCondition)
-            .toList();
-    ChangedFile result = new ChangedFile(file, new BitSet());
-    if (source.listSplits(keyIndexes, conditions).isEmpty()) {
-      return result;
-    }
-    RowKeys encoder = new RowKeys(IntStream.range(0, keyIndexes.length).toArray());
-    AtomicInteger rowCount = new AtomicInteger();
+  private ChangedFile searchFile(FileAction file, List<Expression> conditions) {
+    FileEditor.Removal rows = new FileEditor.Removal(codec.describeFile(file));
+    RowIdSource source =
+        new RowIdSource(
+            target.getStore(),
+            new DeltaFileReader(target.getStore(), target.format(), target.layout().columns())
+                .openFiles(List.of(rows.file())));
+    int[] keyColumns = IntStream.range(0, keyIndexes.length).toArray();
+    RowKeys encoder = new RowKeys(keyColumns);
     try (MemoryReservation readMemory = target.context().createMemoryReservation()) {
       DeltaFileReader.readColumns(
           source,
-          keyIndexes,
-          List.of(),
+          Ints.concat(keyIndexes, new int[] {source.getColumns().lastIndexOf(RowIds.POSITION)}),
+          conditions,
           readMemory,
           batch -> {
-            int firstRow = rowCount.getAndAdd(batch.getRowCount());
+            long[] hashes = RowHasher.hashRows(batch, keyColumns);
             for (int row = 0; row < batch.getRowCount(); row++) {
-              AtomicBoolean isFound = keys.get(encoder.encodeKey(batch, row));
-              if (isFound != null) {
-                if (isFound.getAndSet(true) && repeatedKey == null) {
+              if (keyFilter.get(getFilterBit(hashes[row]))
+                  && keys.get(encoder.encodeKey(batch, row)) instanceof SearchedKey key) {
+                if (key.isFound.getAndSet(true) && repeatedKey == null) {
                   repeatedKey = formatKey(batch, row);
                 }
-                result.rowIndexes.set(firstRow + row);
+                rows.addRow(batch.getLongColumn(keyColumns.length).getLong(row), key.ordinal >= 0);
               }
             }
           });
     }
-    return result;
+    return new ChangedFile(file, rows);
   }
 
   private String formatKey(RowBatch keyColumns, int rowIndex) {

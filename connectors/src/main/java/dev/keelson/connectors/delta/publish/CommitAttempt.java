@@ -5,15 +5,17 @@ import com.google.common.collect.Iterables;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
-import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
-import dev.keelson.connectors.delta.schema.ColumnProperties;
+import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.schema.MetadataActions;
 import dev.keelson.connectors.delta.schema.StoredPrimaryKey;
+import dev.keelson.connectors.delta.schema.WriteFormats;
+import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.connectors.file.write.PartitionedWriter;
@@ -28,32 +30,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Checks one commit against the log's snapshot, and produces the entries of the next version. */
-final class CommitAttempt implements AutoCloseable {
+/** A commit that adds, replaces or removes rows. */
+final class CommitAttempt implements TableChange {
   private final DeltaTarget target;
   private final DeltaSnapshot snapshot;
   private final SinkCommit commit;
   private final StagedFileVerifier fileVerifier;
   private final Mode mode;
 
-  /** The job's columns, followed by those that only the table has. */
-  private final TableLayout tableLayout;
+  private final RewrittenFiles rewrittenFiles;
 
-  /** The table's schema after the commit. */
-  private final JsonNode schema;
+  // These describe the table after the commit. The writers' layout has the job's columns, followed
+  // by
+  // those that only the table has.
+  private final DeltaMetadata metadata;
+  private final FileActionCodec codec;
+  private final DeltaWriterFactory writers;
 
   private final ReplacedFiles replacedFiles;
   private final RowConstraints constraints;
   private long lastFileId;
-  private boolean removesLastStreamFile;
+  private final LastFileTracker lastStreamFile;
 
   /** Throws if the table's schema or properties rule out {@code commit}. */
   CommitAttempt(
       DeltaTarget target,
       DeltaLog log,
       StagedFileVerifier fileVerifier,
+      RewrittenFiles rewrittenFiles,
       SinkCommit commit,
       boolean omitsRejectedRows) {
+    this.rewrittenFiles = rewrittenFiles;
     this.fileVerifier = fileVerifier;
     this.target = target;
     this.commit = commit;
@@ -67,110 +74,125 @@ final class CommitAttempt implements AutoCloseable {
     ConflictDetector.checkSchema(target, snapshot);
     // An overwrite that omits a column would erase its values.
     boolean allowsOmittedColumns = SinkModes.isIncremental(mode);
-    tableLayout =
+    TableLayout tableLayout =
         definesSchema()
             ? target.layout()
             : DeltaCompatibility.resolveLayout(snapshot, target.layout(), allowsOmittedColumns);
-    schema =
+    metadata =
         definesSchema()
-            ? ColumnProperties.createSchema(target, snapshot.getSchema())
-            : snapshot.getSchema();
-    constraints = new RowConstraints(target, schema, omitsRejectedRows);
+            ? MetadataActions.createMetadata(target, snapshot, commit.isStream())
+            : snapshot.getTableMetadata();
+    codec =
+        definesSchema() ? new FileActionCodec(target.tableUri(), metadata) : snapshot.getCodec();
+    writers =
+        new DeltaWriterFactory(
+            target, WriteFormats.createFormat(snapshot, metadata, codec), tableLayout);
+    DeltaTransactions.checkRetention(target.tableUri(), metadata);
+    lastStreamFile = new LastFileTracker(snapshot);
+    constraints = new RowConstraints(target, metadata.schema(), omitsRejectedRows);
     replacedFiles = new ReplacedFiles(target, log, mode);
   }
 
-  /** Makes the checks of {@link #writeEntries} without writing anything. */
-  void verifyCommit() {
+  @Override
+  public void verifyCommit() {
     replacedFiles.planRemovals(commit);
     if (Iterables.isEmpty(commit.pendingWrites())) {
       return;
     }
+    PlannedFormatCheck.checkWrites(writers, metadata, commit);
     if (mode == Mode.UPSERT) {
       RowStagingWriter.verifyRows(target.getStore(), commit.pendingWrites());
-      // The merge also reads the table's files, which may be missing or corrupt.
-      try (DeltaMerger merger = new DeltaMerger(target, tableLayout)) {
-        merger.mergeChanges(snapshot, commit.pendingWrites(), constraints, _ -> {}, _ -> {});
+      try (DeltaMerger merger = createMerger()) {
+        merger.verifyChanges();
       }
       return;
     }
     for (StagedFile file : verifyStagedFiles()) {
       if (!constraints.acceptsFile(file)) {
-        constraints.filterFile(file, _ -> {});
+        constraints.filterFile(codec.describeFile(file), _ -> {});
       }
     }
     checkDuplicateKeys();
   }
 
-  void writeEntries(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
-    writeChanges(rewrittenFiles, output);
+  @Override
+  public void writeEntries(Consumer<JsonNode> output) {
+    writeChanges(output);
     // An append without rows leaves the previous file in the table.
     if (commit.isStream()
         && (lastFileId != 0 || mode == Mode.UPSERT || commit.sequenceNumber() <= 1)) {
       output.accept(DeltaTransactions.createLastFileEntry(lastFileId));
-    } else if (removesLastStreamFile && mode == Mode.ROW_CHANGES) {
-      // Without a successor, a stream job that resumes after the log has expired would suspect a
-      // rollback.
-      output.accept(
-          DeltaTransactions.createLastFileEntry(
-              lastFileId != 0
-                  ? lastFileId
-                  : DeltaTransactions.findNewestFileId(replacedFiles::forEachKeptFile)));
+    } else if (mode == Mode.ROW_CHANGES && lastStreamFile.isLastFileRemoved()) {
+      if (lastFileId == 0) {
+        replacedFiles.forEachKeptFile(lastStreamFile::recordLiveFile);
+      }
+      lastStreamFile.createSuccessorEntry().ifPresent(output);
     }
   }
 
-  private void writeChanges(RewrittenFiles rewrittenFiles, Consumer<JsonNode> output) {
+  private void writeChanges(Consumer<JsonNode> output) {
     replacedFiles.planRemovals(commit);
+    PlannedFormatCheck.checkWrites(writers, metadata, commit);
     if (definesSchema()) {
-      DeltaProtocol.createUpgrade(snapshot, schema)
-          .ifPresent(protocol -> output.accept(DeltaJson.createEntry("protocol", protocol)));
-      output.accept(
-          DeltaJson.createEntry(
-              "metaData",
-              MetadataActions.createMetadata(target, snapshot, schema, commit.isStream())));
+      DeltaProtocol.createUpgradeEntry(snapshot, metadata).ifPresent(output);
+      output.accept(metadata.createEntry());
     }
     if (mode == Mode.REPLACE && !isRewrite()) {
       DeltaTransactions.getStreamOwnerIds(snapshot)
           .forEach(ownerId -> output.accept(DeltaTransactions.createReleaseEntry(ownerId)));
     }
-    DeltaTransactions.createMarkerEntries(commit).forEach(output);
-    Consumer<StagedFile> addedFiles =
-        file -> {
-          lastFileId = DeltaTransactions.computeFileId(file.getUri());
-          output.accept(FileAction.ofStagedFile(target.tableUri(), file, true).createEntry());
-        };
+    Consumer<StagedFile> addedFiles = file -> output.accept(createEntry(file));
     if (mode == Mode.UPSERT) {
-      try (DeltaMerger merger = new DeltaMerger(target, tableLayout);
-          PartitionedWriter writer = rewrittenFiles.createWriter(tableLayout)) {
-        writer.setTargetFileRowCount(DeltaMerger.FILE_ROW_COUNT);
-        merger.mergeChanges(
-            snapshot,
-            commit.pendingWrites(),
-            constraints,
-            file -> output.accept(file.createRemoveEntry(true, commit.isStream())),
-            writer);
-        writer.completeFiles().forEach(addedFiles);
+      try (DeltaMerger merger = createMerger()) {
+        merger.mergeChanges(output, addedFiles);
       }
       return;
     }
     Iterable<StagedFile> stagedFiles = verifyStagedFiles();
     checkDuplicateKeys();
-    long lastStreamFileId = DeltaTransactions.getLastFileId(snapshot);
+    Consumer<FileAction> earlierFiles =
+        file -> {
+          lastStreamFile.recordLiveFile(file);
+          output.accept(file.createEntry());
+        };
     replacedFiles.forEachFile(
         file -> {
-          removesLastStreamFile |= DeltaTransactions.computeFileId(file.uri()) == lastStreamFileId;
           output.accept(file.createRemoveEntry(true, false));
+          replacedFiles
+              .findSuccessor(file)
+              .ifPresentOrElse(earlierFiles, () -> lastStreamFile.recordRemovedFile(file));
         });
     replacedFiles.listRestoredFiles().forEach(file -> output.accept(file.createEntry()));
     for (StagedFile file : stagedFiles) {
       if (constraints.acceptsFile(file)) {
         addedFiles.accept(file);
       } else {
-        try (PartitionedWriter writer = rewrittenFiles.createWriter(target.layout())) {
-          constraints.filterFile(file, writer);
+        try (PartitionedWriter writer =
+            rewrittenFiles.createWriter(
+                new DeltaWriterFactory(target, writers.format(), target.layout()))) {
+          constraints.filterFile(codec.describeFile(file), writer);
           writer.completeFiles().forEach(addedFiles);
         }
       }
     }
+    if (mode == Mode.ROW_CHANGES && writers.format().getHasChangeData()) {
+      StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.CHANGE_DATA)
+          .forEach(addedFiles);
+    }
+  }
+
+  private DeltaMerger createMerger() {
+    return new DeltaMerger(writers, snapshot, commit, constraints, rewrittenFiles);
+  }
+
+  private JsonNode createEntry(StagedFile file) {
+    if (file.getContent() == StagedFile.Content.CHANGE_DATA) {
+      return codec.createChangeEntry(file);
+    }
+    FileAction action = codec.createAddAction(file, true);
+    lastFileId = DeltaTransactions.computeFileId(file.getUri());
+    lastStreamFile.recordLiveFile(action);
+    return action.createEntry();
   }
 
   private void checkDuplicateKeys() {
@@ -181,31 +203,37 @@ final class CommitAttempt implements AutoCloseable {
     }
     DuplicateKeyCheck.checkKeys(
         target,
-        selectStagedFiles(false),
+        codec,
+        Iterables.filter(parseDataFiles(), file -> !file.getHasRemainingRows()),
         output -> {
           replacedFiles.forEachKeptFile(output);
+          replacedFiles.forEachFile(file -> replacedFiles.findSuccessor(file).ifPresent(output));
           replacedFiles.listRestoredFiles().forEach(output);
-          selectStagedFiles(true).forEach(output);
+          Iterables.filter(parseDataFiles(), StagedFile::getHasRemainingRows)
+              .forEach(file -> output.accept(codec.createAddAction(file, true)));
         });
   }
 
-  private Iterable<FileAction> selectStagedFiles(boolean hasRemainingRows) {
-    return Iterables.transform(
-        Iterables.filter(
-            StagedFiles.parseFiles(commit.pendingWrites()),
-            file -> file.getHasRemainingRows() == hasRemainingRows),
-        file -> FileAction.ofStagedFile(target.tableUri(), file, true));
+  private Iterable<StagedFile> parseDataFiles() {
+    return StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.TABLE_ROWS);
   }
 
-  String getOperation() {
+  @Override
+  public String getOperation() {
+    if (mode == Mode.ROW_CHANGES) {
+      String statementName = target.definition().getStatementName();
+      return statementName.isEmpty() ? "WRITE" : statementName;
+    }
     return isRewrite() ? "REWRITE" : mode.name();
   }
 
-  boolean isBlindAppend() {
+  @Override
+  public boolean isBlindAppend() {
     return mode == Mode.APPEND && target.readSet().getScansCount() == 0;
   }
 
-  List<RejectedRow> getRejectedRows() {
+  @Override
+  public List<RejectedRow> getRejectedRows() {
     return constraints.getRejectedRows();
   }
 
@@ -221,7 +249,7 @@ final class CommitAttempt implements AutoCloseable {
    */
   private Iterable<StagedFile> verifyStagedFiles() {
     replacedFiles.checkUnwrittenPartitions();
-    Iterable<StagedFile> files = StagedFiles.parseFiles(commit.pendingWrites());
+    Iterable<StagedFile> files = parseDataFiles();
     try {
       fileVerifier.verifyFiles(commit);
       return files;
@@ -272,7 +300,7 @@ final class CommitAttempt implements AutoCloseable {
         && switch (mode) {
           case OVERWRITE -> true;
           case REPLACE -> DeltaCompatibility.hasSameLayout(snapshot, target.layout());
-          case APPEND, CREATE, UPSERT, ROW_CHANGES -> false;
+          case APPEND, CREATE, UPSERT, ROW_CHANGES, COMMAND -> false;
           case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
         };
   }
@@ -284,8 +312,7 @@ final class CommitAttempt implements AutoCloseable {
           ErrorCode.SINK_CONFLICT,
           tableName + " already exists; use CREATE OR REPLACE TABLE or INSERT INTO");
     }
-    if (mode != Mode.APPEND
-        && Boolean.parseBoolean(snapshot.getProperty("delta.appendOnly").orElse("false"))) {
+    if (mode != Mode.APPEND && snapshot.getTableMetadata().isEnabled(DeltaMetadata.APPEND_ONLY)) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT, tableName + " has delta.appendOnly set and refuses " + mode);
     }
@@ -295,14 +322,7 @@ final class CommitAttempt implements AutoCloseable {
         DeltaCompatibility.checkColumnOrder(snapshot, target.layout());
       }
     }
-    for (String ownerId : DeltaTransactions.getStreamOwnerIds(snapshot)) {
-      if (target.definition().getResumableUpsertJobIdsMap().get(ownerId) instanceof String jobId) {
-        throw new KeelsonException(
-            ErrorCode.SINK_CONFLICT,
-            "Cannot correct %s: stream job %s upserts it and can be resumed, and its next event for a key would undo the correction. Correct the job's input, or rewrite the table with CREATE OR REPLACE TABLE ... AS"
-                .formatted(tableName, jobId));
-      }
-    }
+
     FencingChecks.checkStreamOwner(
         commit, DeltaTransactions.getStreamOwnerIds(snapshot), tableName);
   }

@@ -3,6 +3,7 @@ package dev.keelson.connectors.delta.publish;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.CommitSummary;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
@@ -119,7 +120,7 @@ final class ConflictDetector implements AutoCloseable {
     if (!summary.changesData()) {
       if (target.mode() != Mode.ROW_CHANGES) {
         trackCompaction(commit, description);
-      } else if (summary.isWrittenByKeelson()) {
+      } else if (summary.isStreamCompaction()) {
         correctedFiles.followCompaction(commit);
       }
       return;
@@ -148,7 +149,7 @@ final class ConflictDetector implements AutoCloseable {
    */
   private boolean canKeepAppends() {
     return switch (target.mode()) {
-      case APPEND, CREATE, OVERWRITE, ROW_CHANGES -> true;
+      case APPEND, CREATE, OVERWRITE, ROW_CHANGES, COMMAND -> true;
       case REPLACE ->
           DeltaCompatibility.hasSameLayout(log.getSnapshot(), target.layout())
               && ColumnProperties.impliesConstraints(
@@ -191,7 +192,7 @@ final class ConflictDetector implements AutoCloseable {
   }
 
   private boolean isRelevant(FileAction file) {
-    List<PartitionValue> values = file.getPartitionValues();
+    List<PartitionValue> values = log.getSnapshot().getCodec().getPartitionValues(file);
     return values.isEmpty()
         || scanFilters.stream().anyMatch(filter -> PartitionPaths.canMatch(values, filter))
         || isReplaced.test(file);

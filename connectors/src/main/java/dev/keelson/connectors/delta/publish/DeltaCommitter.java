@@ -15,6 +15,8 @@ import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.LogEntries;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import dev.keelson.spi.publish.SinkCommit;
@@ -23,7 +25,9 @@ import dev.keelson.storage.WriteFailures;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -69,7 +73,7 @@ public final class DeltaCommitter implements SinkCommitter {
         snapshot ->
             !snapshot.exists()
                 || DeltaTransactions.hasSeenToken(snapshot, token)
-                || tryCommit("FENCE", false, _ -> {}));
+                || tryCommit("FENCE", _ -> {}));
   }
 
   @Override
@@ -81,9 +85,8 @@ public final class DeltaCommitter implements SinkCommitter {
               new CommitDigests(log).checkCommits();
             }
             rollbacks.checkPredecessors(commit);
-            try (CommitAttempt attempt =
-                new CommitAttempt(target, log, fileVerifier, commit, false)) {
-              attempt.verifyCommit();
+            try (TableChange change = createChange(commit, false)) {
+              change.verifyCommit();
             }
           }
           return true;
@@ -118,6 +121,22 @@ public final class DeltaCommitter implements SinkCommitter {
   }
 
   @Override
+  public List<String> deleteExpiredFiles(SinkCommit commit) {
+    try (DeltaLog vacuumLog = target.openLog()) {
+      return new VacuumDeletion(target, vacuumLog).deleteFiles(commit);
+    } catch (KeelsonException e) {
+      // The job has committed, so it cannot fail, and would repeat a permanent error forever.
+      ErrorCode.Category category = e.getErrorCode().getCategory();
+      if (category != ErrorCode.Category.REQUEST && category != ErrorCode.Category.DATA) {
+        throw e;
+      }
+      return List.of(
+          "VACUUM has not deleted all expired files of %s; run it again. %s"
+              .formatted(tableName, e.getMessage()));
+    }
+  }
+
+  @Override
   public void renewMarker(SinkCommit lastCommit) {
     lateFiles.startSweepIfDue();
     if (lastCommit.sequenceNumber() == 0 || System.currentTimeMillis() < nextRenewalCheckMillis) {
@@ -134,7 +153,7 @@ public final class DeltaCommitter implements SinkCommitter {
             rollbacks.checkPredecessors(nextCommit);
           }
           rollbacks.createLastFileUpdate(nextCommit).ifPresent(entries::add);
-          return entries.isEmpty() || tryCommit("RENEW MARKER", false, entries::forEach);
+          return entries.isEmpty() || tryCommit("RENEW MARKER", entries::forEach);
         });
     nextRenewalCheckMillis = System.currentTimeMillis() + getRenewalCheckInterval().toMillis();
   }
@@ -193,7 +212,6 @@ public final class DeltaCommitter implements SinkCommitter {
         || !DeltaTransactions.hasStreamMarker(snapshot)
         || tryCommit(
             "SET TBLPROPERTIES",
-            false,
             output -> output.accept(DeltaJson.createEntry("metaData", metadata.get())));
   }
 
@@ -202,16 +220,20 @@ public final class DeltaCommitter implements SinkCommitter {
     boolean isCommitted = false;
     AtomicBoolean hasBegunWrite = new AtomicBoolean();
     String commitUri = log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1);
-    try (CommitAttempt attempt =
-        new CommitAttempt(target, log, fileVerifier, commit, handler.isPresent())) {
+    try (TableChange change = createChange(commit, handler.isPresent())) {
+      Map<String, String> parameters = new HashMap<>(change.getParameters());
+      parameters.put("jobId", commit.ownerId());
       isCommitted =
-          tryCommit(
-              attempt.getOperation(),
-              attempt.isBlindAppend(),
+          logWriter.tryCommit(
+              change.getOperation(),
+              parameters,
+              change.isBlindAppend(),
               output -> {
-                attempt.writeEntries(rewrittenFiles, output);
+                DeltaTransactions.createTokenEntries(token).forEach(output);
+                DeltaTransactions.createMarkerEntries(commit).forEach(output);
+                change.writeEntries(output);
                 handler.ifPresent(
-                    rejections -> rejections.recordRejectedRows(attempt.getRejectedRows()));
+                    rejections -> rejections.recordRejectedRows(change.getRejectedRows()));
                 commit.writeTracker().beginWrite();
                 hasBegunWrite.set(true);
               });
@@ -236,10 +258,31 @@ public final class DeltaCommitter implements SinkCommitter {
     return isCommitted;
   }
 
-  private boolean tryCommit(String operation, boolean isBlindAppend, LogEntries entries) {
+  private TableChange createChange(SinkCommit commit, boolean omitsRejectedRows) {
+    DeltaSnapshot snapshot = log.getSnapshot();
+    for (String ownerId : DeltaTransactions.getStreamOwnerIds(snapshot)) {
+      if (target.definition().getStreamConflictsMap().get(ownerId) instanceof String reason) {
+        throw new KeelsonException(ErrorCode.SINK_CONFLICT, reason);
+      }
+    }
+    if (target.mode() != Mode.COMMAND) {
+      return new CommitAttempt(
+          target, log, fileVerifier, rewrittenFiles, commit, omitsRejectedRows);
+    }
+    ConflictDetector.checkSchema(target, snapshot);
+    List<TableCommand> commands = target.definition().getCommandsList();
+    return switch (TableCommands.getGroup(commands.getFirst())) {
+      case ALTER -> new MetadataChange(snapshot, commands);
+      case RESTORE -> new RestoreChange(target, snapshot, commands.getFirst().getRestoredVersion());
+      case MAINTENANCE -> new RewriteChange(target, snapshot, fileVerifier, commit);
+    };
+  }
+
+  private boolean tryCommit(String operation, LogEntries entries) {
     return logWriter.tryCommit(
         operation,
-        isBlindAppend,
+        Map.of(),
+        false,
         output -> {
           DeltaTransactions.createTokenEntries(token).forEach(output);
           entries.forEachEntry(output);
@@ -253,7 +296,7 @@ public final class DeltaCommitter implements SinkCommitter {
         DeltaSnapshot snapshot = log.refreshSnapshot();
         DeltaTransactions.checkToken(snapshot, token, tableName);
         DeltaProtocol.checkWritable(snapshot);
-        DeltaTransactions.checkRetention(snapshot);
+        DeltaTransactions.checkRetention(target.tableUri(), snapshot.getTableMetadata());
         if (attempt.test(snapshot)) {
           return;
         }

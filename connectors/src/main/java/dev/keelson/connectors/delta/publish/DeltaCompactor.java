@@ -1,12 +1,15 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
-import dev.keelson.connectors.delta.read.DeltaFileReader;
-import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.delta.metadata.FileActionCodec;
+import dev.keelson.connectors.delta.schema.WriteFormats;
+import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.PartitionValue;
@@ -19,7 +22,10 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +42,31 @@ final class DeltaCompactor {
   /** Files are merged with others of about their size, so a row is rewritten only a few times. */
   private static final List<Long> TIER_LIMIT_BYTES = List.of(64L << 10, 1L << 20, 16L << 20);
 
+  /**
+   * A file is rewritten once a quarter of its rows are deleted, so a deleted row causes at most
+   * three copied ones.
+   */
+  private static final int MAX_ROWS_PER_DELETED_ROW = 4;
+
+  /**
+   * A file with fewer deleted rows waits for its tier, so that a small table is not compacted at
+   * every commit.
+   */
+  private static final int MIN_DELETED_ROW_COUNT = 4096;
+
   private final DeltaTarget target;
   private final RewrittenFiles rewrittenFiles;
   private @Nullable Future<Compaction> rewrite;
   private long searchCount;
+
+  /** That of the table when the rewrite began. */
+  private long schemaFingerprint;
+
+  /**
+   * The last of the consecutive versions since the rewrite began that are this committer's upserts
+   * with deletion vectors. Those remove a file only if it has lost all its rows.
+   */
+  private long lastUpsertVersion;
 
   private record Tier(List<PartitionValue> partitionValues, long index) {}
 
@@ -62,14 +89,46 @@ final class DeltaCompactor {
     return Optional.of(ParallelRequests.getResult(endedRewrite));
   }
 
-  /** Starts to rewrite the largest tier of small files, if there are enough. */
+  /** Tells that this committer has created the version of {@code snapshot}. */
+  void recordOwnCommit(DeltaSnapshot snapshot) {
+    if (snapshot.getVersion() == lastUpsertVersion + 1 && upsertsWithVectors(snapshot)) {
+      lastUpsertVersion++;
+    }
+  }
+
+  /**
+   * Returns the entries that commit the last result after {@code snapshot}, unless it is outdated.
+   */
+  Optional<List<ObjectNode>> createEntries(Compaction compaction, DeltaSnapshot snapshot) {
+    return snapshot.getSchemaFingerprint() == schemaFingerprint
+        ? compaction.createEntries(
+            snapshot,
+            snapshot.getVersion() == lastUpsertVersion,
+            rewrittenFiles.getVectorDirectoryUri())
+        : Optional.empty();
+  }
+
+  private boolean upsertsWithVectors(DeltaSnapshot snapshot) {
+    return target.mode() == SinkDefinition.Mode.UPSERT
+        && DeltaProtocol.allowsNewDeletionVectors(snapshot);
+  }
+
+  /**
+   * Starts to rewrite the largest tier of small files if there are enough, or else files with many
+   * deleted rows.
+   */
   void startRewrite(DeltaSnapshot snapshot) {
-    // An upsert rewrites every file that has a changed key, so large files would slow it down.
-    long limitBytes = TIER_LIMIT_BYTES.get(target.mode() == SinkDefinition.Mode.UPSERT ? 1 : 2);
+    // Without deletion vectors, an upsert rewrites every file that has a changed key, so large
+    // files would slow it down.
+    boolean purgesDeletedRows = upsertsWithVectors(snapshot);
+    long limitBytes =
+        TIER_LIMIT_BYTES.get(
+            target.mode() == SinkDefinition.Mode.UPSERT && !purgesDeletedRows ? 1 : 2);
+    Predicate<FileAction> needsPurge = file -> purgesDeletedRows && hasManyDeletedRows(file);
     Deque<FileAction> candidates = new ArrayDeque<>();
     Consumer<FileAction> collector =
         file -> {
-          if (file.getSize() < limitBytes
+          if ((file.getSize() < limitBytes || needsPurge.test(file))
               && candidates.add(file)
               && candidates.size() > MAX_CANDIDATE_COUNT) {
             candidates.removeFirst();
@@ -81,36 +140,63 @@ final class DeltaCompactor {
       // Reading the whole checkpoint of a large table at every commit would delay the stream.
       snapshot.getFiles().forEachCachedFile(collector);
     }
-    TableLayout layout = DeltaCompatibility.resolveLayout(snapshot, target.layout(), true);
-    candidates.stream().collect(Collectors.groupingBy(DeltaCompactor::getTier)).values().stream()
+    findLargestGroup(
+            candidates.stream().filter(file -> file.getSize() < limitBytes),
+            DeltaCompactor::getTier)
         .filter(files -> files.size() >= MIN_FILE_COUNT)
-        .max(Comparator.comparingInt(List::size))
-        .map(DeltaCompactor::selectBoundedPrefix)
-        .ifPresent(
-            files -> {
-              FutureTask<Compaction> task = new FutureTask<>(() -> rewriteFiles(files, layout));
-              rewrite = task;
-              // Seconds of computation would occupy a carrier of virtual threads.
-              Thread.ofPlatform().daemon().name("delta-compaction").start(task);
-            });
+        .or(
+            () ->
+                findLargestGroup(
+                    candidates.stream().filter(needsPurge), FileAction::getPartitionValues))
+        .ifPresent(files -> startRewrite(snapshot, selectBoundedPrefix(files)));
+  }
+
+  private void startRewrite(DeltaSnapshot snapshot, List<FileAction> files) {
+    DeltaWriterFactory writers =
+        new DeltaWriterFactory(
+            target,
+            WriteFormats.createFormat(snapshot),
+            DeltaCompatibility.resolveLayout(snapshot, target.layout(), true));
+    FileActionCodec codec = snapshot.getCodec();
+    FutureTask<Compaction> task = new FutureTask<>(() -> rewriteFiles(files, writers, codec));
+    rewrite = task;
+    schemaFingerprint = snapshot.getSchemaFingerprint();
+    lastUpsertVersion = snapshot.getVersion();
+    // Seconds of computation would occupy a carrier of virtual threads.
+    Thread.ofPlatform().daemon().name("delta-compaction").start(task);
+  }
+
+  private static Optional<List<FileAction>> findLargestGroup(
+      Stream<FileAction> files, Function<FileAction, Object> classifier) {
+    return files.collect(Collectors.groupingBy(classifier)).values().stream()
+        .max(Comparator.comparingInt(List::size));
+  }
+
+  private static boolean hasManyDeletedRows(FileAction file) {
+    return file.getDeletedRowCount() >= MIN_DELETED_ROW_COUNT
+        && file.getDeletedRowCount() * MAX_ROWS_PER_DELETED_ROW
+            >= file.parseStatistics().findRowCount().orElse(0);
   }
 
   /** Discards the rewrite. A later committer deletes what an interrupted one has completed. */
   void cancelRewrite() {
     if (rewrite != null && !rewrite.cancel(true)) {
-      takeResult().ifPresent(changes -> changes.deleteAddedFiles(target.getStore()));
+      takeResult().ifPresent(Compaction::deleteOutputs);
     }
     rewrite = null;
   }
 
-  private Compaction rewriteFiles(List<FileAction> files, TableLayout layout) {
-    try (PartitionedWriter writer = rewrittenFiles.createWriter(layout)) {
-      new DeltaFileReader(target.getStore(), target.format(), layout.columns())
+  private Compaction rewriteFiles(
+      List<FileAction> files, DeltaWriterFactory writers, FileActionCodec codec) {
+    try (PartitionedWriter writer = rewrittenFiles.createWriter(writers)) {
+      writer.assumeSinglePartition();
+      writers
+          .createReader()
           .readFiles(
-              Lists.transform(files, DeltaFileReader::describeFile),
+              Lists.transform(files, codec::describeFile),
               target.context().createMemoryReservation(),
               writer);
-      return new Compaction(writer.completeFiles(), files);
+      return new Compaction(writers, writer.completeFiles(), files);
     }
   }
 

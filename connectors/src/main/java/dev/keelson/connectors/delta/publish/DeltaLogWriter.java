@@ -16,6 +16,7 @@ import dev.keelson.connectors.delta.metadata.DeltaCheckpoint;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.LogEntries;
@@ -29,7 +30,9 @@ import dev.keelson.storage.ObjectUris;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,14 +55,24 @@ final class DeltaLogWriter {
    * Tries to create the version after the snapshot's. After false, only a refreshed snapshot tells
    * whether the table has {@code entries}.
    */
-  boolean tryCommit(String operation, boolean isBlindAppend, LogEntries entries) {
+  boolean tryCommit(
+      String operation, Map<String, String> parameters, boolean isBlindAppend, LogEntries entries) {
+    long timeMillis = System.currentTimeMillis();
     ObjectNode information =
         DeltaJson.createObject()
-            .put("timestamp", System.currentTimeMillis())
+            .put("timestamp", timeMillis)
             .put("operation", operation)
             .put("isBlindAppend", isBlindAppend)
             .put("engineInfo", CommitFile.ENGINE_NAME)
             .put("txnId", UUID.randomUUID().toString());
+    new TreeMap<>(parameters).forEach(information.putObject("operationParameters")::put);
+    if (log.getSnapshot().getTableMetadata().isEnabled(DeltaMetadata.IN_COMMIT_TIMESTAMPS)) {
+      long previousMillis =
+          log.findLastCommit()
+              .map(previous -> previous.readInformation().path("inCommitTimestamp").asLong())
+              .orElse(0L);
+      information.put("inCommitTimestamp", Math.max(timeMillis, previousMillis + 1));
+    }
     try (CommitUpload commit =
         new CommitUpload(log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1))) {
       commit.addEntry(DeltaJson.createEntry("commitInfo", information));
@@ -119,6 +132,10 @@ final class DeltaLogWriter {
           .getTransactions()
           .values()
           .forEach(action -> output.accept(DeltaJson.createEntry("txn", action)));
+      snapshot
+          .getDomains()
+          .values()
+          .forEach(action -> output.accept(DeltaJson.createEntry("domainMetadata", action)));
       snapshot
           .getFiles()
           .forEachAction(

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.integrity.CommitDigests;
@@ -12,6 +13,8 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.SinkCommit;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -157,15 +160,18 @@ final class DeltaMaintenance implements AutoCloseable {
     // A compaction could mix the rows that another job is overwriting with later ones, and so fail
     // that job.
     boolean compactsFiles = isStream && !target.hasRewritePin();
+    compactor.recordOwnCommit(snapshot);
     Compaction compaction = compactor.takeResult().orElse(null);
     if (compaction != null) {
-      if (!compactsFiles || !compaction.hasLiveInputs(snapshot)) {
-        compaction.deleteAddedFiles(target.getStore());
+      Optional<List<ObjectNode>> entries =
+          compactsFiles ? compactor.createEntries(compaction, snapshot) : Optional.empty();
+      if (entries.isEmpty()) {
+        compaction.deleteOutputs();
       } else {
         // An idle stream may have left the result uncommitted for longer than another engine's
         // VACUUM allows.
-        StagedFiles.verifyFiles(target.getStore(), compaction.addedFiles());
-        if (!logWriter.tryCommit("OPTIMIZE", false, compaction.createEntries(snapshot)::forEach)) {
+        StagedFiles.verifyFiles(target.getStore(), compaction.outputs());
+        if (!logWriter.tryCommit("OPTIMIZE", Map.of(), false, entries.get()::forEach)) {
           reportFailedCommit();
           return false;
         }

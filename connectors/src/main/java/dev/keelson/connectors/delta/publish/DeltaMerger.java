@@ -1,84 +1,211 @@
 package dev.keelson.connectors.delta.publish;
 
-import com.google.protobuf.ByteString;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
-import dev.keelson.connectors.delta.read.DeltaFileReader;
-import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.delta.write.ChangeDataWriter;
+import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.connectors.delta.write.FileEditor;
+import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.connectors.write.RowStagingWriter;
-import java.util.BitSet;
-import java.util.Collection;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.write.TaskServices;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies upserts by copy-on-write: it rewrites the files that hold a changed key, so the table
- * needs no reader feature. Surviving rows are written before changed ones, so rows that no longer
- * change end up in files that are not rewritten again. An instance merges one commit.
+ * Applies upserts: it removes the rows of the changed keys, and adds their new versions. Without
+ * deletion vectors, surviving rows are written before changed ones, so rows that no longer change
+ * end up in files that are not rewritten again. An instance merges one commit.
  */
 final class DeltaMerger implements AutoCloseable {
-  static final long FILE_ROW_COUNT = 1 << 17;
+  /** Bounds what one changed key rewrites: its file, or that file's deletion vector. */
+  private static final long FILE_ROW_COUNT = 1 << 17;
 
   private final DeltaTarget target;
-  private final DeltaFileReader reader;
+  private final DeltaWriterFactory writers;
+  private final SinkCommit commit;
+  private final RowConstraints constraints;
+  private final RewrittenFiles rewrittenFiles;
   private final OmittedColumns omittedColumns;
+  private final ChangedRowFinder finder;
+  private final FileEditor editor;
+  private final int[] jobColumns;
+  private final boolean hasStoredRows;
 
-  DeltaMerger(DeltaTarget target, TableLayout tableLayout) {
-    this.target = target;
-    reader = new DeltaFileReader(target.getStore(), target.format(), tableLayout.columns());
-    omittedColumns = new OmittedColumns(target, tableLayout);
+  /**
+   * The layout of {@code writers} has the job's columns, followed by those that only the table has.
+   */
+  DeltaMerger(
+      DeltaWriterFactory writers,
+      DeltaSnapshot snapshot,
+      SinkCommit commit,
+      RowConstraints constraints,
+      RewrittenFiles rewrittenFiles) {
+    this.writers = writers;
+    this.commit = commit;
+    this.constraints = constraints;
+    this.rewrittenFiles = rewrittenFiles;
+    target = writers.target();
+    omittedColumns = new OmittedColumns(target, writers.layout());
+    finder = new ChangedRowFinder(target, snapshot.getCodec(), snapshot.getFiles()::forEachFile);
+    editor =
+        new FileEditor(
+            writers,
+            rewrittenFiles.getVectorDirectoryUri(),
+            new TaskServices(target.context()::createMemoryReservation, () -> {}));
+    jobColumns = IntStream.range(0, target.layout().columns().size()).toArray();
+    hasStoredRows = snapshot.exists();
   }
 
-  /** Passes the rows of the files that replace {@code removedFiles} to {@code output}. */
-  void mergeChanges(
-      DeltaSnapshot snapshot,
-      Iterable<ByteString> pendingWrites,
-      RowConstraints constraints,
-      Consumer<FileAction> removedFiles,
-      BatchConsumer output) {
-    try (ChangedRowFinder finder = new ChangedRowFinder(target, snapshot.getFiles()::forEachFile)) {
-      if (snapshot.exists()) {
-        RowStagingWriter.readRows(
-            target.getStore(),
-            pendingWrites,
-            changes -> {
-              finder.addKeys(RowChanges.selectRows(changes, true));
-              // The key of a rejected row keeps its former values.
-              finder.addKeys(constraints.selectAcceptedRows(RowChanges.selectRows(changes, false)));
-            });
+  /** Reads all that {@link #mergeChanges} would, because a file may be missing or corrupt. */
+  void verifyChanges() {
+    List<FileEditor.Removal> removals =
+        Lists.transform(findChangedFiles(), ChangedRowFinder.ChangedFile::removal);
+    editor.readRows(
+        removals,
+        writers.format().getHasDeletionVectors() ? null : _ -> {},
+        createRemovedRowConsumer((_, _) -> {}));
+    emitNewRows(removals, (_, _) -> {});
+  }
+
+  /**
+   * Emits the entries of the changed files to {@code output}, and passes the new data and change
+   * files to {@code addedFiles}.
+   */
+  void mergeChanges(Consumer<JsonNode> output, Consumer<StagedFile> addedFiles) {
+    List<ChangedRowFinder.ChangedFile> changedFiles = findChangedFiles();
+    List<FileEditor.Removal> removals =
+        Lists.transform(changedFiles, ChangedRowFinder.ChangedFile::removal);
+    // Readers take all rows of a commit that only adds files as insertions.
+    boolean writesChangeData = writers.format().getHasChangeData() && !changedFiles.isEmpty();
+    try (PartitionedWriter writer = rewrittenFiles.createWriter(writers);
+        ChangeDataWriter changeData = rewrittenFiles.createChangeDataWriter(writers)) {
+      writer.setTargetFileRowCount(FILE_ROW_COUNT);
+      List<StagedFile> changes =
+          editor.removeRows(removals, writer, createRemovedRowConsumer(changeData::addOldRows));
+      var _ = editor.completeVectorFiles();
+      for (int index = 0; index < changes.size(); index++) {
+        FileAction file = changedFiles.get(index).file();
+        StagedFile change = changes.get(index);
+        output.accept(file.createRemoveEntry(true, commit.isStream()));
+        if (change.hasAddedVector()) {
+          output.accept(
+              file.createAddAction(true)
+                  .withDeletionVector(
+                      target.tableUri(), change.getAddedVector(), change.getRowCount())
+                  .createEntry());
+        }
       }
-      Collection<ChangedRowFinder.ChangedFile> changedFiles = finder.findChangedFiles();
-      finder.findRepeatedKey().ifPresent(this::rejectRepeatedKey);
-      for (ChangedRowFinder.ChangedFile changed : changedFiles) {
-        readChangedFile(changed, output);
-        removedFiles.accept(changed.file());
-      }
-      omittedColumns.forEachPartition(
-          () -> changedFiles.forEach(changed -> readChangedFile(changed, _ -> {})),
-          () ->
-              RowStagingWriter.readRows(
-                  target.getStore(),
-                  pendingWrites,
-                  changes -> {
-                    RowBatch rows =
-                        omittedColumns.selectPartition(RowChanges.selectRows(changes, false));
-                    output.addBatch(omittedColumns.addValues(constraints.rejectRows(rows)));
-                  }));
+      emitNewRows(
+          removals,
+          (rows, isUpdated) -> {
+            writer.addBatch(rows);
+            if (writesChangeData) {
+              changeData.addNewRows(rows, isUpdated);
+            }
+          });
+      writer.completeFiles().forEach(addedFiles);
+      changeData.completeFiles().forEach(addedFiles);
     }
   }
 
   @Override
   public void close() {
-
+    editor.close();
+    finder.close();
     omittedColumns.close();
+  }
+
+  private List<ChangedRowFinder.ChangedFile> findChangedFiles() {
+    if (hasStoredRows) {
+      readChanges(
+          finder::addKeys,
+          numberedRows -> {
+            // The key of a rejected row keeps its former values.
+            RowBatch rows = constraints.selectAcceptedRows(numberedRows);
+            finder.addKeys(rows, rowIndex -> getOrdinal(rows, rowIndex));
+          });
+    }
+    List<ChangedRowFinder.ChangedFile> changedFiles = List.copyOf(finder.findChangedFiles());
+    finder.findRepeatedKey().ifPresent(this::rejectRepeatedKey);
+    return changedFiles;
+  }
+
+  /** Returns null if nothing needs the values of the removed rows. */
+  private @Nullable BiConsumer<RowBatch, IntPredicate> createRemovedRowConsumer(
+      BiConsumer<RowBatch, IntPredicate> changeData) {
+    BiConsumer<RowBatch, IntPredicate> valueSaver = (rows, _) -> omittedColumns.saveValues(rows);
+    if (writers.format().getHasChangeData()) {
+      return valueSaver.andThen(changeData);
+    }
+    return omittedColumns.isEmpty() ? null : valueSaver;
+  }
+
+  /**
+   * Emits the accepted rows with all columns of the table, and by index whether each replaces a
+   * row.
+   */
+  private void emitNewRows(
+      List<FileEditor.Removal> removals, BiConsumer<RowBatch, IntPredicate> output) {
+    omittedColumns.forEachPartition(
+        () -> editor.readRows(removals, null, (rows, _) -> omittedColumns.saveValues(rows)),
+        () ->
+            readChanges(
+                _ -> {},
+                numberedRows -> {
+                  RowBatch rows =
+                      constraints.rejectRows(omittedColumns.selectPartition(numberedRows));
+                  output.accept(
+                      omittedColumns.addValues(rows.selectColumns(jobColumns)),
+                      rowIndex -> finder.isFound(getOrdinal(rows, rowIndex)));
+                }));
+  }
+
+  /**
+   * {@code numberedRows} gets the rows that are not deleted, each followed by its ordinal in the
+   * commit.
+   */
+  private void readChanges(BatchConsumer deletedRows, BatchConsumer numberedRows) {
+    AtomicLong rowCount = new AtomicLong();
+    RowStagingWriter.readRows(
+        target.getStore(),
+        commit.pendingWrites(),
+        changes -> {
+          deletedRows.addBatch(RowChanges.selectRows(changes, true));
+          RowBatch rows = RowChanges.selectRows(changes, false);
+          long firstOrdinal = rowCount.getAndAdd(rows.getRowCount());
+          Column[] columns = rows.getColumns().toArray(new Column[jobColumns.length + 1]);
+          columns[jobColumns.length] =
+              new LongColumn(
+                  rows.getRowCount(),
+                  LongStream.range(firstOrdinal, rowCount.get()).toArray(),
+                  null);
+          numberedRows.addBatch(new RowBatch(rows.getRowCount(), columns));
+        });
+  }
+
+  /** Only the change data feed tells updates from insertions. */
+  private int getOrdinal(RowBatch numberedRows, int rowIndex) {
+    return writers.format().getHasChangeData()
+        ? Math.toIntExact(numberedRows.getLongColumn(jobColumns.length).getLong(rowIndex))
+        : -1;
   }
 
   private void rejectRepeatedKey(String key) {
@@ -86,21 +213,5 @@ final class DeltaMerger implements AutoCloseable {
         ErrorCode.SINK_CONFLICT,
         "%s has several rows with the primary key (%s), which an upsert would replace by one. Declare a key that is unique in the table, or delete the duplicates"
             .formatted(target.getDisplayName(), key));
-  }
-
-  /** Saves the omitted values of the replaced rows, and emits the other rows. */
-  private void readChangedFile(ChangedRowFinder.ChangedFile changed, BatchConsumer survivingRows) {
-    AtomicInteger rowCount = new AtomicInteger();
-    reader.readFiles(
-        List.of(DeltaFileReader.describeFile(changed.file())),
-        target.context().createMemoryReservation(),
-        batch -> {
-          int firstRow = rowCount.getAndAdd(batch.getRowCount());
-          BitSet replaced = changed.rowIndexes().get(firstRow, firstRow + batch.getRowCount());
-          replaced.stream().forEach(row -> omittedColumns.saveValues(batch, row));
-          int[] rows =
-              IntStream.range(0, batch.getRowCount()).filter(row -> !replaced.get(row)).toArray();
-          survivingRows.addBatch(batch.gather(rows, 0, rows.length));
-        });
   }
 }

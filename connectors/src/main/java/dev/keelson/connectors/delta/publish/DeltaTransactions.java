@@ -5,9 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
-import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.ReferencedFiles;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.connectors.publish.FencingChecks;
 import dev.keelson.spi.publish.FencingToken;
@@ -16,8 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +29,7 @@ final class DeltaTransactions {
   private static final String STREAM_PREFIX = "keelson/v1/stream/";
   private static final String BATCH_PREFIX = "keelson/v1/batch/";
   private static final String DIGEST_PREFIX = "keelson/v1/digest/";
+  private static final String VERSION_SUFFIX = "/version";
   private static final String LAST_FILE_ID = "keelson/v1/last-stream-file";
 
   /** Far longer than a decided commit stays unconfirmed, after which nothing reads its marker. */
@@ -56,8 +56,8 @@ final class DeltaTransactions {
   /**
    * Refuses a table that could forget a token or a marker while a commit is still being retried.
    */
-  static void checkRetention(DeltaSnapshot snapshot) {
-    Optional<String> text = snapshot.getProperty(RETENTION_PROPERTY);
+  static void checkRetention(String tableUri, DeltaMetadata metadata) {
+    Optional<String> text = metadata.getProperty(RETENTION_PROPERTY);
     if (text.isPresent()
         && text.flatMap(DeltaRetention::parseInterval)
                 .orElse(Duration.ZERO)
@@ -66,8 +66,7 @@ final class DeltaTransactions {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
           "Cannot write Delta table %s exactly once: %s is '%s'; unset it, or set at least 'interval %d days'"
-              .formatted(
-                  snapshot.getTableUri(), RETENTION_PROPERTY, text.get(), MIN_RETENTION.toDays()));
+              .formatted(tableUri, RETENTION_PROPERTY, text.get(), MIN_RETENTION.toDays()));
     }
   }
 
@@ -111,24 +110,20 @@ final class DeltaTransactions {
 
   /** Returns a positive number that identifies a data file, wherever its table is. */
   static long computeFileId(String uri) {
-    return RewrittenFiles.hashName(uri).asLong() >>> 1 | 1;
+    return ReferencedFiles.hashName(uri).asLong() >>> 1 | 1;
   }
 
   /**
-   * Returns the id of the newest of the files that {@code fileTraversal} emits, or 0 if there is
-   * none. A rollback that removes any of these files removes that one.
+   * Records that the batch {@code commit} is {@code version} of its table. It expires like the
+   * commit's marker.
    */
-  static long findNewestFileId(Consumer<Consumer<FileAction>> fileTraversal) {
-    AtomicLong fileId = new AtomicLong();
-    AtomicLong maxTimeMillis = new AtomicLong(Long.MIN_VALUE);
-    fileTraversal.accept(
-        file -> {
-          long timeMillis = file.action().path("modificationTime").asLong();
-          if (timeMillis >= maxTimeMillis.getAndAccumulate(timeMillis, Math::max)) {
-            fileId.set(computeFileId(file.uri()));
-          }
-        });
-    return fileId.get();
+  static ObjectNode createVersionMarkerEntry(SinkCommit commit, long version) {
+    return createEntry(getSequenceId(commit) + VERSION_SUFFIX, version);
+  }
+
+  static Optional<JsonNode> findVersionMarker(DeltaSnapshot snapshot, SinkCommit commit) {
+    return Optional.ofNullable(
+        snapshot.getTransactions().get(getSequenceId(commit) + VERSION_SUFFIX));
   }
 
   /** Records the file that a stream job has added last, or with 0 that it is unknown. */

@@ -4,9 +4,12 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.StagedFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,27 +23,28 @@ final class DuplicateKeyCheck {
   /** {@code keptFiles} passes each file with earlier rows that the commit keeps to its argument. */
   static void checkKeys(
       DeltaTarget target,
-      Iterable<FileAction> writtenFiles,
+      FileActionCodec codec,
+      Iterable<StagedFile> writtenFiles,
       Consumer<Consumer<FileAction>> keptFiles) {
     DeltaFileReader reader =
         new DeltaFileReader(target.getStore(), target.format(), target.layout().columns());
-    try (ChangedRowFinder finder = new ChangedRowFinder(target, keptFiles)) {
-      for (FileAction file : writtenFiles) {
+    try (ChangedRowFinder finder = new ChangedRowFinder(target, codec, keptFiles)) {
+      for (StagedFile file : writtenFiles) {
         reader.readFiles(
-            List.of(DeltaFileReader.describeFile(file)),
+            List.of(codec.describeFile(file)),
             target.context().createMemoryReservation(),
             finder::addKeys);
       }
       Optional<ChangedRowFinder.ChangedFile> duplicate =
           finder.findChangedFiles().stream().findFirst();
       if (duplicate.isPresent()) {
-        throw createError(target, duplicate.get().file());
+        throw createError(target, duplicate.get().removal().file());
       }
     }
   }
 
-  private static KeelsonException createError(DeltaTarget target, FileAction file) {
-    List<PartitionValue> partition = file.getPartitionValues();
+  private static KeelsonException createError(DeltaTarget target, FileSplit file) {
+    List<PartitionValue> partition = file.getPartitionValuesList();
     return new KeelsonException(
         ErrorCode.ROW_REJECTED,
         "The job writes a value of the primary key %s that %s also holds in a row that the job keeps, in %s. Use INSERT INTO, which replaces the row of each key"
@@ -50,7 +54,7 @@ final class DuplicateKeyCheck {
                     .toList(),
                 target.getDisplayName(),
                 partition.isEmpty()
-                    ? "file " + file.uri()
+                    ? "file " + file.getUri()
                     : "partition " + PartitionPaths.formatDirectories(partition)));
   }
 }

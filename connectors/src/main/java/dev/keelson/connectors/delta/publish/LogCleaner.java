@@ -1,6 +1,7 @@
 package dev.keelson.connectors.delta.publish;
 
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
+import dev.keelson.connectors.delta.metadata.CommitSummary;
 import dev.keelson.connectors.delta.metadata.DeltaLogFiles;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ObjectMetadata;

@@ -68,8 +68,18 @@ final class OmittedColumns implements AutoCloseable {
     clearValues();
   }
 
-  /** Keeps the values of a row of the table that is being replaced. */
-  void saveValues(RowBatch tableRows, int rowIndex) {
+  boolean isEmpty() {
+    return columnIndexes.length == 0;
+  }
+
+  /** Keeps the values of rows of the table that are being replaced. */
+  void saveValues(RowBatch tableRows) {
+    for (int rowIndex = 0; !isEmpty() && rowIndex < tableRows.getRowCount(); rowIndex++) {
+      saveRow(tableRows, rowIndex);
+    }
+  }
+
+  private void saveRow(RowBatch tableRows, int rowIndex) {
     if (Arrays.stream(columnIndexes)
         .allMatch(index -> tableRows.getColumn(index).isNull(rowIndex))) {
       return;

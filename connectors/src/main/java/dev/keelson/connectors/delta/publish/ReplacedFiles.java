@@ -1,23 +1,31 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.formats.RangeFilter;
+import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.SinkModes;
 import dev.keelson.spi.publish.SinkCommit;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The live files that one commit removes by its mode, at the version of the log's snapshot. */
 final class ReplacedFiles implements AutoCloseable {
@@ -45,9 +53,7 @@ final class ReplacedFiles implements AutoCloseable {
   void planRemovals(SinkCommit commit) {
     if (replacesPartitions) {
       for (StagedFile file : StagedFiles.parseFiles(commit.pendingWrites())) {
-        writtenPartitions.addKey(
-            FileAction.ofStagedFile(target.tableUri(), file, true)
-                .getPartitionKey(partitionColumns));
+        writtenPartitions.addKey(computePartitionKey(file.getPartitionValuesList()));
       }
     }
     if (mode == Mode.ROW_CHANGES) {
@@ -73,17 +79,15 @@ final class ReplacedFiles implements AutoCloseable {
         .getFiles()
         .forEachFile(
             file -> {
-              if (filters.stream()
-                      .anyMatch(
-                          filter -> PartitionPaths.canMatch(file.getPartitionValues(), filter))
+              List<PartitionValue> values = snapshot.getCodec().getPartitionValues(file);
+              if (filters.stream().anyMatch(filter -> PartitionPaths.canMatch(values, filter))
                   && !isInReplacedPartition(file)
                   && !conflicts.isAppendedLater(file)) {
                 throw new KeelsonException(
                     ErrorCode.UNSUPPORTED,
                     "The query reads partition %s of %s but writes no row to it, and INSERT OVERWRITE replaces only the partitions that it writes. To remove rows, use DELETE or INSERT INTO ... REPLACE WHERE; to keep them, compare the partition columns with literals in WHERE, or SET 'batch.overwrite.unwritten-partitions' = 'keep'"
                         .formatted(
-                            PartitionPaths.formatDirectories(file.getPartitionValues()),
-                            target.getDisplayName()));
+                            PartitionPaths.formatDirectories(values), target.getDisplayName()));
               }
             });
   }
@@ -101,7 +105,12 @@ final class ReplacedFiles implements AutoCloseable {
 
   /** Returns the earlier files that the commit adds again; see {@link CorrectedFiles}. */
   List<FileAction> listRestoredFiles() {
-    return correctedFiles.listRestoredFiles();
+    return correctedFiles.listRestoredFiles(snapshot);
+  }
+
+  /** See {@link CorrectedFiles#findSuccessor}. */
+  Optional<FileAction> findSuccessor(FileAction removedFile) {
+    return correctedFiles.findSuccessor(removedFile);
   }
 
   /** Returns whether the commit replaces a part of the table, whatever the keys of its rows. */
@@ -130,7 +139,7 @@ final class ReplacedFiles implements AutoCloseable {
   private boolean isRemoved(FileAction file) {
     return SinkModes.replacesRows(mode)
         ? isInReplacedPartition(file) && !conflicts.isAppendedLater(file)
-        : correctedFiles.isRemoved(file.uri());
+        : correctedFiles.isRemoved(file);
   }
 
   /**
@@ -139,7 +148,7 @@ final class ReplacedFiles implements AutoCloseable {
    */
   private boolean isWrittenBlindly(FileAction file) {
     return switch (mode) {
-      case APPEND, ROW_CHANGES -> false;
+      case APPEND, ROW_CHANGES, COMMAND -> false;
       case CREATE, REPLACE, OVERWRITE, UPSERT -> isInReplacedPartition(file);
       case UNRECOGNIZED -> throw SinkModes.createUnknownModeError();
     };
@@ -147,6 +156,20 @@ final class ReplacedFiles implements AutoCloseable {
 
   private boolean isInReplacedPartition(FileAction file) {
     return !replacesPartitions
-        || writtenPartitions.containsKey(file.getPartitionKey(partitionColumns));
+        || writtenPartitions.containsKey(
+            computePartitionKey(snapshot.getCodec().getPartitionValues(file)));
+  }
+
+  /** Returns a form of {@code partitionValues} that does not depend on the writer. */
+  private HashCode computePartitionKey(List<PartitionValue> partitionValues) {
+    Column[] values =
+        partitionColumns.stream()
+            .map(column -> PartitionPaths.findConstant(partitionValues, column).orElseThrow())
+            .toArray(Column[]::new);
+    return Hashing.murmur3_128()
+        .hashBytes(
+            new RowKeys(IntStream.range(0, values.length).toArray())
+                .encodeKey(new RowBatch(1, values), 0)
+                .toByteArray());
   }
 }

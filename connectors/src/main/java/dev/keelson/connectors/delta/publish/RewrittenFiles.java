@@ -1,11 +1,11 @@
 package dev.keelson.connectors.delta.publish;
 
-import com.google.common.hash.HashCode;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.metadata.ReferencedFiles;
+import dev.keelson.connectors.delta.write.ChangeDataWriter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
-import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.storage.ChunkBuffer;
@@ -49,12 +49,29 @@ final class RewrittenFiles {
   }
 
   /** Any thread may call it. */
-  PartitionedWriter createWriter(TableLayout layout) {
-    String writerName = ownPrefix + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
-    PartitionedWriter writer =
-        DeltaWriterFactory.createFileWriter(target, layout, directoryUri, writerName);
+  PartitionedWriter createWriter(DeltaWriterFactory writers) {
+    PartitionedWriter writer = writers.createFileWriter(directoryUri, createWriterName());
     writer.setMemoryReservation(target.context().createMemoryReservation());
     return writer;
+  }
+
+  ChangeDataWriter createChangeDataWriter(DeltaWriterFactory writers) {
+    return new ChangeDataWriter(
+        writers,
+        target.tableUri() + "/" + DeltaTarget.CHANGE_DATA_DIRECTORY + "/merged",
+        createWriterName(),
+        target.context().createMemoryReservation());
+  }
+
+  /**
+   * The protocol fixes the name of a deletion vector file, so its directory names the committer.
+   */
+  String getVectorDirectoryUri() {
+    return directoryUri + "/part-" + ownPrefix + "dv";
+  }
+
+  private String createWriterName() {
+    return ownPrefix + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   }
 
   /**
@@ -68,11 +85,11 @@ final class RewrittenFiles {
       snapshot
           .getFiles()
           .forEachAction(
-              action -> {
-                if (isOwnOrFenced(action.uri())) {
-                  referencedUris.addKey(hashName(action.uri()));
-                }
-              });
+              action ->
+                  action.listUris(target.tableUri()).stream()
+                      .filter(this::isOwnOrFenced)
+                      .map(ReferencedFiles::hashName)
+                      .forEach(referencedUris::addKey));
       ChunkBuffer<String> deletions =
           new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, target.getStore()::deleteObjects);
       target
@@ -81,7 +98,7 @@ final class RewrittenFiles {
               directoryUri,
               file -> {
                 if (isOwnOrFenced(file.uri())
-                    && !referencedUris.containsKey(hashName(file.uri()))) {
+                    && !referencedUris.containsKey(ReferencedFiles.hashName(file.uri()))) {
                   deletions.accept(file.uri());
                 }
               });
@@ -89,12 +106,10 @@ final class RewrittenFiles {
     }
   }
 
-  static HashCode hashName(String uri) {
-    return FingerprintMap.hashText(ObjectUris.getFileName(uri));
-  }
-
   private boolean isOwnOrFenced(String uri) {
-    Matcher name = namePattern.matcher(ObjectUris.getFileName(uri));
+    Matcher name =
+        namePattern.matcher(
+            ObjectUris.getFileName(uri.endsWith(".bin") ? ObjectUris.getParentUri(uri) : uri));
     return name.matches()
         && (name.group().startsWith("part-" + ownPrefix)
             || token.isAfter(

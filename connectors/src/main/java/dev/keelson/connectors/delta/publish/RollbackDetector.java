@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.CommitSummary;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
@@ -82,11 +83,12 @@ final class RollbackDetector {
           false,
           file -> fileId.compareAndSet(DeltaTransactions.computeFileId(file.uri()), 0));
     }
-    return Optional.of(
-        DeltaTransactions.createLastFileEntry(
-            fileId.get() != 0
-                ? fileId.get()
-                : DeltaTransactions.findNewestFileId(log.getSnapshot().getFiles()::forEachFile)));
+    if (fileId.get() == 0) {
+      LastFileTracker lastFile = new LastFileTracker(log.getSnapshot());
+      log.getSnapshot().getFiles().forEachFile(lastFile::recordLiveFile);
+      fileId.set(lastFile.getNewestFileId());
+    }
+    return Optional.of(DeltaTransactions.createLastFileEntry(fileId.get()));
   }
 
   private void checkChanges(SinkCommit commit, List<Change> changes) {
@@ -134,13 +136,14 @@ final class RollbackDetector {
     DeltaFileReader reader =
         new DeltaFileReader(target.getStore(), target.format(), target.layout().columns());
     try (ChangedRowFinder finder =
-        new ChangedRowFinder(target, output -> forEachFile(change, false, output))) {
+        new ChangedRowFinder(
+            target, log.getSnapshot().getCodec(), output -> forEachFile(change, false, output))) {
       forEachFile(
           change,
           true,
           file ->
               reader.readFiles(
-                  List.of(DeltaFileReader.describeFile(file)),
+                  List.of(log.getSnapshot().getCodec().describeFile(file)),
                   target.context().createMemoryReservation(),
                   finder::addKeys));
       return !finder.findChangedFiles().isEmpty();

@@ -15,8 +15,8 @@ import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.delta.schema.ColumnProperties;
+import dev.keelson.connectors.delta.write.RowValidator;
 import dev.keelson.connectors.publish.RejectedRows;
-import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonEncoder;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
@@ -25,20 +25,22 @@ import dev.keelson.spi.publish.RejectedRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Finds the rows of one commit that the table cannot hold: NULL in a NOT NULL column, a value above
- * its declared length, or an empty partition value, which Delta would read as NULL. Writers stage
- * such rows, so that they never block a stream's input.
+ * its declared length, a violated CHECK constraint or generated column, or an empty partition
+ * value, which Delta would read as NULL. Writers stage such rows, so that they never block a
+ * stream's input.
  */
 final class RowConstraints implements AutoCloseable {
 
   private final DeltaTarget target;
   private final List<Field> columns;
   private final List<String> notNullColumns;
-  private final ColumnConstraints lengths;
+  private final RowValidator validator;
 
   /** Whether the table got a length after the job's planning, which its writers did not check. */
   private final boolean hasUncheckedLengths;
@@ -53,42 +55,45 @@ final class RowConstraints implements AutoCloseable {
     notNullColumns = new ArrayList<>(declaredTable.getNotNullColumnsList());
     notNullColumns.addAll(DeltaCompatibility.listNotNullColumns(schema));
     TableDefinition table = ColumnProperties.adoptLengths(schema, declaredTable);
-    lengths = ColumnConstraints.ofLengths(table);
+    validator = new RowValidator(table);
     hasUncheckedLengths = !table.equals(declaredTable);
     this.omitsRejectedRows = omitsRejectedRows;
     columns = target.layout().columns();
     rejectedRows = new RejectedRows(target.context().createMemoryReservation());
   }
 
-  boolean canRejectRows() {
+  private boolean canRejectRows() {
     return !notNullColumns.isEmpty()
-        || !lengths.isEmpty()
+        || !validator.isEmpty()
         || target.layout().getPartitionColumns().stream()
             .anyMatch(column -> column.type().kind() == TypeKind.VARCHAR);
   }
 
   RowBatch selectAcceptedRows(RowBatch rows) {
-    if (!canRejectRows()) {
-      return rows;
-    }
-    int[] accepted =
-        IntStream.range(0, rows.getRowCount())
-            .filter(rowIndex -> findViolation(rows, rowIndex).isEmpty())
-            .toArray();
-    return accepted.length == rows.getRowCount() ? rows : rows.gather(accepted, 0, accepted.length);
+    return filterRows(rows, (_, _) -> {});
   }
 
   /** Rejects those of {@code rows} that violate a constraint, and returns the others. */
   RowBatch rejectRows(RowBatch rows) {
-    RowBatch accepted = selectAcceptedRows(rows);
-    if (accepted.getRowCount() < rows.getRowCount()) {
-      IntStream.range(0, rows.getRowCount())
-          .forEach(
-              rowIndex ->
-                  findViolation(rows, rowIndex)
-                      .ifPresent(reason -> rejectRow(rows, rowIndex, reason)));
+    return filterRows(rows, (reason, rowIndex) -> rejectRow(rows, rowIndex, reason));
+  }
+
+  private RowBatch filterRows(RowBatch rows, ObjIntConsumer<String> violationHandler) {
+    if (!canRejectRows()) {
+      return rows;
     }
-    return accepted;
+    Map<Integer, String> violations = validator.findViolations(rows);
+    int[] accepted = new int[rows.getRowCount()];
+    int acceptedCount = 0;
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      String reason = findViolation(rows, rowIndex).orElse(violations.get(rowIndex));
+      if (reason == null) {
+        accepted[acceptedCount++] = rowIndex;
+      } else {
+        violationHandler.accept(reason, rowIndex);
+      }
+    }
+    return acceptedCount == rows.getRowCount() ? rows : rows.gather(accepted, 0, acceptedCount);
   }
 
   boolean acceptsFile(StagedFile file) {
@@ -96,7 +101,9 @@ final class RowConstraints implements AutoCloseable {
       return true;
     }
     return !hasUncheckedLengths
-        && !file.getMayViolateLengths()
+        && !file.getMayViolateConstraints()
+        // A resumed job also publishes files that were staged before the table got a constraint.
+        && file.getRowChecksHash() == validator.hashChecks()
         && Collections.disjoint(file.getColumnsWithNullsList(), notNullColumns)
         && file.getPartitionValuesList().stream()
             .noneMatch(
@@ -107,16 +114,10 @@ final class RowConstraints implements AutoCloseable {
   }
 
   /** Emits the accepted rows of {@code file}. */
-  void filterFile(StagedFile file, BatchConsumer output) {
-    FileSplit split =
-        FileSplit.newBuilder()
-            .setUri(file.getUri())
-            .setLength(file.getLength())
-            .addAllPartitionValues(file.getPartitionValuesList())
-            .build();
+  void filterFile(FileSplit file, BatchConsumer output) {
     new DeltaFileReader(target.getStore(), target.format(), columns)
         .readFiles(
-            List.of(split),
+            List.of(file),
             target.context().createMemoryReservation(),
             rows -> output.addBatch(rejectRows(rows)));
   }
@@ -148,7 +149,7 @@ final class RowConstraints implements AutoCloseable {
                 .formatted(columns.get(index).name(), target.getDisplayName()));
       }
     }
-    return lengths.findViolation(rows, rowIndex);
+    return Optional.empty();
   }
 
   private void rejectRow(RowBatch rows, int rowIndex, String reason) {

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.delta.publish;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -9,7 +10,10 @@ import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.schema.WriteFormats;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
@@ -28,6 +32,7 @@ final class StagingCleaner implements AutoCloseable {
 
   private final DeltaTarget target;
   private final DeltaLog log;
+  private final String jobId;
   private final String stagingUri;
   private final FingerprintMap retainedFiles;
   private final List<SinkCommit> publishedCommits;
@@ -39,14 +44,22 @@ final class StagingCleaner implements AutoCloseable {
     this.publishedCommits = publishedCommits;
     this.target = target;
     this.log = log;
+    this.jobId = jobId;
     stagingUri = target.getStagingUri(jobId);
     retainedFiles = new FingerprintMap(target.context().createMemoryReservation(), 0);
   }
 
   void deleteUnreferencedFiles(Iterable<ByteString> decidedWrites) {
-    StagedFiles.parseFiles(decidedWrites).forEach(file -> retainFile(file.getUri()));
+    // The commit of a rewrite may have left out some of its files, which only the log shows.
+    if (target.mode() != Mode.COMMAND || publishedCommits.isEmpty()) {
+      StagedFiles.parseFiles(decidedWrites).forEach(file -> retainFile(file.getUri()));
+    }
     try {
       target.getStore().deleteDirectory(stagingUri, this::isRetained);
+      if (target.mode() == Mode.ROW_CHANGES
+          && WriteFormats.getPlannedFormat(target).getHasChangeData()) {
+        deleteChangeFiles(decidedWrites);
+      }
     } catch (KeelsonException e) {
       if (e.getErrorCode() != ErrorCode.UNSUPPORTED) {
         throw e;
@@ -54,6 +67,28 @@ final class StagingCleaner implements AutoCloseable {
       LOGGER.warn("Leaving the files in {}: {}", stagingUri, e.getMessage());
     }
     StagedFiles.deleteEmptyDirectory(target.tableUri());
+  }
+
+  /**
+   * A snapshot does not name change files, so without {@code decidedWrites} those of a committed
+   * job all stay.
+   */
+  private void deleteChangeFiles(Iterable<ByteString> decidedWrites) {
+    if (!Iterables.isEmpty(decidedWrites)
+        || (publishedCommits.isEmpty()
+            && !DeltaTransactions.hasApplied(
+                log.refreshSnapshot(), new SinkCommit(jobId, 1, false, List.of())))) {
+      try (FingerprintMap decidedFiles =
+          new FingerprintMap(target.context().createMemoryReservation(), 0)) {
+        StagedFiles.parseFiles(decidedWrites, StagedFile.Content.CHANGE_DATA)
+            .forEach(file -> findKey(file.getUri()).ifPresent(decidedFiles::addKey));
+        target
+            .getStore()
+            .deleteDirectory(
+                target.getChangeStagingUri(jobId),
+                uri -> decidedFiles.containsKey(findKey(uri).orElseThrow()));
+      }
+    }
   }
 
   /** Deletes only among {@code candidates}, and leaves the uploads of running writers alone. */
@@ -80,7 +115,9 @@ final class StagingCleaner implements AutoCloseable {
     if (!hasReadLog && !retainedFiles.containsKey(key)) {
       DeltaSnapshot snapshot = log.refreshSnapshot();
       DeltaProtocol.checkWritable(snapshot);
-      snapshot.getFiles().forEachAction(action -> retainFile(action.uri()));
+      snapshot
+          .getFiles()
+          .forEachAction(action -> action.listUris(target.tableUri()).forEach(this::retainFile));
       hasReadLog = true;
       isLogComplete =
           publishedCommits.stream()

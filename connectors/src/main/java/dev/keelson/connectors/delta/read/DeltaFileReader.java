@@ -5,7 +5,6 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.delta.metadata.DeltaFileList;
-import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.file.FileTableSource;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.connector.FileSplit;
@@ -19,14 +18,6 @@ import java.util.stream.IntStream;
 
 /** Reads given data files of a table with {@code columns}. */
 public record DeltaFileReader(ObjectStore store, ParquetFormat format, List<Field> columns) {
-  /** Describes a file of a writable table, which has no deletion vectors or column mapping. */
-  public static FileSplit describeFile(FileAction file) {
-    return FileSplit.newBuilder()
-        .setUri(file.uri())
-        .setLength(file.getSize())
-        .addAllPartitionValues(file.getPartitionValues())
-        .build();
-  }
 
   public TableSource.Bounded openFiles(List<FileSplit> files) {
     return new FileTableSource(columns, format, () -> new DeltaFileList(store, columns, files));

@@ -27,6 +27,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -130,10 +131,10 @@ public record RowIdSource(ObjectStore store, TableSource.Bounded files)
     int rowCount = batch.getRowCount();
     long[] batchPositions = new long[rowCount];
     Arrays.setAll(batchPositions, _ -> positions.next());
-    List<Column> rowIds =
+    List<Supplier<Column>> rowIds =
         List.of(
-            ColumnValues.createConstant(RowIds.FILE.type(), file, rowCount),
-            new LongColumn(rowCount, batchPositions, null));
+            () -> ColumnValues.createConstant(RowIds.FILE.type(), file, rowCount),
+            () -> new LongColumn(rowCount, batchPositions, null));
     Iterator<Column> dataColumns = batch.getColumns().iterator();
     return new RowBatch(
         rowCount,
@@ -142,7 +143,7 @@ public record RowIdSource(ObjectStore store, TableSource.Bounded files)
                 column ->
                     isDataColumn(column)
                         ? dataColumns.next()
-                        : rowIds.get(column - files.getColumns().size()))
+                        : rowIds.get(column - files.getColumns().size()).get())
             .toArray(Column[]::new));
   }
 

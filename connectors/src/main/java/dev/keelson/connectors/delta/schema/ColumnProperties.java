@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.protocol.TypeCodec;
@@ -27,13 +28,17 @@ public final class ColumnProperties {
   private ColumnProperties() {}
 
   /** Returns the schema with which {@code target} creates a table or replaces its schema. */
-  public static JsonNode createSchema(DeltaTarget target, JsonNode storedSchema) {
+  static JsonNode createSchema(DeltaTarget target, DeltaMetadata stored) {
     JsonNode schema = DeltaSchema.encodeColumns(target.layout().columns());
     for (JsonNode field : schema.path("fields")) {
       addDeclaredProperties(target.definition().getTable(), (ObjectNode) field);
-      if (target.definition().getKeepsColumnProperties()) {
-        findField(storedSchema, field.path("name").asText())
-            .ifPresent(storedField -> copyProperties(storedField, (ObjectNode) field));
+      JsonNode storedField = findField(stored.schema(), field.path("name").asText()).orElse(null);
+      if (storedField != null && target.definition().getKeepsColumnProperties()) {
+        copyProperties(storedField, (ObjectNode) field);
+      }
+      // The commit may keep files that were appended concurrently.
+      if (storedField != null && stored.mapsColumns() && hasSameType(storedField, field)) {
+        ColumnIds.copyMapping(storedField, (ObjectNode) field);
       }
     }
     return schema;
@@ -92,7 +97,7 @@ public final class ColumnProperties {
         || (field.path("type").isObject() && field.path("metadata").has(SPARK_STRING_TYPE));
   }
 
-  private static void addDeclaredProperties(TableDefinition table, ObjectNode field) {
+  static void addDeclaredProperties(TableDefinition table, ObjectNode field) {
     String name = field.path("name").asText();
     ObjectNode metadata = field.withObjectProperty("metadata");
     field.put("nullable", !table.getNotNullColumnsList().contains(name));

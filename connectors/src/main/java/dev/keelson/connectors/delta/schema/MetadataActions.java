@@ -3,19 +3,28 @@ package dev.keelson.connectors.delta.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
+import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import java.util.List;
 import java.util.UUID;
 
-/** Creates the {@code metaData} action of a commit that creates or replaces a table. */
+/** Creates the metadata of a commit that creates, replaces or restores a table. */
 public final class MetadataActions {
   private MetadataActions() {}
 
   /** Keeps the identity and the properties of a table that is replaced. */
-  public static ObjectNode createMetadata(
-      DeltaTarget target, DeltaSnapshot snapshot, JsonNode schema, boolean isStream) {
-    ObjectNode metadata = snapshot.getMetadata().deepCopy();
+  public static DeltaMetadata createMetadata(
+      DeltaTarget target, DeltaSnapshot snapshot, boolean isStream) {
+    MetadataEditor editor = new MetadataEditor(snapshot);
+    target.getDeclaredProperties().forEach(editor::setProperty);
+    DeltaMetadata stored = editor.createMetadata();
+    ObjectNode metadata = stored.action().deepCopy();
     ObjectNode configuration = metadata.withObjectProperty("configuration");
+    JsonNode schema = ColumnProperties.createSchema(target, stored);
     if (!snapshot.exists()) {
       metadata
           .put("id", UUID.randomUUID().toString())
@@ -23,14 +32,50 @@ public final class MetadataActions {
       metadata.putObject("format").put("provider", "parquet").putObject("options");
       target.retention().addProperties(configuration, isStream);
     }
+    if (IndexedColumns.isClustered(snapshot)
+        && !DeltaCompatibility.hasSameLayout(snapshot, target.layout())) {
+      throw DeltaProtocol.createFeatureError(
+          target.tableUri(), "replace the columns of", List.of("clustering"));
+    }
+    if (stored.mapsColumns()) {
+      ColumnIds.mapNewFields(schema, configuration);
+    }
+    if (!target.definition().getKeepsColumnProperties()) {
+      configuration
+          .properties()
+          .removeIf(property -> StoredRules.isConstraintKey(property.getKey()));
+    }
     String comment = target.definition().getTable().getComment();
     if (!comment.isEmpty()) {
       metadata.put("description", comment);
     }
     StoredPrimaryKey.updateProperty(target, snapshot, schema, configuration);
-    metadata.put("schemaString", schema.toString());
     ArrayNode partitionColumns = metadata.putArray("partitionColumns");
     target.layout().getPartitionColumns().forEach(column -> partitionColumns.add(column.name()));
-    return metadata;
+    return ColumnNameCheck.checkReservedNames(
+        target.tableUri(), DeltaMetadata.createMetadata(metadata, schema));
+  }
+
+  /**
+   * Returns {@code restored}, the metadata of an earlier version, with the properties of {@code
+   * current} that describe the whole log.
+   */
+  public static DeltaMetadata restoreMetadata(DeltaMetadata current, DeltaMetadata restored) {
+    ObjectNode metadata = restored.action().deepCopy();
+    ObjectNode configuration = metadata.withObjectProperty("configuration");
+    for (String key :
+        List.of(
+            DeltaMetadata.IN_COMMIT_TIMESTAMPS,
+            "delta.inCommitTimestampEnablementVersion",
+            "delta.inCommitTimestampEnablementTimestamp")) {
+      current
+          .getProperty(key)
+          .ifPresentOrElse(value -> configuration.put(key, value), () -> configuration.remove(key));
+    }
+    long maxId = current.getProperty(ColumnIds.MAX_ID_PROPERTY).map(Longs::tryParse).orElse(0L);
+    if (maxId > configuration.path(ColumnIds.MAX_ID_PROPERTY).asLong()) {
+      configuration.put(ColumnIds.MAX_ID_PROPERTY, Long.toString(maxId));
+    }
+    return new DeltaMetadata(metadata, restored.schema());
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.metadata.DeltaJson;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.spi.SinkModes;
@@ -49,9 +50,7 @@ public final class StoredPrimaryKey {
   static void updateProperty(
       DeltaTarget target, DeltaSnapshot snapshot, JsonNode schema, ObjectNode configuration) {
     if (!target.keyIndexes().isEmpty()) {
-      ArrayNode names = configuration.arrayNode();
-      getDeclaredKey(target).forEach(names::add);
-      configuration.put(PROPERTY, names.toString());
+      setProperty(configuration, getDeclaredKey(target));
     } else if (!target.definition().getKeepsColumnProperties()
         || getStoredKey(snapshot).stream()
             .anyMatch(name -> ColumnProperties.findField(schema, name).isEmpty())) {
@@ -59,11 +58,21 @@ public final class StoredPrimaryKey {
     }
   }
 
+  static void setProperty(ObjectNode configuration, List<String> columnNames) {
+    ArrayNode names = configuration.arrayNode();
+    columnNames.forEach(names::add);
+    configuration.put(PROPERTY, names.toString());
+  }
+
   public static List<String> getStoredKey(DeltaSnapshot snapshot) {
+    return getStoredKey(snapshot.getTableUri(), snapshot.getTableMetadata());
+  }
+
+  static List<String> getStoredKey(String tableUri, DeltaMetadata metadata) {
     return DeltaJson.getStrings(
         DeltaJson.parseJson(
-            snapshot.getProperty(PROPERTY).orElse("[]"),
-            "Property %s of %s".formatted(PROPERTY, snapshot.getTableUri())));
+            metadata.getProperty(PROPERTY).orElse("[]"),
+            "Property %s of %s".formatted(PROPERTY, tableUri)));
   }
 
   private static List<String> getDeclaredKey(DeltaTarget target) {

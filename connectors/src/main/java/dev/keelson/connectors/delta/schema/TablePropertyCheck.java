@@ -1,14 +1,22 @@
 package dev.keelson.connectors.delta.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a job that writes a table with a {@code delta.*} property which it would not obey. The
@@ -17,13 +25,34 @@ import java.util.regex.Pattern;
 public final class TablePropertyCheck {
   public static final String IGNORED_PROPERTIES_OPTION = "sink.ignored-properties";
 
-  private static final String PREFIX = "delta.";
-  private static final Map<String, Predicate<String>> OBEYED_VALUES_BY_KEY =
+  /**
+   * A writer obeys or maintains these, but setting one needs more than a change of the metadata.
+   */
+  private static final Pattern FIXED_KEY =
+      Pattern.compile(
+          "(?is)delta\\.(constraints\\..*|columnMapping\\.maxColumnId|min(Reader|Writer)Version|(enable)?inCommitTimestamp.*)");
+
+  private static final TreeMap<String, Predicate<String>> OBEYED_VALUES_BY_KEY =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   static {
     // Implemented.
-    acceptValues("true|false", "appendOnly", "enableExpiredLogCleanup");
+    acceptValues(
+        "true|false",
+        "appendOnly",
+        "enableChangeDataFeed",
+        "enableDeletionVectors",
+        "enableExpiredLogCleanup",
+        "enableInCommitTimestamps");
+    acceptValues("none|name", "columnMapping.mode");
+    acceptValues("-1|\\d{1,9}", "dataSkippingNumIndexedCols");
+    acceptValues("\\d{1,9}", "dataSkippingStringPrefixLength");
+    acceptValues(".*", "dataSkippingStatsColumns");
+    acceptValues(
+        "\\d+",
+        "columnMapping.maxColumnId",
+        "inCommitTimestampEnablementTimestamp",
+        "inCommitTimestampEnablementVersion");
     acceptValues("[1-9]\\d{0,8}", "checkpointInterval");
     acceptValues(
         text -> DeltaRetention.parseInterval(text).isPresent(),
@@ -33,12 +62,7 @@ public final class TablePropertyCheck {
     // Every commit is serializable, and follows the protocol action.
     acceptValues("Serializable|WriteSerializable|SnapshotIsolation", "isolationLevel");
     acceptValues("\\d+", "minReaderVersion", "minWriterVersion");
-    // These limit the columns with statistics in the log, and Keelson writes them for none.
-    acceptValues(
-        ".*",
-        "dataSkippingNumIndexedCols",
-        "dataSkippingStatsColumns",
-        "dataSkippingStringPrefixLength");
+
     // The values that turn a feature off, and parameters of such features.
     acceptValues(
         "false",
@@ -47,20 +71,16 @@ public final class TablePropertyCheck {
         "autoOptimize.optimizeWrite",
         "checkpoint.writeStatsAsStruct",
         "compatibility.symlinkFormatManifest.enabled",
-        "enableChangeDataFeed",
-        "enableDeletionVectors",
         "enableIcebergCompatV1",
         "enableIcebergCompatV2",
-        "enableInCommitTimestamps",
         "enableRowTracking",
         "enableTypeWidening",
         "randomizeFilePrefixes",
         "tuneFileSizesForRewrites");
     acceptValues("true", "checkpoint.writeStatsAsJson");
     acceptValues("classic", "checkpointPolicy");
-    acceptValues("none", "columnMapping.mode");
     acceptValues("", "universalFormat.enabledFormats");
-    acceptValues("\\d+", "columnMapping.maxColumnId", "randomPrefixLength");
+    acceptValues("\\d+", "randomPrefixLength");
   }
 
   private TablePropertyCheck() {}
@@ -82,8 +102,71 @@ public final class TablePropertyCheck {
     }
   }
 
+  /**
+   * Refuses a {@code delta.*} option of a job that keeps the table's metadata, unless the table has
+   * that value.
+   */
+  public static void checkDeclaredProperties(
+      Map<String, String> properties, DeltaSnapshot snapshot) {
+    properties.forEach(
+        (name, value) -> {
+          String key = checkChange(snapshot, name, value);
+          Optional<String> storedValue = snapshot.getProperty(key);
+          if (storedValue.filter(value::equalsIgnoreCase).isEmpty()) {
+            throw new KeelsonException(
+                ErrorCode.INVALID_OPTION,
+                "Option '%s' is '%s', but the property of Delta table %s is %s; change it with ALTER TABLE ... SET, or remove the option"
+                    .formatted(
+                        name,
+                        value,
+                        snapshot.getTableUri(),
+                        storedValue.map(text -> "'" + text + "'").orElse("not set")));
+          }
+        });
+  }
+
+  /**
+   * Returns the protocol's spelling of the key {@code name}. Throws unless a user may set it to
+   * {@code value}, or with null remove it.
+   */
+  static String checkChange(DeltaSnapshot snapshot, String name, @Nullable String value) {
+    Predicate<String> isObeyed = OBEYED_VALUES_BY_KEY.get(name);
+    boolean removesStoredKey =
+        value == null
+            && name.startsWith(DeltaTarget.PROPERTY_PREFIX)
+            && snapshot.getProperty(name).isPresent();
+    if (FIXED_KEY.matcher(name).matches() || (isObeyed == null && !removesStoredKey)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Cannot change property '%s' of Delta table %s; expected one of %s"
+              .formatted(
+                  name,
+                  snapshot.getTableUri(),
+                  Sets.filter(
+                      OBEYED_VALUES_BY_KEY.keySet(), key -> !FIXED_KEY.matcher(key).matches())));
+    }
+    if (isObeyed == null || removesStoredKey) {
+      return name;
+    }
+    if (value != null && !isObeyed.test(value)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Cannot set property '%s' of Delta table %s to '%s': the value is invalid, or Keelson does not implement it"
+              .formatted(name, snapshot.getTableUri(), value));
+    }
+    return requireNonNull(OBEYED_VALUES_BY_KEY.floorKey(name));
+  }
+
+  /** delta-rs accepts these keywords only in lower case. */
+  static String normalizeValue(String key, String value) {
+    return value.matches("(?i)true|false") || key.equals(DeltaMetadata.COLUMN_MAPPING_MODE)
+        ? value.toLowerCase(Locale.ROOT)
+        : value;
+  }
+
   private static boolean isObeyed(String key, String value) {
-    return !key.startsWith(PREFIX)
+    return !key.startsWith(DeltaTarget.PROPERTY_PREFIX)
+        || StoredRules.isConstraintKey(key)
         || OBEYED_VALUES_BY_KEY.getOrDefault(key, _ -> false).test(value);
   }
 
@@ -93,7 +176,7 @@ public final class TablePropertyCheck {
 
   private static void acceptValues(Predicate<String> isObeyed, String... names) {
     for (String name : names) {
-      OBEYED_VALUES_BY_KEY.put(PREFIX + name, isObeyed);
+      OBEYED_VALUES_BY_KEY.put(DeltaTarget.PROPERTY_PREFIX + name, isObeyed);
     }
   }
 }

@@ -6,46 +6,47 @@ import com.google.common.base.Strings;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.delta.schema.WriteFormats;
+import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
-import dev.keelson.connectors.write.ColumnConstraints;
-import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.formats.parquet.ParquetWriteOptions;
+import dev.keelson.protocol.connector.DeltaWriteFormat;
 import dev.keelson.protocol.connector.PartitionValue;
-import dev.keelson.protocol.plan.SinkDefinition.Mode;
-import dev.keelson.spi.write.SinkWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Creates the writers of tasks. They stage Parquet files in a directory of the table that belongs
- * to their job. Upserts are staged as rows, which the committer merges into the table's files.
+ * Creates the writers of the Parquet files of a table, which have {@code format} and {@code
+ * layout}.
  */
-public final class DeltaWriterFactory {
+public record DeltaWriterFactory(DeltaTarget target, DeltaWriteFormat format, TableLayout layout) {
   /** File systems allow 255 bytes per name, and S3 allows 1,024 per key. */
   private static final int MAX_DIRECTORY_LENGTH = 250;
 
-  private DeltaWriterFactory() {}
-
-  public static SinkWriter createWriter(DeltaTarget target, String jobId, String writerName) {
-    if (target.mode() == Mode.UPSERT) {
-      return new RowStagingWriter(target.context(), jobId, writerName);
-    }
-    PartitionedWriter writer =
-        createFileWriter(target, target.layout(), target.getStagingUri(jobId), writerName);
-    writer.setLengths(ColumnConstraints.ofLengths(target.definition().getTable()));
-    if (target.mode() == Mode.OVERWRITE) {
-      writer.reportEmptyOutput();
-    }
-    return writer;
+  public static DeltaWriterFactory createForTask(DeltaTarget target) {
+    return new DeltaWriterFactory(target, WriteFormats.getPlannedFormat(target), target.layout());
   }
 
-  public static PartitionedWriter createFileWriter(
-      DeltaTarget target, TableLayout layout, String directoryUri, String writerName) {
+  /** Returns a reader of rows that the writers can take. */
+  public DeltaFileReader createReader() {
+    return new DeltaFileReader(target.getStore(), target.format(), layout.columns());
+  }
+
+  public PartitionedWriter createFileWriter(String directoryUri, String writerName) {
+    Set<String> unindexedColumns = Set.copyOf(format.getUnindexedColumnsList());
+    ParquetWriteOptions options =
+        new ParquetWriteOptions(
+            new ColumnMapping(format.getStoredNamesMap())::renameColumn,
+            format.getFieldIdsMap(),
+            name -> !unindexedColumns.contains(name));
     PartitionedWriter writer =
         new PartitionedWriter(
             target.getStore(),
-            target.format(),
+            target.format().withWriteOptions(options),
             layout,
             directoryUri,
             writerName,

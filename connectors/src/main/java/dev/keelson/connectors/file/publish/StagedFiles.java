@@ -31,11 +31,14 @@ public final class StagedFiles {
     return Iterables.filter(parseWrites(pendingWrites), file -> !file.getUri().isEmpty());
   }
 
-  /** Returns a view of the table's files that {@code pendingWrites} remove. */
-  public static Iterable<String> parseRemovedUris(Iterable<ByteString> pendingWrites) {
-    return Iterables.filter(
-        Iterables.transform(parseWrites(pendingWrites), StagedFile::getRemovedUri),
-        uri -> !uri.isEmpty());
+  public static Iterable<StagedFile> parseFiles(
+      Iterable<ByteString> pendingWrites, StagedFile.Content content) {
+    return Iterables.filter(parseFiles(pendingWrites), file -> file.getContent() == content);
+  }
+
+  /** Returns a view of those of {@code pendingWrites} that remove a file of the table. */
+  public static Iterable<StagedFile> parseRemovals(Iterable<ByteString> pendingWrites) {
+    return Iterables.filter(parseWrites(pendingWrites), write -> !write.getRemovedUri().isEmpty());
   }
 
   private static Iterable<StagedFile> parseWrites(Iterable<ByteString> pendingWrites) {

@@ -68,7 +68,9 @@ public final class DataFileWriter implements BatchConsumer, AutoCloseable {
   public StagedFile completeFile() {
     try (upload) {
       writer.finishFile();
-      return file.setLength(upload.complete().length()).build();
+      return file.setLength(upload.complete().length())
+          .addAllColumnStatistics(writer.listStatistics())
+          .build();
     }
   }
 

@@ -11,7 +11,6 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.encoding.RowKeys;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.TableLayout;
-import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
@@ -56,11 +55,9 @@ public final class PartitionedWriter implements SinkWriter {
   private MemoryReservation memory = new FixedReservation();
   private long bufferedBytes;
   private long fileCount;
-  private boolean reportsEmptyOutput;
-  private @Nullable ColumnConstraints lengths;
-  private boolean hasLengthViolation;
   private UnaryOperator<List<PartitionValue>> valueFormatter = UnaryOperator.identity();
   private long targetFileRowCount = Long.MAX_VALUE;
+  private boolean hasSinglePartition;
 
   /** The buffered rows of one partition, as {@link BatchCodec} blocks. */
   private record Partition(List<PartitionValue> values, List<byte[]> blocks) {}
@@ -93,22 +90,17 @@ public final class PartitionedWriter implements SinkWriter {
     memory.setRevocationHandler(this::flushPartitions);
   }
 
-  /**
-   * Makes a writer without rows return one empty pending write. A committer can then tell an empty
-   * result from the verification at submission, which has no pending writes.
-   */
-  public void reportEmptyOutput() {
-    reportsEmptyOutput = true;
-  }
-
-  /** Marks the files of each commit that has a row which violates {@code lengths}. */
-  public void setLengths(ColumnConstraints lengths) {
-    this.lengths = lengths;
-  }
-
   /** Changes the text of each partition's values, which are in the order of the layout's. */
   public void setValueFormatter(UnaryOperator<List<PartitionValue>> formatter) {
     valueFormatter = formatter;
+  }
+
+  /**
+   * Tells that the rows between two calls of {@link #completeFiles} have one partition, so none is
+   * buffered.
+   */
+  public void assumeSinglePartition() {
+    hasSinglePartition = true;
   }
 
   /** Ends each file at about {@code rowCount} rows, even if it is small. */
@@ -122,9 +114,10 @@ public final class PartitionedWriter implements SinkWriter {
       return;
     }
 
-    hasLengthViolation = hasLengthViolation || (lengths != null && lengths.hasViolation(batch));
-    if (layout.partitionIndexes().isEmpty()) {
-      writeRows(List.of(), batch.selectColumns(storedIndexes));
+    if (hasSinglePartition || layout.partitionIndexes().isEmpty()) {
+      writeRows(
+          valueFormatter.apply(layout.getPartitionValues(batch, 0)),
+          batch.selectColumns(storedIndexes));
       return;
     }
     bufferRows(batch);
@@ -136,19 +129,14 @@ public final class PartitionedWriter implements SinkWriter {
 
   @Override
   public List<ByteString> prepareCommit() {
-    List<ByteString> writes = completeFiles().stream().map(StagedFile::toByteString).toList();
-    return writes.isEmpty() && reportsEmptyOutput ? List.of(ByteString.EMPTY) : writes;
+    return completeFiles().stream().map(StagedFile::toByteString).toList();
   }
 
   /** Returns the files of the rows added since the previous call. */
   public List<StagedFile> completeFiles() {
     flushPartitions();
     completeOpenFile();
-    List<StagedFile> files =
-        completedFiles.stream()
-            .map(file -> file.toBuilder().setMayViolateLengths(hasLengthViolation).build())
-            .toList();
-    hasLengthViolation = false;
+    List<StagedFile> files = List.copyOf(completedFiles);
     completedFiles.clear();
     return files;
   }

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
-import dev.keelson.connectors.delta.write.DeltaWriterFactory;
+import dev.keelson.connectors.delta.write.RowInserter;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -74,7 +75,7 @@ class LateFileCleanerTest {
 
   private static SinkCommit stageCommit(
       DeltaTarget target, long sequenceNumber, String writerName) {
-    try (SinkWriter writer = DeltaWriterFactory.createWriter(target, "job", writerName)) {
+    try (SinkWriter writer = new RowInserter(target, "job", writerName, FixedReservation::new)) {
       writer.addBatch(new RowBatch(1, new LongColumn(1, new long[] {sequenceNumber}, null)));
       return new SinkCommit("job", sequenceNumber, true, writer.prepareCommit());
     }

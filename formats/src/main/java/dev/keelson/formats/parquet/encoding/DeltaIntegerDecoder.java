@@ -50,7 +50,7 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     DeltaIntegerDecoder skipper = new DeltaIntegerDecoder(input, true);
     for (skipper.remainingCount--; skipper.remainingCount > 0; ) {
       skipper.startMiniblock();
-      skipper.remainingCount -= skipper.miniblockSize;
+      skipper.remainingCount -= skipper.miniblockRemainingCount;
     }
     return new DeltaIntegerDecoder(copy, true);
   }
@@ -108,11 +108,19 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     if (bitWidth > Long.SIZE) {
       throw PageInput.createFormatError("bit width is %d; expected at most 64".formatted(bitWidth));
     }
+    // Adjacent miniblocks of one width are unpacked as one.
+    int valueCount = miniblockSize;
+    while (nextMiniblockIndex < miniblockCount
+        && valueCount < remainingCount
+        && input.getArray()[bitWidthsOffset + nextMiniblockIndex] == bitWidth) {
+      nextMiniblockIndex++;
+      valueCount += miniblockSize;
+    }
     // Some writers omit the padding of the last miniblock.
-    long minByteCount = Math.ceilDiv(Math.min(miniblockSize, remainingCount) * bitWidth, Byte.SIZE);
-    long paddedByteCount = (long) miniblockSize / Byte.SIZE * bitWidth;
+    long minByteCount = Math.ceilDiv(Math.min(valueCount, remainingCount) * bitWidth, Byte.SIZE);
+    long paddedByteCount = (long) valueCount / Byte.SIZE * bitWidth;
     long byteCount = Math.max(minByteCount, Math.min(paddedByteCount, input.getRemainingBytes()));
     bitOffset = (long) Byte.SIZE * input.consumeBytes(byteCount);
-    miniblockRemainingCount = miniblockSize;
+    miniblockRemainingCount = valueCount;
   }
 }

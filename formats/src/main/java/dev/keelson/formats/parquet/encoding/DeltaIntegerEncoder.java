@@ -5,15 +5,21 @@ import java.util.Arrays;
 
 /** Writes DELTA_BINARY_PACKED. */
 public final class DeltaIntegerEncoder {
-  private static final int MINIBLOCK_SIZE = 128;
-  private static final int MINIBLOCK_COUNT = 4;
-  private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
+  private static final int BLOCK_SIZE = 512;
+
+  /** This many values share a bit width, so a reader can unpack their miniblocks in one loop. */
+  private static final int RUN_SIZE = 128;
+
+  // The Rust Parquet reader, as in delta-rs 1.5, panics when it skips values of a larger miniblock.
+  private static final int INT32_MINIBLOCK_SIZE = 32;
+  private static final int INT64_MINIBLOCK_SIZE = 64;
 
   private DeltaIntegerEncoder() {}
 
   public static void encodeValues(long[] values, int count, boolean isInt32, ByteWriter output) {
     output.writeVarint(BLOCK_SIZE);
-    output.writeVarint(MINIBLOCK_COUNT);
+    int miniblockSize = isInt32 ? INT32_MINIBLOCK_SIZE : INT64_MINIBLOCK_SIZE;
+    output.writeVarint(BLOCK_SIZE / miniblockSize);
     output.writeVarint(count);
     output.writeVarint(encodeZigZag(count == 0 ? 0 : values[0]));
     // Deltas wrap around in the width of the physical type.
@@ -27,24 +33,27 @@ public final class DeltaIntegerEncoder {
         minDelta = Math.min(minDelta, deltas[index]);
       }
       Arrays.fill(deltas, length, BLOCK_SIZE, minDelta);
-      encodeBlock(deltas, minDelta, output);
+      encodeBlock(deltas, minDelta, miniblockSize, output);
     }
   }
 
-  private static void encodeBlock(long[] deltas, long minDelta, ByteWriter output) {
+  private static void encodeBlock(
+      long[] deltas, long minDelta, int miniblockSize, ByteWriter output) {
     output.writeVarint(encodeZigZag(minDelta));
     int bitWidthsOffset = output.getSize();
-    output.writeInt(0);
-    for (int miniblock = 0; miniblock < MINIBLOCK_COUNT; miniblock++) {
-      int start = miniblock * MINIBLOCK_SIZE;
+    output.reserve(BLOCK_SIZE / miniblockSize);
+    output.setSize(bitWidthsOffset + BLOCK_SIZE / miniblockSize);
+    for (int start = 0; start < BLOCK_SIZE; start += RUN_SIZE) {
       long bits = 0;
-      for (int index = start; index < start + MINIBLOCK_SIZE; index++) {
+      for (int index = start; index < start + RUN_SIZE; index++) {
         deltas[index] -= minDelta;
         bits |= deltas[index];
       }
       int bitWidth = BitPacking.getBitWidth(bits);
-      output.getArray()[bitWidthsOffset + miniblock] = (byte) bitWidth;
-      BitPacking.packLongs(deltas, start, MINIBLOCK_SIZE, bitWidth, output);
+      int widthOffset = bitWidthsOffset + start / miniblockSize;
+      Arrays.fill(
+          output.getArray(), widthOffset, widthOffset + RUN_SIZE / miniblockSize, (byte) bitWidth);
+      BitPacking.packLongs(deltas, start, RUN_SIZE, bitWidth, output);
     }
   }
 

@@ -1,17 +1,16 @@
-package dev.keelson.connectors.delta.publish;
+package dev.keelson.connectors.delta.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.connectors.delta.metadata.CommitFile;
-import dev.keelson.connectors.delta.metadata.DeltaJson;
 
 /** What kind of change a commit of any engine makes. */
-final class CommitSummary {
+public final class CommitSummary {
   private JsonNode information = DeltaJson.createObject();
   private boolean changesData;
+  private boolean supersedesFiles;
   private long addedFileCount;
   private long removedFileCount;
 
-  CommitSummary(CommitFile commit) {
+  public CommitSummary(CommitFile commit) {
     commit.forEachEntry(
         entry -> {
           if (entry.hasNonNull("commitInfo")) {
@@ -19,13 +18,25 @@ final class CommitSummary {
           }
           JsonNode file = entry.path(entry.hasNonNull("add") ? "add" : "remove");
           changesData |= file.isObject() && file.path("dataChange").asBoolean(true);
+          supersedesFiles |= new FileAction("", file, false).isSuperseded();
           addedFileCount += entry.hasNonNull("add") ? 1 : 0;
           removedFileCount += entry.hasNonNull("remove") ? 1 : 0;
         });
   }
 
+  public JsonNode getInformation() {
+    return information;
+  }
+
+  /**
+   * Returns whether the commit is a stream job's compaction, which has a bounded number of files.
+   */
+  public boolean isStreamCompaction() {
+    return !changesData && supersedesFiles && isWrittenByKeelson();
+  }
+
   /** False for a compaction, which only moves rows between files. */
-  boolean changesData() {
+  public boolean changesData() {
     return changesData;
   }
 
@@ -33,35 +44,35 @@ final class CommitSummary {
    * Returns whether the commit adds rows that do not depend on the table. Not every engine sets the
    * flag.
    */
-  boolean isBlindAppend() {
+  public boolean isBlindAppend() {
     return removedFileCount == 0 && information.path("isBlindAppend").asBoolean(hasMode("APPEND"));
   }
 
-  long getAddedFileCount() {
+  public long getAddedFileCount() {
     return addedFileCount;
   }
 
-  long getRemovedFileCount() {
+  public long getRemovedFileCount() {
     return removedFileCount;
   }
 
   /** A clone over an existing table, as from a backup, restores it too. */
-  boolean isRestore() {
+  public boolean isRestore() {
     return getOperation().equals("RESTORE") || getOperation().equals("CLONE");
   }
 
   /** Returns whether the commit replaces a table that has rows. */
-  boolean isReplacement() {
+  public boolean isReplacement() {
     return removedFileCount > 0 && getOperation().contains("REPLACE");
   }
 
   /** Returns whether the commit discards all rows of the files that it removes. */
-  boolean isUnconditionalOverwrite() {
+  public boolean isUnconditionalOverwrite() {
     return getOperation().equals("TRUNCATE") || (hasMode("OVERWRITE") && !hasPredicate());
   }
 
   /** Returns whether the commit is an overwrite whose files may hold some of the earlier rows. */
-  boolean isConditionalOverwrite() {
+  public boolean isConditionalOverwrite() {
     return getOperation().equals("REWRITE") || (hasMode("OVERWRITE") && hasPredicate());
   }
 
@@ -69,16 +80,16 @@ final class CommitSummary {
     return information.path("operationParameters").hasNonNull("predicate");
   }
 
-  boolean isWrittenByKeelson() {
+  public boolean isWrittenByKeelson() {
     return information.path("engineInfo").asText().equals(CommitFile.ENGINE_NAME);
   }
 
   /** A commit without a time never expires. */
-  long getTimeMillis() {
+  public long getTimeMillis() {
     return information.path("timestamp").asLong(Long.MAX_VALUE);
   }
 
-  String getOperation() {
+  public String getOperation() {
     return information.path("operation").asText("unknown operation");
   }
 

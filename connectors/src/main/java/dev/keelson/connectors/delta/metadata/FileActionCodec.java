@@ -1,0 +1,164 @@
+package dev.keelson.connectors.delta.metadata;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.delta.statistics.FileStatistics;
+import dev.keelson.connectors.delta.statistics.StatisticsEncoder;
+import dev.keelson.connectors.file.metadata.ColumnMapping;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.formats.IntegerTypes;
+import dev.keelson.formats.RangeFilter;
+import dev.keelson.formats.ValueRange;
+import dev.keelson.protocol.connector.ColumnStatistics;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.StagedFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Converts between file actions, which use the stored names of columns, and the splits and staged
+ * files of jobs, which use the table's names. Thread-safe.
+ */
+public final class FileActionCodec {
+  private static final int DEFAULT_STRING_PREFIX_LENGTH = 32;
+
+  private final String tableUri;
+  private final ColumnMapping mapping;
+  private final Map<String, Field> storedColumnsByName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, String> namesByStoredName = new HashMap<>();
+  private final int stringPrefixLength;
+
+  public FileActionCodec(String tableUri, DeltaMetadata metadata) {
+    this.tableUri = tableUri;
+    List<Field> columns = metadata.getColumns();
+    List<Field> storedColumns =
+        metadata.mapsColumns() ? DeltaSchema.decodeStoredColumns(metadata.schema()) : columns;
+    mapping =
+        storedColumns.equals(columns)
+            ? ColumnMapping.NONE
+            : ColumnMapping.createMapping(columns, storedColumns);
+    for (int index = 0; index < columns.size(); index++) {
+      storedColumnsByName.put(columns.get(index).name(), storedColumns.get(index));
+      namesByStoredName.put(storedColumns.get(index).name(), columns.get(index).name());
+    }
+    stringPrefixLength =
+        metadata
+            .getProperty("delta.dataSkippingStringPrefixLength")
+            .map(Ints::tryParse)
+            .filter(length -> length >= 0)
+            .orElse(DEFAULT_STRING_PREFIX_LENGTH);
+  }
+
+  public ColumnMapping getColumnMapping() {
+    return mapping;
+  }
+
+  /** Returns the table's name of the column that files store as {@code storedName}. */
+  public String getColumnName(String storedName) {
+    return namesByStoredName.getOrDefault(storedName, storedName);
+  }
+
+  public List<PartitionValue> getPartitionValues(FileAction file) {
+    return renameColumns(file.getPartitionValues(), this::getColumnName);
+  }
+
+  /** Returns all that a reader of the whole file needs, except for its object version. */
+  public FileSplit describeFile(FileAction file) {
+    FileSplit.Builder split = describeFile(file.uri(), file.getSize(), getPartitionValues(file));
+    DeltaDeletionVectors.findVector(tableUri, file.action()).ifPresent(split::setDeletionVector);
+    return split.build();
+  }
+
+  public FileSplit describeFile(StagedFile file) {
+    return describeFile(file.getUri(), file.getLength(), file.getPartitionValuesList()).build();
+  }
+
+  private FileSplit.Builder describeFile(
+      String uri, long length, List<PartitionValue> partitionValues) {
+    return FileSplit.newBuilder()
+        .setUri(uri)
+        .setLength(length)
+        .addAllPartitionValues(partitionValues)
+        .putAllStoredNames(mapping.storedNamesByPath());
+  }
+
+  public FileAction createAddAction(StagedFile file, boolean isDataChange) {
+    StatisticsEncoder statistics = new StatisticsEncoder(file.getRowCount(), stringPrefixLength);
+    for (ColumnStatistics values : file.getColumnStatisticsList()) {
+      findStoredColumn(values.getColumn())
+          .ifPresent(column -> statistics.addColumn(column, values));
+    }
+    List<PartitionValue> storedValues =
+        renameColumns(
+            file.getPartitionValuesList(),
+            name -> findStoredColumn(name).map(Field::name).orElse(name));
+    FileAction action =
+        FileAction.ofStagedFile(
+            tableUri,
+            file.toBuilder().clearPartitionValues().addAllPartitionValues(storedValues).build(),
+            isDataChange);
+    ((ObjectNode) action.action()).put("stats", statistics.formatJson());
+    return action;
+  }
+
+  /** Returns the {@code cdc} entry of a file of the change data feed. */
+  public ObjectNode createChangeEntry(StagedFile file) {
+    ObjectNode action = (ObjectNode) createAddAction(file, false).action();
+    return DeltaJson.createEntry(
+        "cdc", action.retain("path", "partitionValues", "size", "dataChange"));
+  }
+
+  /**
+   * Returns false only if the statistics and the partition of {@code file} rule out a matching row.
+   */
+  public boolean canMatch(FileAction file, RangeFilter filter) {
+    List<PartitionValue> partitionValues = getPartitionValues(file);
+    Supplier<FileStatistics> statistics = Suppliers.memoize(file::parseStatistics);
+    return PartitionPaths.canMatch(partitionValues, filter)
+        && filter.canMatch(
+            column ->
+                PartitionPaths.findConstant(partitionValues, column)
+                    .map(ValueRange::ofConstant)
+                    .orElseGet(() -> getRange(statistics.get(), column)));
+  }
+
+  private ValueRange getRange(FileStatistics statistics, Field declaredColumn) {
+    DataType type = declaredColumn.type();
+    return findStoredColumn(declaredColumn.name())
+        .filter(
+            stored ->
+                stored.type().equals(type)
+                    || (IntegerTypes.getBitWidth(stored.type()) > 0
+                        && IntegerTypes.getBitWidth(type) > 0))
+        .map(statistics::getRange)
+        .orElse(ValueRange.UNKNOWN);
+  }
+
+  /**
+   * Returns nothing in a table whose names differ only in letter case, in which a name is
+   * ambiguous.
+   */
+  private Optional<Field> findStoredColumn(String name) {
+    return Optional.ofNullable(storedColumnsByName.get(name))
+        .filter(_ -> storedColumnsByName.size() == namesByStoredName.size());
+  }
+
+  private List<PartitionValue> renameColumns(
+      List<PartitionValue> values, UnaryOperator<String> renamer) {
+    return mapping.storedNamesByPath().isEmpty()
+        ? values
+        : values.stream()
+            .map(value -> value.toBuilder().setColumn(renamer.apply(value.getColumn())).build())
+            .toList();
+  }
+}

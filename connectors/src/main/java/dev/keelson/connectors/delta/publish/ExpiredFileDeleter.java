@@ -1,0 +1,109 @@
+package dev.keelson.connectors.delta.publish;
+
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.ReferencedFiles;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.storage.ChunkBuffer;
+import dev.keelson.storage.ObjectStore;
+import dev.keelson.storage.ObjectUris;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Deletes files of a table, unless a live file, an unexpired tombstone or a later version refers to
+ * them.
+ */
+final class ExpiredFileDeleter implements AutoCloseable {
+  private final DeltaTarget target;
+  private final DeltaLog log;
+  private final ReferencedFiles retainedFiles;
+  private final ChunkBuffer<String> deletions =
+      new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteChunk);
+
+  /** The latest version whose added files are retained. */
+  private long checkedVersion;
+
+  ExpiredFileDeleter(DeltaTarget target, DeltaLog log) {
+    this.target = target;
+    this.log = log;
+    checkedVersion = log.getSnapshot().getVersion();
+    retainedFiles =
+        new ReferencedFiles(target.tableUri(), target.context().createMemoryReservation());
+  }
+
+  /**
+   * Retains the files of all actions of the log's snapshot, except the tombstones that match {@code
+   * isExpired}. Actions with different deletion vectors share a data file, and those of different
+   * data files share a file of vectors.
+   */
+  void retainFiles(Predicate<FileAction> isExpired) {
+    log.getSnapshot()
+        .getFiles()
+        .forEachAction(
+            action -> {
+              if (action.isAdd() || !isExpired.test(action)) {
+                retainedFiles.addFiles(action);
+              }
+            });
+  }
+
+  boolean isDeletable(String uri) {
+    return target.containsUri(uri) && !retainedFiles.containsUri(uri);
+  }
+
+  /** Deletes {@code uri} if that is allowed, at the latest in {@link #flushDeletions}. */
+  void deleteFile(String uri) {
+    if (isDeletable(uri)) {
+      deletions.accept(uri);
+    }
+  }
+
+  void flushDeletions() {
+    deletions.flush();
+  }
+
+  @Override
+  public void close() {
+    retainedFiles.close();
+  }
+
+  private void deleteChunk(List<String> candidates) {
+    retainLaterFiles();
+    List<String> uris = candidates.stream().distinct().filter(this::isDeletable).toList();
+    target.getStore().deleteObjects(uris);
+    uris.stream().map(ObjectUris::getParentUri).distinct().forEach(this::deleteEmptyDirectories);
+  }
+
+  /** A RESTORE after the snapshot, or a restored backup, can make a removed file live again. */
+  private void retainLaterFiles() {
+    for (Optional<CommitFile> commit;
+        (commit = log.getFiles().readCommit(checkedVersion + 1)).isPresent();
+        checkedVersion++) {
+      commit
+          .get()
+          .forEachEntry(
+              entry ->
+                  FileAction.parseEntry(target.tableUri(), entry)
+                      .filter(FileAction::isAdd)
+                      .ifPresent(retainedFiles::addFiles));
+    }
+    if (!log.holdsLastCommit()) {
+      throw new KeelsonException(
+          ErrorCode.INPUT_CHANGED,
+          "%s was deleted or replaced during the deletion of expired files"
+              .formatted(log.getFiles().getCommitUri(log.getSnapshot().getVersion())));
+    }
+  }
+
+  private void deleteEmptyDirectories(String directoryUri) {
+    for (String uri = directoryUri; target.containsUri(uri); uri = ObjectUris.getParentUri(uri)) {
+      StagedFiles.deleteEmptyDirectory(uri);
+    }
+  }
+}

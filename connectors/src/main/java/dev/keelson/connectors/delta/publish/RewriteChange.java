@@ -1,0 +1,141 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.TableCommands;
+import dev.keelson.spi.publish.SinkCommit;
+import java.util.function.Consumer;
+
+/**
+ * The commit of OPTIMIZE and VACUUM. The outputs of a group hold the same rows as its inputs, so
+ * the commit can leave out each group of which another writer has changed an input.
+ */
+final class RewriteChange implements TableChange {
+  /** The value in {@link #liveCountsByFile} of an input of a committed group. */
+  private static final int REMOVED = Integer.MAX_VALUE - 1;
+
+  private final DeltaTarget target;
+  private final DeltaSnapshot snapshot;
+  private final SinkCommit commit;
+  private final StagedFileVerifier fileVerifier;
+  private final boolean isVacuum;
+
+  /** How many live files each input matches. A log can name a file by several paths. */
+  private final FingerprintMap liveCountsByFile;
+
+  private final FingerprintMap skippedGroups;
+  private boolean hasSkippedGroup;
+
+  RewriteChange(
+      DeltaTarget target,
+      DeltaSnapshot snapshot,
+      StagedFileVerifier fileVerifier,
+      SinkCommit commit) {
+    this.target = target;
+    this.snapshot = snapshot;
+    this.commit = commit;
+    this.fileVerifier = fileVerifier;
+    isVacuum = TableCommands.findVacuum(target.definition().getCommandsList()).isPresent();
+    liveCountsByFile = new FingerprintMap(target.context().createMemoryReservation(), 0);
+    skippedGroups = new FingerprintMap(target.context().createMemoryReservation(), 0);
+  }
+
+  @Override
+  public void verifyCommit() {
+    if (!Iterables.isEmpty(commit.pendingWrites())) {
+      writeEntries(_ -> {});
+    }
+  }
+
+  @Override
+  public void writeEntries(Consumer<JsonNode> output) {
+    fileVerifier.verifyFiles(commit);
+    selectGroups();
+    LastFileTracker lastFile = new LastFileTracker(snapshot);
+    snapshot
+        .getFiles()
+        .forEachFile(
+            file -> {
+              if (liveCountsByFile.getValue(RowSetKeys.computeKey(target.tableUri(), file))
+                  == REMOVED) {
+                lastFile.recordRemovedFile(file);
+                output.accept(file.createRemoveEntry(false, false));
+              } else {
+                checkKeptFile(file);
+                lastFile.recordLiveFile(file);
+              }
+            });
+    for (StagedFile file :
+        StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.TABLE_ROWS)) {
+      if (!isSkipped(file)) {
+        FileAction action = snapshot.getCodec().createAddAction(file, false);
+        lastFile.recordLiveFile(action);
+        output.accept(action.createEntry());
+      }
+    }
+    lastFile.createSuccessorEntry().ifPresent(output);
+    if (isVacuum) {
+      output.accept(DeltaTransactions.createVersionMarkerEntry(commit, snapshot.getVersion() + 1));
+    }
+  }
+
+  @Override
+  public String getOperation() {
+    return isVacuum ? "VACUUM" : "OPTIMIZE";
+  }
+
+  @Override
+  public void close() {
+    liveCountsByFile.close();
+    skippedGroups.close();
+  }
+
+  private void selectGroups() {
+    Iterable<StagedFile> inputs = StagedFiles.parseRemovals(commit.pendingWrites());
+    inputs.forEach(input -> liveCountsByFile.putValue(RowSetKeys.computeKey(input), 0));
+    snapshot
+        .getFiles()
+        .forEachFile(
+            file -> {
+              HashCode key = RowSetKeys.computeKey(target.tableUri(), file);
+              if (liveCountsByFile.containsKey(key)) {
+                liveCountsByFile.putValue(key, liveCountsByFile.getValue(key) + 1);
+              }
+            });
+    for (StagedFile input : inputs) {
+      if (liveCountsByFile.getValue(RowSetKeys.computeKey(input)) != 1) {
+        skippedGroups.addKey(FingerprintMap.hashText(input.getRewriteGroup()));
+        hasSkippedGroup = true;
+      }
+    }
+    for (StagedFile input : inputs) {
+      if (!isSkipped(input)) {
+        liveCountsByFile.putValue(RowSetKeys.computeKey(input), REMOVED);
+      }
+    }
+  }
+
+  private boolean isSkipped(StagedFile write) {
+    return hasSkippedGroup
+        && skippedGroups.containsKey(FingerprintMap.hashText(write.getRewriteGroup()));
+  }
+
+  /** The deleted rows of a skipped group may now be in any file that has a deletion vector. */
+  private void checkKeptFile(FileAction file) {
+    if (isVacuum && hasSkippedGroup && file.getDeletedRowCount() > 0) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "A concurrent writer has changed files of %s from which VACUUM must remove deleted rows. The job has not changed the table; run it again while no job corrects or upserts the table"
+              .formatted(target.getDisplayName()));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.keelson.connectors.delta.publish;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.protocol.connector.VacuumCandidates;
+import dev.keelson.spi.publish.SinkCommit;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The second step of VACUUM: deletes the files that had expired at the version that its job has
+ * committed.
+ */
+final class VacuumDeletion {
+  private final DeltaTarget target;
+  private final DeltaLog log;
+  private final long pinCutoffMillis;
+  private final Set<String> retainingJobIds = new TreeSet<>();
+  private long pinnedFileCount;
+
+  /** Loads an earlier version into {@code log}. */
+  VacuumDeletion(DeltaTarget target, DeltaLog log) {
+    this.target = target;
+    this.log = log;
+    pinCutoffMillis = target.getReaderCutoffMillis();
+  }
+
+  /** Returns warnings about the expired files that stay. */
+  List<String> deleteFiles(SinkCommit commit) {
+    JsonNode marker =
+        DeltaTransactions.findVersionMarker(log.refreshSnapshot(), commit)
+            .orElseThrow(this::createLostCommitError);
+    // A job that began after the pins were collected may read a file that a later version removes.
+    DeltaSnapshot snapshot =
+        log.loadVersion(marker.path("version").asLong()).orElseThrow(this::createLostCommitError);
+    long cutoffMillis =
+        target.computeVacuumCutoffMillis(snapshot, marker.path("lastUpdated").asLong());
+    Predicate<FileAction> isExpired =
+        action -> !action.isAdd() && action.getDeletionMillis() <= cutoffMillis;
+    Predicate<FileAction> isDeleted =
+        isExpired.and(action -> action.getDeletionMillis() <= pinCutoffMillis);
+    try (ExpiredFileDeleter deleter = new ExpiredFileDeleter(target, log)) {
+      deleter.retainFiles(isDeleted);
+      snapshot
+          .getFiles()
+          .forEachAction(
+              action -> {
+                if (isDeleted.test(action)) {
+                  action.listUris(target.tableUri()).forEach(deleter::deleteFile);
+                } else if (isExpired.test(action)) {
+                  pinnedFileCount++;
+                }
+              });
+      for (StagedFile file :
+          StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.VACUUM_CANDIDATES)) {
+        readCandidates(file)
+            .forEach((uri, removalMillis) -> deleteCandidate(uri, removalMillis, deleter));
+      }
+      deleter.flushDeletions();
+    }
+    new DeltaLogWriter(log, target.format()).writeCheckpoint(isDeleted);
+    return listWarnings();
+  }
+
+  private Map<String, Long> readCandidates(StagedFile file) {
+    byte[] content =
+        target
+            .getStore()
+            .readObject(file.getUri())
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.PATH_NOT_FOUND,
+                        "Staged file %s is missing".formatted(file.getUri())));
+    return Messages.parseMessage(VacuumCandidates.parser(), ByteString.copyFrom(content))
+        .getRemovalMillisMap();
+  }
+
+  private void deleteCandidate(String uri, long removalMillis, ExpiredFileDeleter deleter) {
+    if (!deleter.isDeletable(uri)) {
+      return;
+    }
+
+    Optional<String> jobId =
+        target.definition().getRetainedJobIdsList().stream()
+            .filter(
+                id ->
+                    uri.startsWith(target.getStagingUri(id) + "/")
+                        || uri.startsWith(target.getChangeStagingUri(id) + "/"))
+            .findFirst();
+    if (jobId.isPresent()) {
+      retainingJobIds.add(jobId.get());
+    } else if (removalMillis > pinCutoffMillis) {
+      pinnedFileCount++;
+    } else {
+      deleter.deleteFile(uri);
+    }
+  }
+
+  private List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    if (pinnedFileCount > 0) {
+      warnings.add(
+          "VACUUM has kept up to %d expired files of %s that were removed after %s, because an unfinished or resumable job may read them. Run it again when that job has ended"
+              .formatted(
+                  pinnedFileCount, target.getDisplayName(), Instant.ofEpochMilli(pinCutoffMillis)));
+    }
+    if (!retainingJobIds.isEmpty()) {
+      warnings.add(
+          "VACUUM has kept files of %s that the jobs %s may still commit"
+              .formatted(target.getDisplayName(), retainingJobIds));
+    }
+    return warnings;
+  }
+
+  private KeelsonException createLostCommitError() {
+    return new KeelsonException(
+        ErrorCode.INPUT_CHANGED,
+        "The log of %s no longer has the job's version".formatted(target.getDisplayName()));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.keelson.planner.analysis;
+
+import com.google.common.collect.Lists;
+import dev.keelson.planner.binder.HiddenNames;
+import dev.keelson.planner.script.QueryBuilder;
+import dev.keelson.planner.script.TableStatement;
+import dev.keelson.planner.script.Token;
+import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.spi.TableCommands;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Handles the {@link TableStatement}s. They apply to the stored columns, whichever the script
+ * declares.
+ */
+record TableStatementHandler(HandlerContext context) {
+  void handleChange(TableStatement.Change statement, WritePlanner writes) {
+    Token name = statement.subject();
+    Table table = getStoredTable(name);
+    writes.addCommands(
+        name,
+        table.getStoredDefinition(),
+        statement.commands(),
+        commands ->
+            table
+                .deriveTable(
+                    definition ->
+                        definition.addAllPlannedCommands(
+                            Lists.transform(commands, TableCommand::toByteString)))
+                .getNode());
+    boolean changesContent =
+        TableCommands.getGroup(statement.commands().getFirst()) != TableCommands.Group.MAINTENANCE;
+    if (changesContent && writes.equals(context.analysis().getWrites())) {
+      context.queries().getStaleReads().addWrite(name, table.getStoredDefinition());
+    }
+  }
+
+  void handleRestore(TableStatement.Restore statement, WritePlanner writes) {
+    Token name = statement.subject();
+    long version =
+        name.reportErrors(() -> getStoredTable(name).resolveVersionNumber(statement.version()));
+    handleChange(
+        new TableStatement.Change(
+            name, List.of(TableCommand.newBuilder().setRestoredVersion(version).build())),
+        writes);
+  }
+
+  void handleHistory(TableStatement.DescribeHistory statement, WritePlanner writes) {
+    Token name = statement.subject();
+    String historyName = HiddenNames.createName("history");
+    QueryBuilder query =
+        new QueryBuilder(name)
+            .addSyntax("SELECT * FROM")
+            .addIdentifier(historyName)
+            .addSyntax("ORDER BY 1 DESC");
+    statement.limit().ifPresent(limit -> query.addSyntax("LIMIT " + limit));
+    writes.addResult(
+        context
+            .analysis()
+            .getScope()
+            .compileWithRelation(
+                historyName,
+                getStoredTable(name).deriveTable(definition -> definition.setIsHistory(true)),
+                () -> context.queries().compileOutput(name, query.buildQuery(), name.value())));
+  }
+
+  private Table getStoredTable(Token name) {
+    Table table = context.analysis().getTable(name);
+    return name.reportErrors(() -> table.deriveTable(UnaryOperator.identity()));
+  }
+}

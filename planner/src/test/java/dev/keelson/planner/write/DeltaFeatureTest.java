@@ -1,0 +1,263 @@
+package dev.keelson.planner.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.storage.ObjectUris;
+import dev.keelson.testservices.DeltaRs;
+import dev.keelson.testservices.SparkSql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Writes tables with the features that Spark gives them, and lets Spark and delta-rs check the
+ * results.
+ */
+class DeltaFeatureTest {
+  private static final String OPTIONS = " WITH ('connector' = 'delta', 'path' = 't');";
+  private static final String TABLE = "CREATE TABLE t" + OPTIONS;
+
+  private LocalTables tables;
+  private Path tableDirectory;
+
+  @BeforeEach
+  void createTables(@TempDir Path directory) {
+    tables = new LocalTables(directory);
+    tableDirectory = directory.resolve("t");
+  }
+
+  @Test
+  void takesTurnsWithSparkOnTableWithVectorsMappingAndChangeFeed() throws IOException {
+    runSpark(
+        """
+        CREATE TABLE $t USING delta PARTITIONED BY (p) TBLPROPERTIES (delta.enableDeletionVectors = true,
+          delta.columnMapping.mode = 'name', delta.enableInCommitTimestamps = true)
+        AS SELECT id, 0 AS `a b`, id % 2 AS p, ARRAY(NAMED_STRUCT('n', MAP('k', NAMED_STRUCT('v', id)))) AS nested FROM RANGE(0, 20, 1, 1)""");
+    runSpark("DELETE FROM $t WHERE id IN (0, 1)");
+    tables.runScript(TABLE + "ALTER TABLE t SET ('delta.enableChangeDataFeed' = 'true')");
+
+    tables.runScript(TABLE + "DELETE FROM t WHERE id < 3");
+    tables.runScript(
+        "CREATE TABLE t PARTITIONED BY (p)"
+            + OPTIONS
+            + "UPDATE t SET \"a b\" = 1, p = 0 WHERE id = 3; INSERT INTO t (id, p) VALUES (20, 1)");
+    tables.runScript(
+        TABLE
+            + """
+            MERGE INTO t USING (VALUES 4, 5, 21) s (id) ON t.id = s.id WHEN MATCHED AND s.id = 4 THEN DELETE
+            WHEN MATCHED THEN UPDATE SET "a b" = 2 WHEN NOT MATCHED THEN INSERT (id) VALUES (id)""");
+    tables.runScript(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, \"a b\" INT, p BIGINT) PARTITIONED BY (p)"
+            + OPTIONS
+            + "INSERT INTO t VALUES (6, 3, 0), (22, 3, 0)");
+    tables.runScript(TABLE + "OPTIMIZE t");
+    tables.runScript(TABLE + "DELETE FROM t WHERE id = 7");
+
+    assertThat(
+            runSpark(
+                "SELECT _commit_version - 1, _change_type, id, `a b`, p, nested[0].n['k'].v FROM TABLE_CHANGES('$t', 3)"))
+        .containsExactlyInAnyOrder(
+            "2,delete,2,0,0,2",
+            "3,update_preimage,3,0,1,3",
+            "3,update_postimage,3,1,0,3",
+            "3,insert,20,null,1,null",
+            "4,delete,4,0,0,4",
+            "4,update_preimage,5,0,1,5",
+            "4,update_postimage,5,2,1,5",
+            "4,insert,21,null,null,null",
+            "5,update_preimage,6,0,0,6",
+            "5,update_postimage,6,3,0,6",
+            "5,insert,22,3,0,null",
+            "7,delete,7,0,1,7");
+    runSpark("DELETE FROM $t WHERE id BETWEEN 9 AND 19");
+    tables.runScript(
+        TABLE + "ALTER TABLE t RENAME COLUMN \"a b\" TO a; ALTER TABLE t DROP COLUMN nested");
+    tables.runScript(TABLE + "VACUUM t RETAIN 0 HOURS");
+
+    assertAllEnginesRead(
+        "SELECT * FROM $t",
+        "20,null,1",
+        "21,null,null",
+        "22,3,0",
+        "3,1,0",
+        "5,2,1",
+        "6,3,0",
+        "8,0,0");
+    assertThat(tables.listStoredFiles("t"))
+        .map(ObjectUris::toUri)
+        .containsExactlyInAnyOrderElementsOf(tables.listFiles("t"));
+    assertThat(tables.readRows(TABLE + "DESCRIBE HISTORY t"))
+        .hasSize(12)
+        .anyMatch(row -> row.matches("5,[^,]+,MERGE,.*"));
+    assertThat(runSpark("DESCRIBE HISTORY $t")).hasSize(12);
+  }
+
+  @Test
+  void enforcesConstraintsAndComputesColumnsAsSparkDoes() {
+    List<String> generatedColumns =
+        List.of(
+            "day DATE: CAST(time AS DATE)",
+            "hour_start TIMESTAMP: DATE_TRUNC('HOUR', time)",
+            "month_name STRING: DATE_FORMAT(time, 'yyyy-MM')",
+            "year_month INT: YEAR(time) * 100 + MONTH(time)",
+            "label STRING: CONCAT(SUBSTRING(`code`, 2, 2), '-', CAST(id AS STRING))",
+            "bucket BIGINT: CASE WHEN code IS NULL THEN -1L ELSE id % 3 END",
+            "total DECIMAL(12, 2): CAST(price * id AS DECIMAL(12, 2))");
+    runSpark(
+        """
+        CREATE TABLE $t (id INT, code STRING, time TIMESTAMP, price DECIMAL(6, 3) DEFAULT 1.005, %s) USING delta PARTITIONED BY (day)
+        TBLPROPERTIES ('delta.feature.allowColumnDefaults' = 'supported')"""
+            .formatted(
+                generatedColumns.stream()
+                    .map(column -> column.replace(": ", " GENERATED ALWAYS AS (") + ")")
+                    .collect(Collectors.joining(", "))));
+    runSpark(
+        "ALTER TABLE $t ADD CONSTRAINT valid CHECK (id * 1000 <> 0 AND (code IS NULL OR code NOT LIKE 'x%'))");
+    String table = "CREATE TABLE t PARTITIONED BY (day)" + OPTIONS;
+    String insertion =
+        " (id, code, time) VALUES (1, 'Łódź', TIMESTAMP '2027-01-31 23:59:59'), (-5, 'a', NULL), (7, NULL, TIMESTAMP '1969-12-31 23:30:00')";
+
+    tables.runScript(table + "INSERT INTO t" + insertion);
+    List<String> rows = tables.readRows(TABLE + "SELECT * FROM t");
+    runSpark("INSERT INTO $t" + insertion);
+    assertThat(tables.readRows(TABLE + "SELECT DISTINCT * FROM t")).hasSize(3).isEqualTo(rows);
+
+    Map.of(
+            "INSERT INTO t (id) VALUES (0)",
+            "CHECK constraint valid",
+            "INSERT INTO t (code) VALUES ('a')",
+            "CHECK constraint valid",
+            "INSERT INTO t (id) VALUES (2), (3000000), (4)",
+            "CHECK constraint valid",
+            "UPDATE t SET code = 'xy'",
+            "CHECK constraint valid",
+            "INSERT INTO t (id, bucket) VALUES (2, 2)",
+            "generated column bucket",
+            "ALTER TABLE t RENAME COLUMN price TO cost",
+            "generated column total",
+            "ALTER TABLE t DROP COLUMN id",
+            "CHECK constraint valid",
+            "CREATE TABLE k (id INT PRIMARY KEY, day DATE) PARTITIONED BY (day)"
+                + OPTIONS
+                + "INSERT INTO k (id) VALUES (1)",
+            "must write column code")
+        .forEach(
+            (script, message) ->
+                assertThatThrownBy(() -> tables.runScript(table + script), "%s", script)
+                    .hasMessageContaining(message));
+    tables.runScript(
+        TABLE + "UPDATE t SET time = TIMESTAMP '2028-02-29 01:00:00', price = 2 WHERE id = 1");
+    tables.runScript(
+        TABLE
+            + "MERGE INTO t USING (VALUES 7, 8) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET id = 70 WHEN NOT MATCHED THEN INSERT (id) VALUES (id)");
+    assertAllEnginesRead(
+        "SELECT DISTINCT id, day, total FROM $t",
+        "-5,null,-5.03",
+        "1,2028-02-29,2.00",
+        "70,1969-12-31,70.35",
+        "8,null,8.04");
+  }
+
+  @Test
+  void keepsClusteringAndRefusesOnlyInsertionsIntoIdentityColumn() {
+    runSpark(
+        "CREATE TABLE $t (id BIGINT GENERATED ALWAYS AS IDENTITY, n INT) USING delta CLUSTER BY (n)");
+    runSpark("INSERT INTO $t (n) VALUES (1), (2), (3)");
+
+    assertThatThrownBy(() -> tables.runScript(TABLE + "INSERT INTO t (n) VALUES (4)"))
+        .hasMessageContaining("identity column id");
+    assertThatThrownBy(() -> tables.runScript(TABLE + "ALTER TABLE t DROP COLUMN n"))
+        .hasMessageContaining("clustering column");
+    tables.runScript(TABLE + "DELETE FROM t WHERE n = 2");
+    tables.runScript(TABLE + "VACUUM t RETAIN 0 HOURS");
+
+    assertThat(tableDirectory.resolve("_delta_log/_last_checkpoint")).exists();
+    assertThat(tables.readSnapshot("t").getDomains()).containsKey("delta.clustering");
+    assertAllEnginesRead("SELECT n FROM $t", "1", "3");
+  }
+
+  /** Each file has one row, so a wrong bound makes an engine skip the row that it looks for. */
+  @Test
+  void noEngineSkipsFileByStatisticsOfAnother() {
+    Map<String, List<String>> valuesByType = new LinkedHashMap<>();
+    valuesByType.put("BIGINT", List.of("-9223372036854775807", "9007199254740993"));
+    valuesByType.put(
+        "DECIMAL(38, 10)", List.of("1234567890123456789012345678.0000000001", "-0.0000000001"));
+    valuesByType.put("DECIMAL(18, 2)", List.of("1.15", "9007199254740993.01"));
+    valuesByType.put("REAL", List.of("0.1", "-3e38"));
+    valuesByType.put("DOUBLE", List.of("1e-300", "Infinity"));
+    valuesByType.put("STRING", List.of("a".repeat(31) + "😀😀", "é".repeat(100)));
+    valuesByType.put("DATE", List.of("1970-01-01", "9999-12-31"));
+    valuesByType.put(
+        "TIMESTAMP_NTZ", List.of("2027-01-04 06:00:00.000999", "1969-12-31 23:59:59.999999"));
+    List<String> types = List.copyOf(valuesByType.keySet());
+    List<String> queries = new ArrayList<>();
+    List<String> conditions = new ArrayList<>();
+    for (int row = 0; row < 2; row++) {
+      StringJoiner query = new StringJoiner(", ", "SELECT ", "");
+      StringJoiner condition = new StringJoiner(" AND ");
+      for (String type : types) {
+        String value = "CAST('%s' AS %s)".formatted(valuesByType.get(type).get(row), type);
+        query.add(value + " AS c" + types.indexOf(type));
+        condition.add("c" + types.indexOf(type) + " = " + value);
+      }
+      queries.add(query.toString());
+      conditions.add(condition.toString());
+    }
+    queries.forEach(query -> tables.runScript(TABLE + "INSERT INTO t " + query));
+    List.of("<", ">")
+        .forEach(
+            operator ->
+                DeltaRs.appendRows(
+                    tableDirectory, "SELECT * FROM target WHERE c0 " + operator + " 0"));
+    runSpark("INSERT INTO $t " + String.join(" UNION ALL ", queries));
+
+    String condition = " WHERE " + String.join(" OR ", conditions);
+    assertThat(tables.listFiles("t")).hasSize(6);
+    assertThat(tables.readRows(TABLE + "SELECT COUNT(*) FROM t" + condition)).containsExactly("6");
+    // The other two lose rows by the rounded decimals of delta-rs, so they read only Keelson's
+    // files.
+    tables.runScript(TABLE + "RESTORE TABLE t TO VERSION AS OF 1");
+    assertThat(runSpark("SELECT COUNT(*) FROM $t" + condition)).containsExactly("2");
+    assertThat(
+            DeltaRs.runQuery(
+                tableDirectory, "SELECT COUNT(*) FROM target" + condition.replace("_NTZ", "")))
+        .containsExactly(List.of("2"));
+  }
+
+  @Test
+  void deltaRsSkipsManyValuesOfIntegerColumns() {
+    tables.runScript(
+        TABLE
+            + "CREATE TABLE n WITH ('connector' = 'range', 'end' = '2000'); INSERT INTO t SELECT id, CAST(id * id AS INT) AS a, id * id AS b FROM n");
+
+    assertThat(DeltaRs.runQuery(tableDirectory, "SELECT a, b FROM target WHERE id = 1500"))
+        .containsExactly(List.of("2250000", "2250000"));
+  }
+
+  private void assertAllEnginesRead(String query, String... expectedRows) {
+    assertThat(tables.readRows(TABLE + query.replace("$t", "t")))
+        .containsExactlyInAnyOrder(expectedRows);
+    assertThat(runSpark(query)).containsExactlyInAnyOrder(expectedRows);
+    assertThat(DeltaRs.runQuery(tableDirectory, query.replace("$t", "target")))
+        .map(LocalTables::formatRow)
+        .containsExactlyInAnyOrder(expectedRows);
+  }
+
+  private List<String> runSpark(String statement) {
+    return SparkSql.runStatement(
+            statement.replace("$t", SparkSql.formatDeltaTableName(tableDirectory)))
+        .stream()
+        .map(LocalTables::formatRow)
+        .toList();
+  }
+}

@@ -1,0 +1,295 @@
+package dev.keelson.planner.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.testservices.DeltaRs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * ALTER TABLE, AS OF, DESCRIBE HISTORY, RESTORE, OPTIMIZE and VACUUM on a table with two versions.
+ */
+class TableStatementTest {
+  private static final String OPTIONS = " WITH ('connector' = 'delta', 'path' = 't')";
+  private static final String TABLE = "CREATE TABLE t PARTITIONED BY (p)" + OPTIONS + ";";
+  private static final String ENABLE_VECTORS =
+      "ALTER TABLE t SET ('delta.enableDeletionVectors' = 'true')";
+
+  private LocalTables tables;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    tables = new LocalTables(directory);
+    runScript("INSERT INTO t (id, name, p) VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 1)");
+    runScript("INSERT INTO t VALUES (4, 'd', 0), (5, 'e', 1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ALTER TABLE t ADD COLUMN NAME INT | already has a column
+          ALTER TABLE t ADD COLUMN "a b" INT | Spark would reject
+          ALTER TABLE t ADD COLUMN at_time TIME | cannot store
+          ALTER TABLE t RENAME COLUMN id TO name | already has a column
+          ALTER TABLE t RENAME COLUMN missing TO other | has no column missing
+          ALTER TABLE t DROP COLUMN p | partitions the table
+          ALTER TABLE t DROP COLUMNS (id, name) | last column
+          ALTER TABLE t SET ('path' = 'u') | Cannot change property 'path'
+          ALTER TABLE t SET ('delta.constraints.positive' = 'id > 3') | Cannot change property
+          ALTER TABLE t SET ('delta.enableRowTracking' = 'true') | does not implement
+          ALTER TABLE t SET ('delta.logRetentionDuration' = 'long') | invalid
+          ALTER TABLE t SET ('delta.setTransactionRetentionDuration' = '1 hour') | exactly once
+          ALTER TABLE t DROP COLUMN name; ALTER TABLE t RESET ('delta.columnMapping.mode') | cannot be turned off
+          ALTER TABLE t ADD _change_type INT; ALTER TABLE t SET ('delta.enableChangeDataFeed' = true) | reserved
+          ALTER TABLE t ADD COLUMN n INT; INSERT INTO t VALUES (6, 'f', 0) | use two scripts
+          ALTER TABLE t ADD COLUMN n INT; SELECT * FROM t | would not see
+          DELETE FROM t; VACUUM t | use two scripts
+          VACUUM t; VACUUM t RETAIN 0 HOURS | use two scripts
+          RESTORE TABLE t TO VERSION AS OF 2 | its latest is 1
+          SELECT * FROM t FOR TIMESTAMP AS OF TIMESTAMP '2001-01-01 00:00:00' | starts with version 0
+          SELECT * FROM t FOR TIMESTAMP AS OF 'yesterday' | The time is
+          CREATE TABLE u PARTITIONED BY (p) WITH ('connector' = 'delta', 'path' = 't', 'delta.appendOnly' = 'true'); INSERT INTO u TABLE t | ALTER TABLE
+          """)
+  void refusesStatementWithoutChange(String script, String expectedMessage) {
+    assertThatThrownBy(() -> runScript(script))
+        .isInstanceOf(KeelsonException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(tables.readSnapshot("t").getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void renamesColumnInKeyPartitioningAndStatistics() {
+    tables.runScript(
+        "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, n INT, p INT) PARTITIONED BY (p)"
+            + OPTIONS
+            + " AS VALUES (1, 1, 1)");
+    runScript(
+        "ALTER TABLE t SET ('delta.dataSkippingStatsColumns' = 'id, n'); ALTER TABLE t RENAME id TO k; ALTER TABLE t RENAME p TO id; ALTER TABLE t DROP n");
+
+    String renamedTable =
+        "CREATE TABLE t (k INT PRIMARY KEY, id INT) PARTITIONED BY (id)" + OPTIONS + ";";
+    tables.runScript(renamedTable + "INSERT INTO t VALUES (1, 2), (2, 3)");
+    tables.runScript(renamedTable + "INSERT OVERWRITE t VALUES (3, 3)");
+
+    assertThat(tables.readRows(renamedTable + "TABLE t")).containsExactly("1,2", "3,3");
+    assertThat(tables.readSnapshot("t").getProperty("delta.dataSkippingStatsColumns"))
+        .contains("`k`");
+    assertThatThrownBy(() -> tables.runScript(renamedTable + "ALTER TABLE t DROP k"))
+        .hasMessageContaining("primary key");
+  }
+
+  @Test
+  void replacesTableWithColumnMapping() {
+    runScript("ALTER TABLE t DROP name; ALTER TABLE t RENAME id TO name");
+
+    tables.runScript(
+        "CREATE OR REPLACE TABLE t"
+            + OPTIONS
+            + " AS SELECT 7 AS name, 'x' AS id, ARRAY[CAST(ROW(8) AS ROW(n INT))] AS \"a b\"");
+
+    assertThat(readRows("SELECT name, id, \"a b\"[1].n FROM t")).containsExactly("7,x,8");
+    assertThat(
+            DeltaRs.runQuery(
+                tables.directory().resolve("t"), "SELECT name, id, \"a b\"[1]['n'] FROM target"))
+        .containsExactly(List.of("7", "x", "8"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          INSERT INTO t VALUES (6, 'f', 0) | ALTER TABLE t DROP name; ALTER TABLE t ADD name STRING
+          DELETE FROM t WHERE name = 'a' | ALTER TABLE t DROP name; ALTER TABLE t ADD name STRING
+          DELETE FROM t WHERE id = 1 | ALTER TABLE t SET ('delta.enableChangeDataFeed' = 'true')
+          DELETE FROM t WHERE id = 1 | ALTER TABLE t SET ('delta.enableDeletionVectors' = 'false')
+          DELETE FROM t WHERE id = 1 | DELETE FROM t WHERE id = 2
+          DELETE FROM t WHERE id = 1 | OPTIMIZE t
+          OPTIMIZE t | ALTER TABLE t ADD n INT
+          """)
+  void failsJobThatConcurrentStatementInvalidates(String script, String concurrentScript) {
+    runScript(ENABLE_VECTORS);
+    LocalJobRunner.JobResult job = tables.runTasks(TABLE + script);
+    runScript(concurrentScript);
+
+    assertConflict(job);
+  }
+
+  @Test
+  void readsVersionByNumberAndTime() throws IOException {
+    runScript("ALTER TABLE t RENAME name TO label; ALTER TABLE t ADD n INT");
+    for (int version = 0; version <= 2; version++) {
+      Path commit = getCommitPath(version);
+      long timeMillis = Instant.parse("2020-01-01T1%d:00:00Z".formatted(version)).toEpochMilli();
+      Files.writeString(
+          commit,
+          Files.readString(commit)
+              .replaceFirst("\"timestamp\":\\d+", "\"timestamp\":" + timeMillis));
+    }
+
+    assertThat(
+            readRows(
+                "SELECT t.name FROM t FOR TIMESTAMP AS OF TIMESTAMP '2020-01-01 10:59:59.999999'"))
+        .containsExactly("a", "b", "c");
+    assertThat(
+            readRows(
+                "SELECT name FROM t FOR TIMESTAMP AS OF TIMESTAMP '2020-01-01 13:00:00+02:00'"))
+        .hasSize(5);
+    assertThat(
+            readRows(
+                "SELECT label FROM t LEFT JOIN t FOR VERSION AS OF '0' AS earlier USING (id) WHERE earlier.name IS NULL"))
+        .containsExactly("d", "e");
+    assertThat(
+            tables.readRows(
+                "CREATE TABLE t (n INT, p INT, id BIGINT)"
+                    + OPTIONS
+                    + "; SELECT * FROM t FOR VERSION AS OF 0"))
+        .containsExactly("0,1", "0,2", "1,3");
+    assertThat(tables.runTasks(TABLE + "DESCRIBE HISTORY t LIMIT 2").getRows())
+        .map(row -> LocalTables.formatRow(row.subList(0, 3)))
+        .containsExactly("2,2020-01-01T12:00:00Z,ALTER TABLE", "1,2020-01-01T11:00:00Z,APPEND");
+  }
+
+  @Test
+  void writesEarlierVersionBackToItsTable() {
+    runScript("DELETE FROM t WHERE id > 1");
+    runScript("DELETE FROM t; INSERT INTO t SELECT * FROM t FOR VERSION AS OF 1 WHERE p = 1");
+
+    assertThat(readRows("SELECT id FROM t")).containsExactly("3", "5");
+  }
+
+  @Test
+  void refusesVersionWhoseFilesAreDeleted() throws IOException {
+    runScript("DELETE FROM t WHERE id = 1");
+    runScript("VACUUM t RETAIN 0 HOURS");
+
+    assertThatThrownBy(() -> runScript("RESTORE t VERSION AS OF 1"))
+        .hasMessageContaining("has been deleted");
+    assertThatThrownBy(() -> readRows("SELECT * FROM t FOR VERSION AS OF 1"))
+        .hasMessageContaining("is missing");
+    Files.delete(getCommitPath(0));
+    assertThatThrownBy(() -> readRows("SELECT * FROM t FOR VERSION AS OF 2"))
+        .hasMessageContaining("no longer has the log files");
+    assertThat(readRows("DESCRIBE HISTORY t")).hasSize(3);
+    assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
+  }
+
+  @Test
+  void skipsFileByItsStatisticsInTheLog() throws IOException {
+    runScript("INSERT INTO t VALUES (6, 'f', 0), (8, 'h', 0)");
+    Files.writeString(
+        getCommitPath(2),
+        Files.readString(getCommitPath(2)).replace("\\\"id\\\":8", "\\\"id\\\":7"));
+
+    assertThat(readRows("SELECT id FROM t WHERE id >= 7")).containsExactly("8");
+    assertThat(readRows("SELECT id FROM t WHERE id > 7")).isEmpty();
+  }
+
+  @Test
+  void optimizesTheGroupsThatConcurrentDeletionLeavesUnchanged() throws IOException {
+    LocalJobRunner.JobResult job = tables.runTasks(TABLE + "OPTIMIZE t");
+    runScript("DELETE FROM t WHERE id = 1");
+
+    tables.commitJob(job);
+    runScript("VACUUM t RETAIN 0 HOURS");
+
+    assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
+    assertThat(tables.listStoredFiles("t")).hasSize(3);
+  }
+
+  @Test
+  void failsVacuumThatWouldLeaveDeletedRows() {
+    runScript(ENABLE_VECTORS);
+    runScript("OPTIMIZE t");
+    runScript("DELETE FROM t WHERE id = 1");
+    LocalJobRunner.JobResult job = tables.runTasks(TABLE + "VACUUM t RETAIN 0 HOURS");
+    runScript("DELETE FROM t WHERE id = 2");
+
+    assertConflict(job);
+  }
+
+  @Test
+  void vacuumDeletesOnlyExpiredFilesOfTheTable() throws IOException {
+    runScript("DELETE FROM t WHERE id = 1");
+    tables.runScript("CREATE TABLE n" + OPTIONS.replace("'t'", "'t/p=7'") + " AS SELECT 1 AS id");
+    List<String> expiredNames =
+        List.of(
+            "old.parquet",
+            "job-1/p=0/part-1.parquet",
+            "_change_data/cdc.parquet",
+            "ab/deletion_vector_1.bin");
+    for (String name :
+        Iterables.concat(
+            expiredNames,
+            List.of(
+                "notes.txt",
+                "export/part-1.parquet",
+                "eu/part-1.parquet",
+                "_hidden.parquet",
+                "recent.parquet"))) {
+      Path file = tables.directory().resolve("t").resolve(name);
+      Files.createDirectories(file.getParent());
+      Files.createFile(file);
+    }
+    List<Path> files = tables.listStoredFiles("t");
+    for (Path file : files) {
+      Files.setLastModifiedTime(
+          file,
+          FileTime.from(
+              Instant.now().minus(Duration.ofDays(file.endsWith("recent.parquet") ? 6 : 8))));
+    }
+    List<Path> keptFiles =
+        files.stream().filter(file -> expiredNames.stream().noneMatch(file::endsWith)).toList();
+
+    runScript("VACUUM t RETAIN 200 HOURS");
+    assertThat(tables.listStoredFiles("t")).containsExactlyInAnyOrderElementsOf(files);
+    runScript("VACUUM t");
+    assertThat(tables.listStoredFiles("t")).containsExactlyInAnyOrderElementsOf(keptFiles);
+    runScript("ALTER TABLE t SET ('delta.deletedFileRetentionDuration' = 'interval 0 hours')");
+    runScript("VACUUM t");
+    assertThat(tables.listStoredFiles("t"))
+        .hasSize(keptFiles.size() - 1)
+        .anyMatch(file -> file.endsWith("recent.parquet"));
+    assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
+  }
+
+  private void assertConflict(LocalJobRunner.JobResult job) {
+    long version = tables.readSnapshot("t").getVersion();
+    assertThatThrownBy(() -> tables.commitJob(job))
+        .isInstanceOfSatisfying(
+            KeelsonException.class,
+            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.SINK_CONFLICT));
+    assertThat(tables.readSnapshot("t").getVersion()).isEqualTo(version);
+  }
+
+  private Path getCommitPath(long version) {
+    return tables.directory().resolve("t/_delta_log/%020d.json".formatted(version));
+  }
+
+  private void runScript(String statements) {
+    tables.runScript(TABLE + statements);
+  }
+
+  private List<String> readRows(String query) {
+    return tables.readRows("CREATE TABLE t" + OPTIONS + ";" + query);
+  }
+}
