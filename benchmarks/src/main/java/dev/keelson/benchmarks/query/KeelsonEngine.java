@@ -3,6 +3,7 @@ package dev.keelson.benchmarks.query;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.testservices.TpchData;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.util.List;
 final class KeelsonEngine implements QueryEngine {
   private final KeelsonClient client;
   private final String addJarStatement;
+  private List<StageStatus> lastStages = List.of();
   private final StringBuilder declarations = new StringBuilder();
 
   KeelsonEngine(KeelsonClient client, Path dataDirectory) {
@@ -43,12 +45,18 @@ final class KeelsonEngine implements QueryEngine {
       throw new IllegalStateException(
           "Job %s ended as %s: %s".formatted(jobId, status.state(), status.error()));
     }
+    lastStages = status.stages();
     List<String> values = new ArrayList<>();
     client.readResult(
         jobId,
         page ->
             page.rows().forEach(row -> row.forEach(value -> values.add(String.valueOf(value)))));
     return values;
+  }
+
+  /** Returns the stages of the last query. */
+  List<StageStatus> getLastStages() {
+    return lastStages;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Doubles;
 import dev.keelson.api.client.ClientException;
+import dev.keelson.api.client.StageStatus;
 import dev.keelson.benchmarks.BenchmarkLauncher;
 import dev.keelson.cli.client.ConnectionOptions;
 import dev.keelson.examples.nightrun.Percentiles;
@@ -77,6 +78,11 @@ public final class QueryBenchmark implements Callable<Integer> {
       description = "Timed runs per query; the median is printed.")
   private int runCount = 3;
 
+  @Option(
+      names = "--stages",
+      description = "Prints the stages of each query's last run on Keelson.")
+  private boolean printsStages;
+
   @Option(names = "--no-duckdb", description = "Omits DuckDB.")
   private boolean omitsDuckDb;
 
@@ -104,7 +110,8 @@ public final class QueryBenchmark implements Callable<Integer> {
     }
     List<BenchmarkQuery> queries = readQueries();
     try {
-      engines.add(new KeelsonEngine(connection.createClient(), dataDirectory));
+      KeelsonEngine keelson = new KeelsonEngine(connection.createClient(), dataDirectory);
+      engines.add(keelson);
       if (!omitsDuckDb) {
         engines.add(new DuckDbEngine(dataDirectory));
       }
@@ -112,6 +119,7 @@ public final class QueryBenchmark implements Callable<Integer> {
         engines.add(new SparkEngine(sparkCommand, dataDirectory));
       }
       return timeQueries(
+          keelson,
           queries.stream()
               .filter(query -> queryNames.isEmpty() || queryNames.contains(query.name()))
               .toList());
@@ -132,7 +140,8 @@ public final class QueryBenchmark implements Callable<Integer> {
   }
 
   /** Returns the exit status. No mean is printed if a query fails or its rows differ. */
-  private int timeQueries(List<BenchmarkQuery> queries) throws IOException, SQLException {
+  private int timeQueries(KeelsonEngine keelson, List<BenchmarkQuery> queries)
+      throws IOException, SQLException {
     printRow("seconds", engines.stream().map(QueryEngine::getName));
     double[] meanLogarithms = new double[engines.size()];
     boolean hasFailure = false;
@@ -146,6 +155,9 @@ public final class QueryBenchmark implements Callable<Integer> {
         continue;
       }
       printSeconds(query.name(), seconds);
+      if (printsStages) {
+        keelson.getLastStages().forEach(this::printStage);
+      }
       for (int index = 0; index < seconds.length; index++) {
         meanLogarithms[index] += Math.log(seconds[index]) / queries.size();
       }
@@ -173,6 +185,17 @@ public final class QueryBenchmark implements Callable<Integer> {
         .mapToDouble(
             runs -> Percentiles.summarizeNanos(Arrays.stream(runs).skip(warmupCount)).p50())
         .toArray();
+  }
+
+  private void printStage(StageStatus stage) {
+    output.printf(
+        "  stage %d from %.3f to %.3f s: %d tasks took %.3f s, the longest %.3f s%n",
+        stage.id(),
+        stage.startSeconds(),
+        stage.endSeconds(),
+        stage.taskCount(),
+        stage.taskSeconds(),
+        stage.maxTaskSeconds());
   }
 
   private void printSeconds(String label, double[] seconds) {
