@@ -20,7 +20,7 @@ The options were compared by their failure cases. The cost per event was not mea
 | | Defer it, and discard it if a following event would become late | Chosen. Within 5 s of the arrival time nothing is discarded: S3 rounds to seconds, and a producer with a clock in 1970 would then stop the watermark. |
 | The arrival time of a silent partition | Stays | An event that is 1 ms ahead never closes its window. |
 | | Jumps to the worker's clock | A replay with original timestamps loses its protection at its first pause. |
-| | Advances by the length of the silence | Chosen. With right timestamps it never passes that of the next record. |
+| | Advances by the length of the silence | Chosen. With right timestamps it never passes that of the next record. The silence ends at the reader's last observation: the first version also counted the pause between two scans of a directory. |
 | The default of `confirming-events` | 2 | One event no longer closes a window, which sparse inputs and existing jobs need. |
 | | 1, but a Kafka backlog follows the 256th latest of every 16th event | Chosen. It only delays the watermark, and protects a replay with rare wrong times that is already in the topic. |
 
@@ -40,3 +40,4 @@ A wrong time that precedes its arrival time looks like a gap. These scripts have
 
 No default passes both the first script and its control: they differ only in the length of one jump, 30 minutes or 70 s, at equal arrival times.
 With `confirming-events` = 2, its triggers `replay` and `west` pass. `reset` then has no late event either, but its window closes only after a second later event.
+Under the defaults, `StreamSourceTest.appendsAWindowOnceAndNamesTheCauseIfAWrongTimeHasClosedIt` runs all three triggers of K7: the window is appended once, and the late event's dead letter names its cause.

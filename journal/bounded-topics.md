@@ -33,6 +33,18 @@ One proof remains, `ActiveSegmentProbe`: records in the last segment have replac
 A copy can also read a record and miss its tombstone, if that expires in between. Unless `delete.retention.ms` exceeds the copy's time by 6 hours, the copier counts the
 records again, and fails if any has disappeared. This assumes that one compaction of a partition takes less than 6 hours.
 
+## What an independent model tester found
+
+| Symptom | Wrong assumption | Rule now |
+|---|---|---|
+| A stream's totals kept a deleted row | A dead letter accounts for a tombstone | The job fails unless `scan.on-tombstone` is `skip`. |
+| A row that had moved from the record key `{"depot":1,"id":1}` to `{"depot":2,"id":1}` was lost | The old key's tombstone is the row's last change | A tombstone turns its records into deletions at their own offsets. Only a key of exactly the key columns names a row. |
+| A table without a key kept a deleted row | Producers spell a JSON key alike | Keys are compared as JSON values. |
+| A row that the sink had deleted could return | Earlier producers used the sink's record keys | The first write to a compacted topic checks every record. |
+| An upsert erased its omitted columns | A sentence in the docs suffices, although other sinks keep them | It is refused. |
+
+`TopicCopyFaultTest` kills the worker or the leader during a copy.
+
 ## What cannot be known
 
 A record does not name its transaction's other partitions. Without a moment at which the stable offsets equal the high watermarks, the job gets a warning or is refused.

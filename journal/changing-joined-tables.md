@@ -19,6 +19,19 @@ Only the last option was built; the others were rejected by reasoning.
 The version only saves work: a task reads the rows again if the version differs from the last one that it has verified. PostgreSQL has no version, so the server hashes the table.
 Each task checks by itself. A join that filters by a large PostgreSQL table thus costs one scan per task and barrier, about 0.2 s per million narrow rows; sharing the check among a worker's tasks is open.
 
+## Events with a match
+
+The first version checked only after a row without a match. An independent model tester showed that an outdated row drops events too: in an anti join, in a filter above an outer join,
+as the key of a second join, and in `HAVING`. `DecidingColumns` now traces the table's columns to every later condition, and each condition has its own checksum.
+
+| Option | Result |
+|---|---|
+| Compare all columns at every barrier | A new price would stop every billing job. |
+| Trace only to the next stateful operator | Built first. `HAVING BOOL_OR(is_billed)` still lost a depot. |
+| Trace the whole plan | Chosen. Row counts show whether a node of the same task has dropped a row. A task cannot see that for a later stage, so there any joined row starts the check, which can stop a job that has dropped nothing. |
+
+Ranks and limits are not traced: a top 10 by revenue uses the old prices, as the sums do.
+
 ## Resumes
 
 Retaining every table would have changed a documented procedure silently: a job that is resumed to pick up new rates would keep the old ones. So a table that is joined with append-only rows

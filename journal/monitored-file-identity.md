@@ -39,7 +39,7 @@ compressed successor. Everything else that repeats a known head stops the job un
 |---|---|---|
 | What is a head? | 64-bit hashes of the first 16 records | The first KiB: it missed short files and a separator between two files. 32 bits: 200,000 files of one record would collide with one line in 21,000 |
 | Do files with one header record repeat each other? | No, if they differ within the head | Stopping at every equal first record. It would also catch a short copy that has diverged, but would stop every producer with a header |
-| How many readers? | One | Sixteen: a reader that never listed `b.json` cannot find it in a concatenation, so back pressure would decide a count. The cost for a large backlog has not been measured |
+| How many readers? | One | Sixteen: a reader that never listed `b.json` cannot find it in a concatenation, so back pressure would decide a count. See the cost below |
 | Where are the positions? | Sorted files in the storage, merged by size, and 16 KiB of changes in the checkpoint | All in the checkpoint: an idle job with 200,000 files wrote 57 MB/s, and now writes 2.1 MB/s |
 | When is a file forgotten? | Never, up to a limit that follows the heap, or after a retention that the user sets | A default retention, which counts a returning file twice |
 | Is a file with another inode, but the same path, length, modification time and text, new? | No | Yes: under `read`, restoring a backup would bill the whole directory again. S3's entity tag cannot even show the difference |
@@ -47,13 +47,26 @@ compressed successor. Everything else that repeats a known head stops the job un
 The model test found two faults in the first version. A successor was compared only with its predecessor, so lines that a mirror had already
 delivered counted twice. And a file that was compressed while only a part of its first line was known was reported as lost.
 
+One reader is 3.1 times slower on a backlog. A billing aggregation of 80 million events in 320 files took 5.01, 4.73 and 4.39 s with the four readers that 6661d097 chose, and
+14.99, 14.66 and 14.88 s with one, which is 5.4 million events/s. The runs alternated on an idle machine of 32 cores, with two workers of 2g, and gave equal sums.
+Decoding the one scanner's chunks in several threads would keep the rule, and has not been tried.
+
+An independent model tester checked the cases that stay silent against the contract:
+
+| Case | Verdict |
+|---|---|
+| `tail` of a file replaces it | A bug: the kept lines counted twice, although a batch query has them once. A position now has the hash of its last two records, and a replacement that contains them stops the job. One record would stop exports with a common footer. |
+| A file is appended to itself | It has its inode and starts with the text that was read, so it continues, and equals the batch result. |
+| The output of `split` or `tail`, or an edited copy, under another path | New input. Searching every file for every tail would stop overlapping exports that the query deduplicates, and only after a part of them had been read. |
+| A replacement with equal path, text and modification time | It continues, as the table above decides, and equals the batch result. |
+
 ### Checks that the contract makes wrong
 
 | Check | It expected | Replacement |
 |---|---|---|
 | K5, texts-1, texts-5, texts-7, retest-8 | One of two counts, or a running job, under the default | `CopyDetectorTest.stopsAtEqualFileUntilPolicyIsSet` and `stopsAtShorterOrLongerCopyUntilItIsRemoved` |
-| tables-8, tables-10 | A move by copy under the default | Both pass with `skip`; `CopyDetectorTest.skipsCopyWhileItIsWritten` |
+| tables-8, tables-10 | A move by copy under the default | Both pass with `skip`; `CopyDetectorTest.skipsCopyWhoseOriginalIsDeletedDuringBackPressure` and `skipsCopyWhileItIsWritten` |
 | `table_swap_during_commit_undetected.py` | Its second file repeats the first one's only event | It passes with `read` |
-| restore-7 | Input that plain `tar` has restored, with new inodes and times, continues under the default | It passes with `skip` |
+| restore-7 | Input that plain `tar` has restored, with new inodes and times, continues under the default | It passes with `skip`, or with `tar --format=posix`; `CopyDetectorTest.continuesRestoredDirectoryAfterOneResumeThatSkipsCopies` |
 | `RollingRestartTest`, `PostgresReadTest` | Equal files are input | They set `read`, and are otherwise unchanged |
 | The cases of `DirectoryReaderTest` about timers and names | The deleted rules | `DirectoryScannerModelTest`, `CopyDetectorTest`, `ConcatenationDetectorTest`, `FileMatcherTest`, `LegacyPositionsTest` |

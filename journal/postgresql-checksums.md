@@ -45,6 +45,7 @@ With `sink.outside-changes` = `allow`, one run gave 16, 27, 34, 607 and 143 ms.
 |---|---|
 | `history/reloaded_append_table_is_accepted.py`, whose control reloads edited rows | `appendsContinueAfterARewriteOnlyOnTheJobsRows`, the model test |
 | `snapshots/migration_stops_append.py`, `appendsContinueAfterAnUpdateAnInsertionAndARewrite`, `appendsContinueAfterRepeatedUpdatesOfAllRows` | `continuesAfterAnyChangeOfRowsIfTheTableAllowsIt` |
+| Six accepted cases of `PostgresCommitTest.appendsContinueAfterAConsumerButNotOnOlderRows`, which change or delete every row | `appendsContinueAfterARewriteOnlyOnTheJobsRows` expects a conflict for them |
 | `appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance` | The model test |
 | `restoredMarkerOfADroppedTableOwnsNoOtherRows` | `restoredMarkerWithoutATableRefusesANewJobUntilTheUserRulesItOut` |
 

@@ -20,3 +20,4 @@ Durations of different units are found without reading every footer on the leade
 
 The scripts of readers-9 and texts-8 accept only the clean file's rows or a refusal, and those of readers-4, texts-4 and retest-7 accept no refusal.
 `TextReaderWarningsTest` replaces them: a file with a generated title, or with sorted lines, gives the clean file's rows or a message.
+Their JSON cases are in `TextVariantsTest.readsFileOfOtherEventsOrNamesTheDeclarationThatDoes`.

@@ -37,8 +37,10 @@ except four that keep the earlier `TO_CHAR`, `DAYNAME` or `ROUND` for a key or a
 ## Replaced checks
 | Earlier check | Why it is wrong now | Replacement |
 |---|---|---|
-| `upgrade_changes_function_results.py` | It expects the job to continue unasked. With the acceptance it gives the right total of 100. | `PlannedResumeTest.retractingJobKeepsFormerResultsThroughLaterEdits`, `MeaningChangesTest` |
-| `tool_stream_upgrade.py`, `second_resume_swaps_aggregate_state.py` | They do not resume a job that has stopped for a change. | `UpgradeTest` |
-| `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease` and its relative for failing arguments | They selected all earlier kernels at once. | `former_results.txt`, which also states the current results |
+| `upgrade_changes_function_results.py` (operator-3) | It expects the job to continue unasked. With the acceptance it gives the right total of 100. | `PlannedResumeTest.retractingJobKeepsFormerResultsThroughLaterEdits`, `MeaningChangesTest` |
+| `tool_stream_upgrade.py`, `second_resume_swaps_aggregate_state.py` (operator-7) | They accept no change. With `earlier-plan`, the second gives the right totals. | `UpgradeTest`, `ResumedStreamTest.unchangedScriptKeepsPlanWithOtherColumnOrderAtEveryResume` |
+| `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease` and its relative for failing arguments | They selected all earlier kernels at once. | `former_results.txt`, which also states the current results, and for `MEDIAN`, `MeaningChangesTest.suppressedChangeSelectsFormerInterpolation` |
 | The tests of earlier releases in `ResumedStreamTest` | They resumed without an acceptance. | `PlannedResumeTest` |
 | Two tests that compared operator ids | New ids identify nothing. | The same comparisons of state digests |
+| The average of the oracle `NaiveAggregation` | It rounded twice, as 272d3c3b did. | It divides the exact sum, and is still compared exactly. |
+| The oracle for date patterns in `FastPathsTest` | It was Keelson's own slow path, which now refuses some patterns. | The JDK's formatter |

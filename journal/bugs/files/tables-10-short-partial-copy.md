@@ -9,4 +9,4 @@
 **Fix.** A short file is compared with the originals that have its first line. Positions store checksums of the first 2, 4, 8 and more
 lines, so files that share only a header line are told apart without a read.
 
-**Test.** `DirectoryReaderTest.waitsForPartialCopyAndDeletionOfOriginal`.
+**Test.** `CopyDetectorTest.skipsCopyWhileItIsWritten`.

@@ -9,4 +9,4 @@
 **Fix.** Timeouts are measured up to the start of the listing that they judge, also for incomplete lines.
 They use `MonotonicClock`, so that a step of the wall clock does not expire them.
 
-**Test.** `DirectoryReaderTest.doesNotTimeOutCopyAgainstOldListing`.
+**Test.** `CopyDetectorTest.skipsCopyWhoseOriginalIsDeletedDuringBackPressure`.

@@ -9,4 +9,4 @@
 **Fix.** An exception for words with several numbers misread titles, and was removed (retest-2). The refusals stay, and are known issues again: each file has the form of one that was silently misread before,
 so accepting it would bring that wrong answer back.
 
-**Test.** `ordinary_text_file_is_refused.py` shows such refusals.
+**Test.** `TextReaderWarningsTest` and `TextVariantsTest.readsFileOfOtherEventsOrNamesTheDeclarationThatDoes`.

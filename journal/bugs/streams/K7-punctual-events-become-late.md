@@ -34,5 +34,4 @@ local times, and a keyed sink without a retention has no late events.
 Two related cases are fixed: [records that a failed follower hides](../kafka/billing-1-unwritable-partition-idle.md), and a stored watermark in the
 future that stopped one partition from holding the others back.
 
-**Test.** `system-tests/known-issues/run K7`, which is expected to fail; `WatermarkTrackerTest.ignoresFastClockInReplay`, `ignoresFastClockAmongLiveEventsWestOfUtc`,
-`neverPassesRightTimesOfSeededReplays` and `reachesLatestTimeOfSeededPunctualInputs`; `WatermarksTest.discardsStoredPartitionWatermarkInTheFuture`.
+**Test.** `StreamSourceTest.appendsAWindowOnceAndNamesTheCauseIfAWrongTimeHasClosedIt`, `keepsWindowOpenAfterAWrongTimeInThePast` and `WatermarkModelTest`.

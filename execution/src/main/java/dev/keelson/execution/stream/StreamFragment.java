@@ -70,7 +70,7 @@ public final class StreamFragment implements AutoCloseable {
                 : outputs.createOperator(specification);
     try {
       // Every task has the whole of each bounded input, so every task is task 0 for VALUES.
-      runner = new FragmentRunner(createRunnableFragment(), 0, context, operators, null);
+      runner = new FragmentRunner(createRunnableFragment(plan), 0, context, operators, null);
     } catch (RuntimeException | Error e) {
       states.forEach(OperatorState::close);
       throw e;
@@ -81,7 +81,7 @@ public final class StreamFragment implements AutoCloseable {
    * Marks the batch operators that need a wrapper as stream nodes, so that the runner lets {@link
    * #createOperator} create them, and appends a node for each {@link BoundedJoinInput}.
    */
-  private Fragment createRunnableFragment() {
+  private Fragment createRunnableFragment(StreamPlan plan) {
     Fragment.Builder result = fragment.toBuilder();
     for (int nodeIndex = 0; nodeIndex < fragment.getNodesCount(); nodeIndex++) {
       PlanNode node = fragment.getNodes(nodeIndex);
@@ -92,7 +92,7 @@ public final class StreamFragment implements AutoCloseable {
         result.getNodesBuilder(nodeIndex).setStream(StreamNode.getDefaultInstance());
       }
       if (joinsBoundedInput) {
-        boundedInputs.add(new BoundedJoinInput(fragment, nodeIndex, settings));
+        boundedInputs.add(new BoundedJoinInput(plan, stageId, nodeIndex));
         boundedInputsByJoinIndex.put(nodeIndex, boundedInputs.getLast());
         result
             .addNodesBuilder()
@@ -237,7 +237,9 @@ public final class StreamFragment implements AutoCloseable {
    */
   public void verifyUnmatchedRows(ConnectorContext connectors) {
     boundedInputs.forEach(
-        input -> input.verifyUnmatchedRows(this::countExclusions, connectors, context));
+        input ->
+            input.verifyUnmatchedRows(
+                this::countExclusions, runner::getOutputRowCount, connectors, context));
   }
 
   /** Returns a number that grows if a filter or a join drops a row, or a row has no match. */

@@ -121,6 +121,44 @@ final class BoundedJoinModelTest {
     }
   }
 
+  /** A task cannot see which rows a later stage drops, so every joined row may be one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true|GROUP BY id HAVING SUM(rate) > 1",
+        "true|GROUP BY id HAVING MEDIAN(rate) > 1",
+        "true|JOIN (SELECT id, MAX(rate) OVER (PARTITION BY id) AS top FROM events JOIN rates USING (k)) USING (id) WHERE top > 1 GROUP BY id",
+        "true|QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY k) = 1 AND rate > 1",
+        "true|JOIN (SELECT id + 1 AS other_id FROM events) ON other_id = rate GROUP BY id",
+        "false|GROUP BY id HAVING COUNT(*) > 0",
+        "false|GROUP BY id HAVING COUNT(DISTINCT k) > 0",
+        "false|QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY k) = 1",
+        "false|JOIN (SELECT id AS other_id, MAX(k) FROM events GROUP BY id HAVING SUM(k) > 0) ON other_id = id GROUP BY id"
+      })
+  void failsOnlyIfAConditionAfterAStatefulOperatorUsesAChangedColumn(
+      boolean usesRate, String clauses) throws IOException {
+    writeRates(Set.of(100L), 0);
+    String statement =
+        "INSERT INTO totals SELECT id, %s FROM events JOIN rates USING (k) %s"
+            .formatted(clauses.matches("GROUP BY.*|.*GROUP BY id") ? "SUM(rate)" : "rate", clauses);
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(planStatement(statement, "fail"), directory, new Random(1))) {
+      Files.delete(directory.resolve("rates/1.json"));
+      Files.write(directory.resolve("rates/2.json"), List.of(formatRate(1, 0), formatRate(100, 2)));
+      runner.takeCheckpoint();
+      addEvent(runner, 1, 100);
+      if (usesRate) {
+        assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("which have changed");
+        runner.restart(planStatement(statement, "fail"));
+        addEvent(runner, 1, 100);
+      }
+      runner.takeCheckpoint();
+
+      assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, usesRate ? 2L : 1L));
+    }
+  }
+
   @Test
   void unmatchedEventIsDroppedIfTheJobIgnoresChanges() throws IOException {
     writeRates(Set.of(1L), 0);
@@ -162,15 +200,19 @@ final class BoundedJoinModelTest {
   }
 
   private JobPlan planJob(String clauses, String changePolicy) throws IOException {
+    return planStatement("INSERT INTO sink SELECT id FROM events e " + clauses, changePolicy);
+  }
+
+  private JobPlan planStatement(String statement, String changePolicy) throws IOException {
     Files.createDirectories(directory.resolve("events"));
     return LocalJobRunner.planScript(
         """
         CREATE TABLE events (id BIGINT, k BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'events', 'source.monitor-interval' = '1 s');
         CREATE TABLE rates (k BIGINT, name VARCHAR, rate BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'rates');
         CREATE TABLE sink (id BIGINT) WITH ('connector' = 'delta', 'path' = 'sink');
-        INSERT INTO sink SELECT id FROM events e
+        CREATE TABLE totals (id BIGINT PRIMARY KEY, cents BIGINT) WITH ('connector' = 'delta', 'path' = 'totals');
         """
-            + clauses,
+            + statement,
         Map.of("stream.snapshot-tables", "rates", "stream.snapshot-tables.on-change", changePolicy),
         directory);
   }

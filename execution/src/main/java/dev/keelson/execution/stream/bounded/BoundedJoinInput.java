@@ -9,11 +9,11 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -30,13 +30,13 @@ public final class BoundedJoinInput implements Operator {
   private final BoundedRelation relation;
   private final StreamSettings settings;
 
-  private final List<Condition> conditions = new ArrayList<>();
+  private final List<Condition> conditions;
   private long checksum;
   private long unmatchedReportCount;
 
   /** The join, or a later filter or join that uses its columns. */
   private static final class Condition {
-    final int nodeIndex;
+    final DecidingColumns.Use use;
 
     /** The columns of the bounded input that decide whether a row passes the node. */
     final int[] columns;
@@ -47,19 +47,23 @@ public final class BoundedJoinInput implements Operator {
     /** The latest versions of the tables that are known to have {@link #checksum}. */
     List<String> verifiedVersions = List.of();
 
-    Condition(int nodeIndex, int[] columns) {
-      this.nodeIndex = nodeIndex;
-      this.columns = columns;
+    Condition(DecidingColumns.Use use) {
+      this.use = use;
+      columns = use.columns().stream().toArray();
+    }
+
+    /** Any joined row may be one that an unobservable condition drops. */
+    long countExclusions(IntToLongFunction exclusionCounts, IntToLongFunction outputRowCounts) {
+      return (use.isObservable() ? exclusionCounts : outputRowCounts).applyAsLong(use.nodeIndex());
     }
   }
 
-  public BoundedJoinInput(Fragment fragment, int joinIndex, StreamSettings settings) {
-    this.settings = settings;
+  public BoundedJoinInput(StreamPlan plan, int stageId, int joinIndex) {
+    settings = plan.getSettings();
+    Fragment fragment = plan.getStages(stageId).getFragment();
     relation = new BoundedRelation(fragment, fragment.getNodes(joinIndex).getInputNodes(1));
-    DecidingColumns.findColumns(fragment, joinIndex)
-        .forEach(
-            (nodeIndex, columns) ->
-                conditions.add(new Condition(nodeIndex, columns.stream().toArray())));
+    conditions =
+        DecidingColumns.listUses(plan, stageId, joinIndex).stream().map(Condition::new).toList();
   }
 
   @Override
@@ -108,12 +112,15 @@ public final class BoundedJoinInput implements Operator {
    * @param exclusionCounts by node index, a number that changes with each such row
    */
   public void verifyUnmatchedRows(
-      IntToLongFunction exclusionCounts, ConnectorContext connectors, OperatorContext context) {
+      IntToLongFunction exclusionCounts,
+      IntToLongFunction outputRowCounts,
+      ConnectorContext connectors,
+      OperatorContext context) {
     List<Condition> unverifiedConditions =
         conditions.stream()
             .filter(
                 condition ->
-                    exclusionCounts.applyAsLong(condition.nodeIndex)
+                    condition.countExclusions(exclusionCounts, outputRowCounts)
                         != condition.verifiedExclusionCount)
             .toList();
     if (unverifiedConditions.isEmpty() || settings.getIgnoresTableChanges()) {
@@ -136,7 +143,8 @@ public final class BoundedJoinInput implements Operator {
                   .formatted(ResumeOptions.RELOAD_TABLES)));
     }
     for (Condition condition : unverifiedConditions) {
-      condition.verifiedExclusionCount = exclusionCounts.applyAsLong(condition.nodeIndex);
+      condition.verifiedExclusionCount =
+          condition.countExclusions(exclusionCounts, outputRowCounts);
     }
   }
 
@@ -165,7 +173,7 @@ public final class BoundedJoinInput implements Operator {
   }
 
   private String describeProblem(String problem) {
-    return "A row is filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = 'ignore'"
+    return "A row may be filtered out by, or has no match in the tables %s, %s. To keep using the rows that the job has read, set '%s' = 'ignore'"
         .formatted(relation.listTableNames(), problem, StreamOptions.ON_TABLE_CHANGE);
   }
 }
