@@ -3,6 +3,7 @@ package dev.keelson.worker;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.formats.io.BufferPool;
 import dev.keelson.protocol.control.DirectoryUpdate;
+import dev.keelson.protocol.control.HealthReport;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.WorkerDescriptor;
@@ -26,6 +27,7 @@ import dev.keelson.worker.control.StallDetector;
 import dev.keelson.worker.control.StorageCheck;
 import dev.keelson.worker.control.WorkerStateFile;
 import dev.keelson.worker.copy.TableCopyRuntime;
+import dev.keelson.worker.health.HealthProber;
 import dev.keelson.worker.publish.PublishRuntime;
 import dev.keelson.worker.runtime.EventLoop;
 import dev.keelson.worker.runtime.JobClassLoaders;
@@ -64,6 +66,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerServices services;
   private final LeaderSession session;
   private final ShutdownDrain drain;
+  private final HealthProber healthProber;
   private final TableCopyRuntime copyRuntime;
   private final StreamRuntime streamRuntime;
   private final BatchRuntime batchRuntime;
@@ -106,8 +109,11 @@ public final class WorkerNode implements AutoCloseable {
                     services.eventLoop(),
                     configuration.directory(),
                     StallDetector.DEFAULT_TIMEOUT)),
+            services.workers().getFetchDelays(),
             services.eventLoop());
     drain = new ShutdownDrain(session, services.eventLoop());
+    healthProber =
+        addResource(new HealthProber(services.dataTransport(), services.temporaryDirectory()));
     copyRuntime =
         addResource(
             new TableCopyRuntime(
@@ -151,7 +157,9 @@ public final class WorkerNode implements AutoCloseable {
                         ConnectionKind.SHUFFLE,
                         batchRuntime.getShuffleAcceptor(),
                         ConnectionKind.STREAM,
-                        streamRuntime.getConnectionAcceptor())));
+                        streamRuntime.getConnectionAcceptor(),
+                        ConnectionKind.ECHO,
+                        HealthProber.getEchoAcceptor())));
     descriptor = createDescriptor(configuration, server.getPort(), stateFile.followsOrderlyStop());
     if (configuration.httpBindAddress().isPresent()) {
       monitoringServer =
@@ -245,8 +253,12 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.nodeId(),
                 "worker-data",
                 Math.ceilDiv(coreCount, CORES_PER_SHUFFLE_THREAD),
-                // The shuffle threads block on the disk, which must not delay barriers.
-                Map.of(ConnectionKind.STREAM, Math.ceilDiv(coreCount, CORES_PER_STREAM_THREAD)))),
+                // The shuffle threads block on the disk, which must not delay barriers and probes.
+                Map.of(
+                    ConnectionKind.STREAM,
+                    Math.ceilDiv(coreCount, CORES_PER_STREAM_THREAD),
+                    ConnectionKind.ECHO,
+                    1))),
         connectorContext,
         new ConnectorRegistry(connectorContext),
         new MemoryManager(
@@ -351,10 +363,20 @@ public final class WorkerNode implements AutoCloseable {
         case PUBLISH_COMMAND ->
             publishRuntime.handleCommand(message.getEpoch(), message.getPublishCommand());
         case IS_DRAINED -> drain.markDrained();
+        case HEALTH_PROBE ->
+            healthProber.startProbe(message.getHealthProbe(), this::sendHealthReport);
         case JOB_RETENTION ->
             removeJobs(Set.copyOf(message.getJobRetention().getEndedJobIdsList()));
         default -> logger.debug("Ignoring a message of kind {}", message.getKindCase());
       }
+    }
+
+    private void sendHealthReport(HealthReport report) {
+      services
+          .eventLoop()
+          .execute(
+              () ->
+                  session.sendMessage(WorkerMessage.newBuilder().setHealthReport(report).build()));
     }
 
     private void updateDirectory(DirectoryUpdate update) {

@@ -3,6 +3,7 @@ package dev.keelson.cli.node;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.columnar.VectorModule;
 import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.worker.health.HealthProber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -155,6 +156,8 @@ public final class JvmOptions {
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(slotCount, Runtime.getRuntime().availableProcessors()));
+    options.add(
+        "-D" + HealthProber.CORE_COUNT_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
 
     options.add(slotCount == 1 || isSmall ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
     options.add("-XX:InitialRAMPercentage=100");

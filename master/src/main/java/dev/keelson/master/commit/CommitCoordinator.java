@@ -185,6 +185,19 @@ public final class CommitCoordinator {
     pool.updateWorker(worker);
   }
 
+  /**
+   * Returns the workers that have been running an operation since {@code timeMillis} or earlier.
+   */
+  public List<String> listPublishingWorkerIds(long timeMillis) {
+    List<String> workerIds = new ArrayList<>();
+    for (QueuedOperation queued : queue) {
+      if (queued.getState() instanceof Running running && running.startMillis() <= timeMillis) {
+        workerIds.add(running.publisher().workerId());
+      }
+    }
+    return workerIds;
+  }
+
   /** Sets the workers that run stream tasks. */
   public void setStreamWorkers(Set<String> workerIds) {
     pool.setStreamWorkers(workerIds);

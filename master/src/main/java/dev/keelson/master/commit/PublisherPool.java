@@ -116,6 +116,7 @@ final class PublisherPool {
         .filter(worker -> worker.status.isResponsive())
         .min(
             Comparator.<RegisteredWorker, Boolean>comparing(worker -> worker.status.isLeaving())
+                .thenComparing(worker -> worker.status.isSlow())
                 .thenComparingLong(worker -> Math.max(nowMillis, worker.avoidedUntilMillis))
                 .thenComparing(worker -> worker.status.isExcluded())
                 .thenComparingInt(worker -> worker.publisherIds.size() / PUBLISHERS_PER_WORKER)
@@ -168,7 +169,8 @@ final class PublisherPool {
   }
 
   /**
-   * Returns whether the publisher is lost, or is suspect or draining while a better worker exists.
+   * Returns whether the publisher is lost, or is suspect, draining or slow while a better worker
+   * exists.
    */
   boolean needsReplacement(PublisherAssignment publisher) {
     RegisteredWorker worker = findWorker(publisher).orElse(null);
@@ -177,6 +179,10 @@ final class PublisherPool {
     }
     if (!worker.status.isResponsive()) {
       return workers.values().stream().anyMatch(other -> other.status.isResponsive());
+    }
+    if (worker.status.isSlow() && !worker.status.isLeaving()) {
+      return workers.values().stream()
+          .anyMatch(other -> other.status.isResponsive() && other.status.isAvailable());
     }
     return worker.status.isLeaving()
         && workers.values().stream()

@@ -3,9 +3,11 @@ package dev.keelson.master.leader;
 import dev.keelson.master.commit.CommitCoordinator;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.membership.MembershipSettings;
+import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.scheduler.BatchScheduler;
 import dev.keelson.master.stream.StreamCoordinator;
+import dev.keelson.protocol.control.MasterMessage;
 
 /**
  * The soft state of one epoch. Only {@code loop} accesses the other components, except that {@code
@@ -17,6 +19,7 @@ record StateMachines(
     EventLoop streamLoop,
     WorkerSessions sessions,
     WorkerRegistry registry,
+    SlowWorkerDetector slowWorkers,
     BatchScheduler scheduler,
     StreamCoordinator coordinator,
     CommitCoordinator commits) {
@@ -25,12 +28,21 @@ record StateMachines(
       LeaderContext context, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
     long epoch = context.epoch();
     WorkerRegistry registry = new WorkerRegistry(settings, loop.getNowMillis());
+    WorkerSessions sessions = new WorkerSessions(epoch, settings.suspectTimeoutMillis());
+    SlowWorkerDetector slowWorkers =
+        new SlowWorkerDetector(
+            registry,
+            (workerId, probe) ->
+                sessions.sendWithoutDirectory(
+                    workerId, MasterMessage.newBuilder().setHealthProbe(probe)),
+            epoch);
     return new StateMachines(
         loop,
         streamLoop,
-        new WorkerSessions(epoch, settings.suspectTimeoutMillis()),
+        sessions,
         registry,
-        new BatchScheduler(epoch, registry, loop.getNowMillis()),
+        slowWorkers,
+        new BatchScheduler(epoch, registry, slowWorkers, loop.getNowMillis()),
         new StreamCoordinator(epoch),
         new CommitCoordinator(context.state().getJobs().listJobs(), loop.getNowMillis()));
   }

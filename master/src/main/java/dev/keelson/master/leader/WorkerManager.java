@@ -3,6 +3,7 @@ package dev.keelson.master.leader;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.master.commit.CommitCoordinator;
 import dev.keelson.master.membership.Lifecycle;
+import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.scheduler.BatchScheduler;
@@ -12,6 +13,7 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.DrainRequest;
+import dev.keelson.protocol.control.FetchDelay;
 import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.PublishResponse;
@@ -19,6 +21,7 @@ import dev.keelson.protocol.control.Registration;
 import dev.keelson.protocol.control.StreamReport;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.control.WorkerMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,9 +38,13 @@ import java.util.stream.Stream;
  * event loop calls it.
  */
 public final class WorkerManager {
+  private static final long LAG_CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long MIN_LATE_COMMIT_MILLIS = 3_000;
+
   private final EventLoop loop;
   private final ReplicatedState state;
   private final WorkerRegistry registry;
+  private final SlowWorkerDetector slowWorkers;
   private final WorkerSessions sessions;
   private final BatchScheduler scheduler;
   private final StreamCoordinator coordinator;
@@ -56,6 +63,7 @@ public final class WorkerManager {
   // The workers that wait for the reply to their drain request.
   private final Set<String> terminatingWorkerIds = new LinkedHashSet<>();
   private long nextTickMillis;
+  private long nextLagCheckMillis;
 
   WorkerManager(
       StateMachines machines,
@@ -70,6 +78,7 @@ public final class WorkerManager {
     this.failureListener = failureListener;
     this.loop = machines.loop();
     this.registry = machines.registry();
+    this.slowWorkers = machines.slowWorkers();
     this.sessions = machines.sessions();
     this.scheduler = machines.scheduler();
     this.coordinator = machines.coordinator();
@@ -117,6 +126,8 @@ public final class WorkerManager {
       registry.advanceLifecycle(connection.getPeerId(), Lifecycle.STOPPED);
     } else if (message.hasDrainRequest()) {
       startDrain(connection.getPeerId(), message.getDrainRequest());
+    } else if (message.hasHealthReport()) {
+      slowWorkers.handleReport(connection.getPeerId(), message.getHealthReport());
     } else if (message.hasTableCopyReport()) {
       tableCopies.handleReport(message.getTableCopyReport());
     } else if (message.hasBatchReport()) {
@@ -249,6 +260,10 @@ public final class WorkerManager {
   }
 
   public void handleHeartbeat(Heartbeat heartbeat) {
+    for (FetchDelay delay : heartbeat.getFetchDelaysList()) {
+      slowWorkers.recordDelay(heartbeat.getWorkerId(), delay.getDelayMillis());
+      slowWorkers.recordDelay(delay.getSourceWorkerId(), delay.getDelayMillis());
+    }
     if (!heartbeat.getStallCause().isEmpty()) {
       registry
           .findStatus(heartbeat.getWorkerId())
@@ -281,12 +296,26 @@ public final class WorkerManager {
     if (nowMillis >= nextTickMillis) {
       nextTickMillis = nowMillis + WorkerRegistry.TICK_INTERVAL_MILLIS / 2;
       registry.advanceTime(nowMillis);
+      slowWorkers.advanceTime(nowMillis);
       workerLog.advanceTime(nowMillis);
       terminatingWorkerIds.removeIf(this::tryFinishDrain);
       sessions.setSuspectTimeout(registry.getSuspectTimeoutMillis());
       scheduler.setOverloadDelayMillis(registry.getOverloadDelayMillis());
     }
+    if (nowMillis >= nextLagCheckMillis) {
+      nextLagCheckMillis = nowMillis + LAG_CHECK_INTERVAL_MILLIS;
+      streamLoop.execute(() -> probeLaggingWorkers(nowMillis));
+    }
     sessions.broadcastDirectoryChanges(nowMillis);
+  }
+
+  /** Runs on the stream loop. */
+  private void probeLaggingWorkers(long nowMillis) {
+    List<String> workerIds = new ArrayList<>(coordinator.listLaggingWorkerIds(nowMillis));
+    workerIds.addAll(
+        commits.listPublishingWorkerIds(
+            workerIds.isEmpty() ? nowMillis - MIN_LATE_COMMIT_MILLIS : nowMillis));
+    loop.executeLazily(() -> workerIds.forEach(slowWorkers::requestProbe));
   }
 
   /** Passes each status to all components that place work, in the same order. */

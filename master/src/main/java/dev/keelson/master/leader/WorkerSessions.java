@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.master.membership.Exclusion;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.DirectoryUpdate;
@@ -98,6 +99,7 @@ final class WorkerSessions {
         .setWorker(status.descriptor())
         .setState(status.getState())
         .setIsExcluded(status.isExcluded())
+        .setServesNoOutputs(status.getOutputAccess() == Exclusion.OutputAccess.NONE)
         .build();
   }
 

@@ -164,6 +164,9 @@ public final class WorkerRegistry {
     if (entry == null || (entry.status.isAvailable() && !allowsFurtherExclusion())) {
       return false;
     }
+    if (entry.status.isSlow()) {
+      return true;
+    }
     if (!entry.status.isExcluded()) {
       boolean isRepeated =
           lastCallMillis - entry.exclusionEndMillis < EXCLUSION_DURATIONS.maxDelayMillis();
@@ -171,9 +174,29 @@ public final class WorkerRegistry {
     }
     entry.exclusionEndMillis =
         lastCallMillis + EXCLUSION_DURATIONS.getDelayMillis(entry.repeatedExclusionCount);
-    Exclusion exclusion = new Exclusion(reason, entry.status.getOutputAccess());
+    Exclusion exclusion =
+        new Exclusion(
+            Exclusion.Cause.FAILURES,
+            reason,
+            entry.status.getOutputAccess(),
+            Double.POSITIVE_INFINITY);
     setStatus(entry, entry.status.withExclusion(Optional.of(exclusion)));
     return true;
+  }
+
+  /** Starts an exclusion without an end, unless too many workers are excluded already. */
+  void excludeSlowWorker(String workerId, String reason, double outputBytesPerSecond) {
+    if (allowsFurtherExclusion()) {
+      Exclusion exclusion =
+          new Exclusion(
+              Exclusion.Cause.SLOWNESS,
+              reason,
+              Exclusion.OutputAccess.COPIED,
+              outputBytesPerSecond);
+      updateStatus(
+          workerId,
+          status -> status.isAvailable() ? status.withExclusion(Optional.of(exclusion)) : status);
+    }
   }
 
   /** Changes the exclusion of a worker, if it has one. */
@@ -182,7 +205,7 @@ public final class WorkerRegistry {
         workerId,
         status ->
             status.withExclusion(
-                status.exclusion().map(exclusion -> new Exclusion(exclusion.reason(), access))));
+                status.exclusion().map(exclusion -> exclusion.withOutputAccess(access))));
   }
 
   public void readmitWorker(String workerId) {
@@ -203,7 +226,9 @@ public final class WorkerRegistry {
         continue;
       }
       advanceLiveness(entry, overdueEntries);
-      if (entry.status.isExcluded() && nowMillis >= entry.exclusionEndMillis) {
+      if (entry.status.isExcluded()
+          && !entry.status.isSlow()
+          && nowMillis >= entry.exclusionEndMillis) {
         readmitWorker(entry.status.getWorkerId());
       }
     }

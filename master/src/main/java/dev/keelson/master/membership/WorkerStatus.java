@@ -66,6 +66,10 @@ public record WorkerStatus(
     return exclusion.isPresent();
   }
 
+  public boolean isSlow() {
+    return exclusion.isPresent() && exclusion.get().cause() == Exclusion.Cause.SLOWNESS;
+  }
+
   /** Returns whether the worker's health and lifecycle allow new tasks. */
   public boolean isAvailable() {
     return isAlive() && !isLeaving() && !isExcluded();

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Moves the attempts of a worker that is leaving to the other workers. */
+/** Moves the attempts of a worker that is leaving or slow to the other workers. */
 final class AttemptEvacuator {
   // The rest of the time until a drain's deadline is for copying the task's output.
   private static final double MAX_RUN_SHARE_OF_DRAIN = 0.75;
@@ -22,10 +22,12 @@ final class AttemptEvacuator {
 
   void evacuateAttempts(long nowMillis) {
     for (ScheduledWorker worker : workers.getWorkers()) {
-      if (worker.isAlive() && worker.status.isLeaving() && !worker.attempts.isEmpty()) {
+      if (worker.isAlive()
+          && (worker.status.isLeaving() || worker.status.isSlow())
+          && !worker.attempts.isEmpty()) {
         cancelWaitingAttempts(worker);
         for (Attempt attempt : worker.slotAttempts) {
-          if (!attempt.isSlow && !canFinishInTime(attempt, nowMillis)) {
+          if (!attempt.isSlow && (worker.status.isSlow() || !canFinishInTime(attempt, nowMillis))) {
             AttemptMonitor.requestUrgentBackup(attempt);
           }
         }

@@ -10,6 +10,9 @@ import java.util.Set;
 final class AttemptMonitor {
   private static final double MIN_STRAGGLER_SECONDS = 3;
   private static final double STRAGGLER_FACTOR = 4;
+  // The limits while slots are idle, so that a backup delays no other task.
+  private static final double MIN_EARLY_STRAGGLER_SECONDS = 1;
+  private static final double EARLY_STRAGGLER_FACTOR = 1.5;
   // A small job does not wait until a silent worker is suspect, because a backup costs next to
   // nothing.
   private static final long SMALL_JOB_STRAGGLER_MILLIS = 200;
@@ -58,14 +61,24 @@ final class AttemptMonitor {
 
   /** Lets tasks that run much longer than their stage's others get one backup attempt. */
   void markStragglers(long nowMillis) {
+    // Half of the idle slots stay free for the next stage and for other jobs.
+    int earlyBackupCount =
+        workers.listShortQueueWorkers().stream()
+                .mapToInt(worker -> Math.max(0, worker.getSlotCount() - worker.slotAttempts.size()))
+                .sum()
+            / 2;
     for (ScheduledWorker worker : workers.getUsableWorkers()) {
       Iterator<Attempt> queue = worker.slotAttempts.iterator();
       for (int slot = 0; slot < worker.getSlotCount() && queue.hasNext(); slot++) {
         Attempt attempt = queue.next();
         if (attempt.startMillis == Attempt.NEVER) {
           attempt.startMillis = nowMillis;
-        } else if (isStraggler(attempt, (nowMillis - attempt.startMillis) / 1e3)) {
+        }
+        double runSeconds = (nowMillis - attempt.startMillis) / 1e3;
+        if (isStraggler(attempt.task, runSeconds, earlyBackupCount > 0)) {
+          earlyBackupCount--;
           markSlow(attempt);
+          workers.recordRunTime(worker, attempt.task, runSeconds);
         }
       }
     }
@@ -120,12 +133,19 @@ final class AttemptMonitor {
         && task.countPossibleCrashes() == 0;
   }
 
-  private static boolean isStraggler(Attempt attempt, double elapsedSeconds) {
-    ScheduledTask task = attempt.task;
-    ScheduledStage stage = task.stage;
-    return elapsedSeconds > MIN_STRAGGLER_SECONDS
-        && allowsBackup(task)
-        && 2 * stage.statistics.getFinishedTaskCount() >= stage.tasks.length
-        && elapsedSeconds > STRAGGLER_FACTOR * task.estimateRunSeconds();
+  private static boolean isStraggler(ScheduledTask task, double runSeconds, boolean hasIdleSlot) {
+    StageStatistics statistics = task.stage.statistics;
+    if (runSeconds <= MIN_EARLY_STRAGGLER_SECONDS
+        || !allowsBackup(task)
+        || 2 * statistics.getFinishedTaskCount() < task.stage.tasks.length) {
+      return false;
+    }
+    double expectedSeconds = task.estimateRunSeconds();
+    return runSeconds > Math.max(MIN_STRAGGLER_SECONDS, STRAGGLER_FACTOR * expectedSeconds)
+        || (hasIdleSlot
+            && runSeconds
+                > EARLY_STRAGGLER_FACTOR * (expectedSeconds + statistics.getMeanFetchSeconds())
+            // Otherwise the backup would recompute input that the running attempt has fetched.
+            && task.findUnavailableInput() == null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.protocol.FailureCodec;
@@ -70,8 +71,9 @@ public final class BatchScheduler {
   private long nextRebalanceMillis;
 
   /** The host passes the changes of {@code registry} to {@link #updateWorker} as they happen. */
-  public BatchScheduler(long epoch, WorkerRegistry registry, long nowMillis) {
-    workers = new WorkerPool(registry);
+  public BatchScheduler(
+      long epoch, WorkerRegistry registry, SlowWorkerDetector slowWorkers, long nowMillis) {
+    workers = new WorkerPool(registry, slowWorkers);
     this.nowMillis = nowMillis;
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
     attempts = new AttemptTracker(epoch, workers, outbox);

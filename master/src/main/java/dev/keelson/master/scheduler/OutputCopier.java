@@ -70,6 +70,12 @@ final class OutputCopier {
         nowMillis);
   }
 
+  void cancelReplications(ScheduledTask task) {
+    task.attempts.stream()
+        .filter(attempt -> attempt.kind == Assignment.Kind.REPLICATE)
+        .forEach(attempts::cancelAttempt);
+  }
+
   void cancelUploads(ScheduledStage stage) {
     Arrays.stream(stage.tasks)
         .flatMap(task -> task.attempts.stream())

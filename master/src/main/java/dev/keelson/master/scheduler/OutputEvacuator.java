@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.master.membership.Exclusion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,14 +26,18 @@ final class OutputEvacuator {
    *
    * @param isLive whether an unfinished task or a later plan step reads it
    * @param secondsPerByte the task time that a byte of its copy saves
+   * @param recoverySeconds how long its readers wait if it is lost
    */
   private record Output(
-      ScheduledTask task, OutputCopy copy, boolean isLive, double secondsPerByte) {}
+      ScheduledTask task,
+      OutputCopy copy,
+      boolean isLive,
+      double secondsPerByte,
+      double recoverySeconds) {}
 
   private static final Comparator<Output> VALUE_ORDER =
       Comparator.comparing((Output output) -> !output.task().canDownload())
           .thenComparing(Output::isLive)
-          // Recomputing a nondeterministic output may restart all its descendants.
           .thenComparing(output -> output.task().stage.needsChosenOutputs())
           .thenComparingDouble(Output::secondsPerByte)
           .reversed();
@@ -77,6 +82,9 @@ final class OutputEvacuator {
           if (workers.getSlotCount() == 0 && source.status.lifecycle().isExitAnnounced()) {
             outputs.removeIf(output -> !needsUpload(output));
             startUploads(source, outputs, nowMillis);
+          } else if (isRecomputationFaster(source, outputs, nowMillis)) {
+            workers.setOutputAccess(source, Exclusion.OutputAccess.NONE);
+            outputs.forEach(output -> copier.cancelReplications(output.task()));
           } else {
             startReplications(source, outputs, hasSpace, nowMillis);
           }
@@ -126,11 +134,36 @@ final class OutputEvacuator {
           }
         } else if (isLive
             || (copy.worker().status.isLeaving() && hasSpace && !stage.hasEvictedOutputs)) {
-          outputs.add(new Output(task, copy, isLive, secondsPerByte));
+          // The loss of a nondeterministic output may restart all its descendants.
+          double recoverySeconds =
+              stage.needsChosenOutputs() && !task.canDownload()
+                  ? Double.POSITIVE_INFINITY
+                  : costs.getWallSeconds(stage);
+          outputs.add(new Output(task, copy, isLive, secondsPerByte, recoverySeconds));
         }
       }
     }
     return outputs;
+  }
+
+  /**
+   * Returns whether to give up the {@code outputs} of a slow worker. The time that the copies have
+   * taken counts too, so a wrong rate costs at most as much again as the recomputation.
+   */
+  private static boolean isRecomputationFaster(
+      ScheduledWorker source, List<Output> outputs, long nowMillis) {
+    if (outputs.isEmpty() || !source.status.isSlow()) {
+      source.evacuationStartMillis = Attempt.NEVER;
+      return false;
+    }
+    if (source.evacuationStartMillis == Attempt.NEVER) {
+      source.evacuationStartMillis = nowMillis;
+    }
+    double copySeconds =
+        (nowMillis - source.evacuationStartMillis) / 1e3
+            + outputs.stream().mapToLong(output -> output.task().stage.estimateOutputBytes(1)).sum()
+                / source.status.exclusion().orElseThrow().outputBytesPerSecond();
+    return outputs.stream().allMatch(output -> output.recoverySeconds() < copySeconds);
   }
 
   private void startReplications(

@@ -97,6 +97,7 @@ final class ReportHandler {
     WorkerStatus previous = worker.status;
     setStatus(worker, status);
     if (previous.isExcluded() && !status.isExcluded()) {
+      worker.evacuationStartMillis = Attempt.NEVER;
       worker.disconnectedReaders.clear();
     }
     if (status.liveness().hasExited() || status.isLost()) {
@@ -154,6 +155,11 @@ final class ReportHandler {
       }
       ScheduledTask task = findTask(worker, result.getAttempt());
       if (task != null) {
+        if (attempt != null
+            && attempt.kind == Assignment.Kind.COMPUTE
+            && task.stage.statistics.getFinishedTaskCount() > 0) {
+          workers.recordRunTime(worker, task, result.getRunTimeMicros() / 1e6);
+        }
         results.recordResult(task, worker, result, attempt != null || !isRegistration, nowMillis);
       }
     }

@@ -44,6 +44,8 @@ final class ScheduledWorker {
   boolean hasEnded;
   // The time with which the loss rate counts this worker while it is not alive.
   long lossMillis = Attempt.NEVER;
+  // Since when the worker has been slow and has had outputs to copy.
+  long evacuationStartMillis = Attempt.NEVER;
   // Whether the worker is left to the stream tasks that it hosts.
   boolean isReserved;
 

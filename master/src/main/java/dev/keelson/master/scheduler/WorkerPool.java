@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.master.membership.Exclusion;
+import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import java.util.ArrayList;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class WorkerPool {
 
   private static final int MAX_RESERVED_PERCENT = 10;
+  private static final double MIN_LATE_TASK_FACTOR = 1.25;
 
   private final WorkerRegistry registry;
+  private final SlowWorkerDetector slowWorkers;
   private final Map<Integer, ScheduledWorker> workers = new LinkedHashMap<>();
   private final List<ScheduledWorker> usableWorkers = new ArrayList<>();
   private final Set<ScheduledWorker> shortQueueWorkers = new LinkedHashSet<>();
@@ -31,7 +34,8 @@ final class WorkerPool {
   private long version;
   private long indexedVersion;
 
-  WorkerPool(WorkerRegistry registry) {
+  WorkerPool(WorkerRegistry registry, SlowWorkerDetector slowWorkers) {
+    this.slowWorkers = slowWorkers;
     this.registry = registry;
   }
 
@@ -180,12 +184,25 @@ final class WorkerPool {
   /** Ends all exclusions if no other worker is left. */
   void readmitLastWorkers() {
     if (getUsableWorkers().isEmpty()) {
-      workers.values().forEach(this::readmitWorker);
+      workers.values().forEach(worker -> registry.readmitWorker(worker.status.getWorkerId()));
     }
   }
 
+  /** Ends an exclusion that {@link #tryExcludeWorker} has started. */
   void readmitWorker(ScheduledWorker worker) {
-    registry.readmitWorker(worker.status.getWorkerId());
+    if (!worker.status.isSlow()) {
+      registry.readmitWorker(worker.status.getWorkerId());
+    }
+  }
+
+  /**
+   * Records that {@code task} has run for {@code runSeconds} on {@code worker}, which may be slow.
+   */
+  void recordRunTime(ScheduledWorker worker, ScheduledTask task, double runSeconds) {
+    double delaySeconds = runSeconds - MIN_LATE_TASK_FACTOR * task.estimateRunSeconds();
+    if (delaySeconds > 0) {
+      slowWorkers.recordDelay(worker.status.getWorkerId(), 1e3 * delaySeconds);
+    }
   }
 
   private void refreshIndexes() {

@@ -109,6 +109,13 @@ public final class StreamCoordinator {
     return Optional.ofNullable(jobs.get(jobId)).map(job -> job.getStatus(nowMillis));
   }
 
+  /** Returns the workers of the jobs that miss their checkpoint interval. */
+  public synchronized List<String> listLaggingWorkerIds(long nowMillis) {
+    return jobs.values().stream()
+        .flatMap(job -> job.listLaggingWorkerIds(nowMillis).stream())
+        .toList();
+  }
+
   /** Returns the workers that host stream tasks. Any thread may call it, and it never blocks. */
   public Set<String> getReservedWorkerIds() {
     return workers.getReservedWorkerIds();

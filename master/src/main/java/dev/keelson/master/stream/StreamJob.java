@@ -50,6 +50,12 @@ final class StreamJob {
   /** After this time a drain gives up the checkpoint that its worker may be blocking. */
   private static final long DRAIN_TIMEOUT_MILLIS = 30_000;
 
+  /** The same for a slow worker, on which a checkpoint can take many intervals. */
+  private static final long SLOW_DRAIN_TIMEOUT_MILLIS = 1000;
+
+  /** A job whose lag exceeds its checkpoint interval by this much may have a slow worker. */
+  private static final long LAG_TOLERANCE_MILLIS = 1000;
+
   /** After this time a stop gives up its last checkpoint. */
   private static final long STOP_TIMEOUT_MILLIS = 30_000;
 
@@ -397,7 +403,8 @@ final class StreamJob {
     for (StreamPlacement.Slot slot : current.getPlacement().getSlotsList()) {
       Health health = workers.getHealth(slot);
       if (!requiresRestart(slot, health, nowMillis)) {
-        if (health == Health.DRAINING && workers.getUsableSlotCount() > 0) {
+        if ((health == Health.DRAINING || health == Health.SLOW)
+            && workers.getUsableSlotCount() > 0) {
           drainCheckpointId = checkpoints.getNextCheckpointId();
         }
         continue;
@@ -423,17 +430,21 @@ final class StreamJob {
       case SUSPECT ->
           durationMillis >= restartPolicy.getRelocationDelayMillis()
               && workers.getUsableSlotCount() > 0;
-      case DRAINING -> isReadyToDrain(nowMillis) && workers.getUsableSlotCount() > 0;
+      case DRAINING -> isReadyToDrain(DRAIN_TIMEOUT_MILLIS, nowMillis);
+      case SLOW -> isReadyToDrain(SLOW_DRAIN_TIMEOUT_MILLIS, nowMillis);
     };
   }
 
   /** Without a checkpoint, the next execution would repeat up to half an interval of input. */
-  private boolean isReadyToDrain(long nowMillis) {
+  private boolean isReadyToDrain(long timeoutMillis, long nowMillis) {
+    if (workers.getUsableSlotCount() == 0) {
+      return false;
+    }
     return checkpoints.isIdle()
         ? state != State.RUNNING
             || checkpoints.isSinkBehind()
             || checkpoints.getCheckpoint().getCheckpointId() == drainCheckpointId
-        : checkpoints.getCollectionMillis(nowMillis) >= DRAIN_TIMEOUT_MILLIS;
+        : checkpoints.getCollectionMillis(nowMillis) >= timeoutMillis;
   }
 
   private void advanceCheckpoint(Execution current, long nowMillis) {
@@ -506,6 +517,14 @@ final class StreamJob {
 
   private void sendCommand(String workerId, Execution target, StreamCommand.Builder command) {
     actions.accept(new SendCommand(workerId, command.setExecution(target.getId()).build()));
+  }
+
+  List<String> listLaggingWorkerIds(long nowMillis) {
+    return execution != null
+            && checkpoints.getProgress().getLagMillis(nowMillis)
+                > settings.getCheckpointIntervalMillis() + LAG_TOLERANCE_MILLIS
+        ? execution.getWorkerIds()
+        : List.of();
   }
 
   StreamJobStatus getStatus(long nowMillis) {

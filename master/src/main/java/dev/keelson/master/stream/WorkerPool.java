@@ -28,7 +28,8 @@ final class WorkerPool {
     /** The worker has announced its exit, and has ended or become silent. */
     STOPPED,
     RESTARTED,
-    DRAINING
+    DRAINING,
+    SLOW
   }
 
   private final Map<String, WorkerStatus> workers = new TreeMap<>();
@@ -60,7 +61,8 @@ final class WorkerPool {
       return Health.STOPPED;
     }
     return switch (worker.liveness()) {
-      case RESPONSIVE -> worker.isLeaving() ? Health.DRAINING : Health.HEALTHY;
+      case RESPONSIVE ->
+          worker.isLeaving() ? Health.DRAINING : worker.isSlow() ? Health.SLOW : Health.HEALTHY;
       case SILENT, SUSPECT, LOST_AFTER_SILENCE -> Health.SUSPECT;
       case DISCONNECTED, EXITED, LOST_AFTER_EXIT -> Health.DISCONNECTED;
     };

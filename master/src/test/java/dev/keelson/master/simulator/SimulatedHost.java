@@ -15,6 +15,8 @@ import java.util.Set;
 
 /** A machine: what outlives a worker process. */
 final class SimulatedHost {
+  static final double NETWORK_BYTES_PER_MILLI = 400_000;
+
   /** A task's output. {@code value} stands for its rows. */
   static final class Output {
     final AttemptResult result;
@@ -39,8 +41,11 @@ final class SimulatedHost {
   boolean followsOrderlyStop;
   long highestEpoch;
   long disconnectedUntilMillis;
+  // Slows tasks without a cause that a health probe shows, as a hot key does.
   double slowdownFactor = 1;
-  double networkBytesPerMilli = 400_000;
+  double cpuSlowdownFactor = 1;
+  double diskSlowdownFactor = 1;
+  double networkBytesPerMilli = NETWORK_BYTES_PER_MILLI;
   private long networkIdleMillis;
   boolean failsEveryTask;
   // Every task fails with this error a few milliseconds after its start.

@@ -16,6 +16,7 @@ import dev.keelson.master.leader.JobSummary;
 import dev.keelson.master.leader.LeaderCore;
 import dev.keelson.master.leader.LeaderEnvironment;
 import dev.keelson.master.leader.LeaderSettings;
+import dev.keelson.master.membership.Exclusion;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -220,13 +221,12 @@ final class SimulatedLeader extends SimulatedProcess {
     return core.acceptConnection(connection);
   }
 
-  void recordHeartbeat(Connection connection, long incarnation) {
+  boolean servesOutputs(SimulatedHost host) {
+    return getStatus(host).getOutputAccess() != Exclusion.OutputAccess.NONE;
+  }
+
+  void recordHeartbeat(Heartbeat heartbeat) {
     cluster.metrics.leaderMessageCount++;
-    Heartbeat heartbeat =
-        Heartbeat.newBuilder()
-            .setWorkerId(connection.getPeerId())
-            .setIncarnation(incarnation)
-            .build();
     mainThread.loop.executeLazily(() -> core.getWorkers().handleHeartbeat(heartbeat));
   }
 

@@ -19,6 +19,7 @@ import java.util.Optional;
 /** The publishers of one worker process, which follow publish.proto. */
 final class SimulatedPublishers {
   private final SimulatedWorker worker;
+  private long lastRequestMillis = Long.MIN_VALUE / 2;
   private final Map<PublisherKey, PublishResponse.Builder> responsesByPublisher = new HashMap<>();
 
   private record PublisherKey(FencingToken token, long publisherId) {}
@@ -31,6 +32,10 @@ final class SimulatedPublishers {
     return !responsesByPublisher.isEmpty();
   }
 
+  boolean hasRecentRequest() {
+    return worker.cluster.events.getNowMillis() - lastRequestMillis < 1_500;
+  }
+
   void closePublishers() {
     responsesByPublisher.clear();
   }
@@ -41,6 +46,7 @@ final class SimulatedPublishers {
             new FencingToken("", epoch, command.getAttempt()), command.getPublisherId());
 
     if (command.hasRequest()) {
+      lastRequestMillis = worker.cluster.events.getNowMillis();
       PublishResponse.Builder response =
           PublishResponse.newBuilder().setPublisherId(publisher.publisherId());
       assertThat(responsesByPublisher.put(publisher, response))

@@ -14,6 +14,9 @@ import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.BatchReport;
 import dev.keelson.protocol.control.DrainRequest;
 import dev.keelson.protocol.control.ExchangeSize;
+import dev.keelson.protocol.control.HealthProbe;
+import dev.keelson.protocol.control.HealthReport;
+import dev.keelson.protocol.control.Heartbeat;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.Prefetch;
@@ -29,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +44,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private static final long RECONNECT_DELAY_MILLIS = 100;
   private static final long TASK_TIMEOUT_MILLIS = 60_000;
   private static final long STORAGE_ERROR_MILLIS = 20;
+  private static final long PROBE_MILLIS = 1_000;
 
   private static final class Run {
     final Assignment assignment;
@@ -47,6 +52,9 @@ final class SimulatedWorker extends SimulatedProcess {
     final List<InputFetch> inputs = new ArrayList<>();
     AttemptStatus status;
     boolean isRunning;
+    // The sources with a slow network whose answers have not arrived, and those whose have.
+    final Set<SimulatedHost> pendingSources = new LinkedHashSet<>();
+    final Set<SimulatedHost> answeredSources = new HashSet<>();
 
     Run(Assignment assignment, StageDefinition stage) {
       this.assignment = assignment;
@@ -56,6 +64,10 @@ final class SimulatedWorker extends SimulatedProcess {
               .setAttempt(assignment.getAttempt())
               .setKind(assignment.getKind())
               .build();
+    }
+
+    boolean hasInputs() {
+      return pendingSources.isEmpty() || inputs.stream().allMatch(InputFetch::isComplete);
     }
 
     boolean isBlocked() {
@@ -170,9 +182,24 @@ final class SimulatedWorker extends SimulatedProcess {
       case PUBLISH_COMMAND ->
           publishers.handleCommand(message.getEpoch(), message.getPublishCommand());
       case IS_DRAINED -> cluster.destroyWorker(host, false);
+      case HEALTH_PROBE -> answerProbe(message.getHealthProbe());
       case JOB_RETENTION -> message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
       default -> throw new AssertionError("unexpected message of kind " + message.getKindCase());
     }
+  }
+
+  private void answerProbe(HealthProbe probe) {
+    cluster.metrics.probeCount++;
+    HealthReport.Builder report =
+        HealthReport.newBuilder()
+            .setRoundId(probe.getRoundId())
+            .setCpuBytesPerSecond(
+                50e6 / host.cpuSlowdownFactor * cluster.random.nextDouble(0.7, 1.3))
+            .setDiskBytesPerSecond(
+                200e6 / host.diskSlowdownFactor * cluster.random.nextDouble(0.5, 1.5))
+            .setNetworkBytesPerSecond(
+                1e3 * host.networkBytesPerMilli * cluster.random.nextDouble(0.5, 1.5));
+    postAction(PROBE_MILLIS, () -> sendMessage(WorkerMessage.newBuilder().setHealthReport(report)));
   }
 
   private void applyCommand(BatchCommand command) {
@@ -254,10 +281,23 @@ final class SimulatedWorker extends SimulatedProcess {
     if (host.diskBytes > 0) {
       sendReport(BatchReport.newBuilder().setDiskUsage(host.measureDiskUsage()));
     }
-    long incarnation = host.incarnation;
-    current.sendMessage(current.leader, () -> current.leader.recordHeartbeat(current, incarnation));
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder().setWorkerId(host.workerId).setIncarnation(host.incarnation);
+    for (Run run : runs.values()) {
+      if (!run.hasInputs() && !run.isBlocked() && heartbeat.getFetchDelaysCount() == 0) {
+        run.pendingSources.stream()
+            .limit(4)
+            .forEach(
+                source ->
+                    heartbeat
+                        .addFetchDelaysBuilder()
+                        .setSourceWorkerId(source.workerId)
+                        .setDelayMillis((int) HEARTBEAT_INTERVAL_MILLIS));
+      }
+    }
+    current.sendMessage(current.leader, () -> current.leader.recordHeartbeat(heartbeat.build()));
     for (Run run : List.copyOf(runs.values())) {
-      if (run.status.getUnreachableWorkerIndexesCount() > 0) {
+      if (run.status.getUnreachableWorkerIndexesCount() > 0 || !run.hasInputs()) {
         fetchInputs(run);
       }
     }
@@ -316,19 +356,24 @@ final class SimulatedWorker extends SimulatedProcess {
     SimulatedJob job = getJob(run);
     for (InputFetch input : run.inputs) {
       List<Integer> unreachableIndexes = new ArrayList<>();
+      boolean isWaiting = false;
       input.fetchOutputs(host, job);
       for (int index : sources.getOrDefault(input.stage, List.of())) {
         if (input.isComplete() || connection == null) {
           break;
         }
         SimulatedHost source = connection.leader.getHost(index);
-        if (source.canServe(host, cluster.events.getNowMillis())) {
+        if (!source.canServe(host, cluster.events.getNowMillis())) {
+          unreachableIndexes.add(index);
+        } else if (!isAnswerPending(run, input, source)) {
           input.fetchOutputs(source, job);
+        } else if (connection.leader.servesOutputs(source)) {
+          isWaiting = true;
         } else {
           unreachableIndexes.add(index);
         }
       }
-      if (!input.isComplete() && !status.hasMissingStage()) {
+      if (!input.isComplete() && !isWaiting && !status.hasMissingStage()) {
         status
             .setState(AttemptStatus.State.BLOCKED)
             .setMissingStage(input.stage)
@@ -346,13 +391,41 @@ final class SimulatedWorker extends SimulatedProcess {
     }
   }
 
+  /** A fetch takes no time, unless one side has a slow network. */
+  private boolean isAnswerPending(Run run, InputFetch input, SimulatedHost source) {
+    SimulatedHost slowerHost =
+        source.networkBytesPerMilli < host.networkBytesPerMilli ? source : host;
+    if (slowerHost.networkBytesPerMilli == SimulatedHost.NETWORK_BYTES_PER_MILLI
+        || source.equals(host)
+        || run.answeredSources.contains(source)) {
+      return false;
+    }
+    if (run.pendingSources.add(source)) {
+      long byteCount =
+          source.getOutputs(input.stage).size()
+              * getJob(run).getOutputBytes(input.stage.getStageId())
+              / run.stage.getTaskCount();
+      postAction(
+          slowerHost.reserveNetwork(byteCount, cluster.events.getNowMillis()),
+          () -> {
+            run.pendingSources.remove(source);
+            run.answeredSources.add(source);
+            if (runs.containsKey(run.assignment.getAttempt()) && run.pendingSources.isEmpty()) {
+              fetchInputs(run);
+              startRuns();
+            }
+          });
+    }
+    return true;
+  }
+
   private void startRuns() {
     long runningCount = runs.values().stream().filter(run -> run.isRunning).count();
     for (; runningCount < cluster.slotsPerWorker; runningCount++) {
       Optional<Run> next =
           runs.values().stream()
               .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
-              .filter(run -> !run.isRunning && !run.isBlocked())
+              .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs())
               .min(Comparator.comparingInt(run -> run.assignment.getPriority()));
       if (next.isEmpty()) {
         return;
@@ -388,6 +461,7 @@ final class SimulatedWorker extends SimulatedProcess {
             : (long)
                 (job.getTaskMillis(id.getStage().getStageId())
                     * host.slowdownFactor
+                    * Math.max(host.cpuSlowdownFactor, host.diskSlowdownFactor / 4)
                     * cluster.random.nextDouble(0.8, 1.2));
     postAction(
         durationMillis,

@@ -15,6 +15,7 @@ final class SimulationMetrics {
   // Assignments and results.
   long taskEventCount;
   int crashCount;
+  int probeCount;
   int rejectedCommandCount;
   int rejectedAppendCount;
   long assignmentCount;

@@ -126,7 +126,7 @@ public final class SimulatedStreamWorker {
   final String workerId;
   String rack = "";
   long incarnation = 1;
-  long snapshotDelayMillis = 20;
+  public long snapshotDelayMillis = 20;
   long restoreDelayMillis = 30;
   long pausedUntilMillis;
   long sourceOutageStartMillis = Long.MAX_VALUE;

@@ -8,14 +8,17 @@ import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.cluster.NodeProcess;
 import dev.keelson.examples.JobRunner;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** A local cluster of real processes into which a test or a benchmark injects faults. */
@@ -73,6 +76,44 @@ public final class ProcessCluster implements FaultInjector, AutoCloseable {
   /** Sends SIGKILL to the nodes and keeps their data. */
   public void killNodes(List<String> nodeIds) {
     NodeProcess.killAll(nodeIds.stream().map(cluster::getProcess).toList());
+  }
+
+  /**
+   * Sends SIGTERM to a worker, and destroys it with its data once it has exited or {@code notice}
+   * has passed.
+   */
+  public void reclaimWorker(String workerId, Duration notice) throws IOException {
+    cluster
+        .getProcess(workerId)
+        .findProcess()
+        .ifPresent(
+            process -> {
+              process.destroy();
+              process
+                  .onExit()
+                  .completeOnTimeout(process, notice.toMillis(), TimeUnit.MILLISECONDS)
+                  .join();
+            });
+    destroyNodes(List.of(workerId));
+  }
+
+  /** Lets a node run for only about a tenth of the time, until the result is closed. */
+  public Closeable throttleNode(String nodeId) throws IOException {
+    Optional<ProcessHandle> node = cluster.getProcess(nodeId).findProcess();
+    if (node.isEmpty()) {
+      return () -> {};
+    }
+    Process loop =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "while kill -s STOP $0; do sleep 0.06; kill -s CONT $0; sleep 0.004; done",
+                Long.toString(node.get().pid()))
+            .start();
+    return () -> {
+      loop.destroyForcibly().onExit().join();
+      resumeNodes(List.of(nodeId));
+    };
   }
 
   /** Kills the node if it is running, and starts it with whatever data its directory holds. */

@@ -3,7 +3,9 @@ package dev.keelson.systemtests.nemesis;
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.systemtests.harness.DiskImage;
 import dev.keelson.systemtests.harness.ProcessCluster;
+import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +21,9 @@ public final class WorkerNemesis implements Nemesis {
     KILL_WORKER,
     DESTROY_WORKER,
     DRAIN_WORKER,
+    /** SIGTERM, and the loss of the machine after a notice that may be too short for the drain. */
+    RECLAIM_WORKER,
+    THROTTLE_WORKER,
     ROLL_BACK_WORKER_DISK,
     BLOCK_CONTROL_LINKS,
     BLOCK_DATA_PORT,
@@ -33,7 +38,12 @@ public final class WorkerNemesis implements Nemesis {
   }
 
   private static final Set<Kind> KILLS =
-      Set.of(Kind.KILL_WORKER, Kind.DESTROY_WORKER, Kind.DRAIN_WORKER, Kind.ROLL_BACK_WORKER_DISK);
+      Set.of(
+          Kind.KILL_WORKER,
+          Kind.DESTROY_WORKER,
+          Kind.DRAIN_WORKER,
+          Kind.RECLAIM_WORKER,
+          Kind.ROLL_BACK_WORKER_DISK);
 
   private final ProcessCluster cluster;
   private final TimedFaults faults;
@@ -85,6 +95,15 @@ public final class WorkerNemesis implements Nemesis {
       case DRAIN_WORKER -> {
         drainListener.accept(WorkerDrain.drainWorker(cluster.getClient(), workerId));
         destroyWorker(workerId, 0);
+      }
+      case RECLAIM_WORKER -> {
+        cluster.reclaimWorker(workerId, Duration.ofMillis(random.nextInt(1500)));
+        cluster.restartNode(workerId);
+      }
+      case THROTTLE_WORKER -> {
+        try (Closeable _ = cluster.throttleNode(workerId)) {
+          Thread.sleep(durationMillis);
+        }
       }
       case ROLL_BACK_WORKER_DISK -> {
         DiskImage image = faults.copyDisk(workerId);

@@ -14,6 +14,7 @@ import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.worker.runtime.EventLoop;
+import dev.keelson.worker.runtime.FetchDelays;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
@@ -73,6 +74,7 @@ public final class LeaderSession implements AutoCloseable {
       WorkerStateFile stateFile,
       StorageCheck storageCheck,
       StallDetector stallDetector,
+      FetchDelays fetchDelays,
       EventLoop loop) {
     this.loop = loop;
     this.stateFile = stateFile;
@@ -89,7 +91,11 @@ public final class LeaderSession implements AutoCloseable {
         new LeaderFinder(
             transport,
             masters,
-            () -> heartbeat.toBuilder().setStallCause(stallDetector.getStallCause()).build(),
+            () ->
+                heartbeat.toBuilder()
+                    .setStallCause(stallDetector.getStallCause())
+                    .addAllFetchDelays(fetchDelays.pollDelays())
+                    .build(),
             (address, epoch, storage) -> {
               // A registration would make a stalled worker ALIVE.
               if (!stallDetector.getStallCause().isEmpty() || isReplyPending.getAndSet(true)) {

@@ -22,6 +22,7 @@ public final class WorkerDirectory {
 
   private final Map<String, DirectoryUpdate.Entry> entriesById = new ConcurrentHashMap<>();
   private final Map<Integer, String> idsByIndex = new TreeMap<>();
+  private final FetchDelays fetchDelays = new FetchDelays();
   private long suspectTimeoutMillis;
 
   /**
@@ -89,6 +90,16 @@ public final class WorkerDirectory {
   public boolean isAlive(String workerId) {
     DirectoryUpdate.Entry entry = entriesById.get(workerId);
     return entry != null && entry.getState() == WorkerState.ALIVE;
+  }
+
+  /** Returns whether the worker is ALIVE, and the leader has not given its outputs up. */
+  public boolean servesOutputs(String workerId) {
+    DirectoryUpdate.Entry entry = entriesById.get(workerId);
+    return entry != null && entry.getState() == WorkerState.ALIVE && !entry.getServesNoOutputs();
+  }
+
+  public FetchDelays getFetchDelays() {
+    return fetchDelays;
   }
 
   public @Nullable String findWorkerId(int workerIndex) {

@@ -76,6 +76,12 @@ final class Peer implements FrameHandler<FetchResponse> {
     return !pendingReads.isEmpty();
   }
 
+  /** Returns whether a read is pending that the peer answers without asking other workers. */
+  boolean hasDirectReads() {
+    return pendingReads.values().stream()
+        .anyMatch(read -> !read.slice.hasProxyRange() && read.slice.getRelaySourceIdsCount() == 0);
+  }
+
   /** Returns for how many ticks reads have been pending without a frame. */
   int getSilentTickCount() {
     return silentTickCount;

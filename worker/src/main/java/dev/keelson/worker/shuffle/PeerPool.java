@@ -88,7 +88,7 @@ final class PeerPool {
   }
 
   boolean isResponsive(Peer peer, int timeoutFactor) {
-    return services.workers().isAlive(peer.getWorker().getWorkerId())
+    return services.workers().servesOutputs(peer.getWorker().getWorkerId())
         && peer.getSilentTickCount() < timeoutFactor * computeUnresponsiveTicks();
   }
 
@@ -121,10 +121,13 @@ final class PeerPool {
     return services.workers().getPeerTimeout().toMillis() / TICK_INTERVAL.toMillis();
   }
 
-  /** Returns whether the last connection to {@code workerId} failed, or the worker is not ALIVE. */
+  /**
+   * Returns whether the last connection to {@code workerId} failed, or the worker serves no
+   * outputs.
+   */
   boolean isUnreachable(String workerId) {
     Peer peer = peers.get(workerId);
-    return !services.workers().isAlive(workerId) || (peer != null && peer.hasFailed());
+    return !services.workers().servesOutputs(workerId) || (peer != null && peer.hasFailed());
   }
 
   /** Sends the request of {@code peer} after the current event, with all that the event adds. */
@@ -158,7 +161,7 @@ final class PeerPool {
   private boolean isSending(Peer peer) {
     return peer.hasPendingReads()
         && peer.getSilentTickCount() < computeUnresponsiveTicks() / INACTIVE_TIMEOUT_DIVISOR
-        && services.workers().isAlive(peer.getWorker().getWorkerId());
+        && services.workers().servesOutputs(peer.getWorker().getWorkerId());
   }
 
   private void sendRequest(Peer peer) {
@@ -193,6 +196,11 @@ final class PeerPool {
       }
       if (!window.isWaiting(peer) || peer.getSilentTickCount() > 0) {
         peer.handleTick();
+        if (peer.getSilentTickCount() > 0
+            && peer.hasDirectReads()
+            && services.workers().servesOutputs(workerId)) {
+          services.workers().getFetchDelays().addDelay(workerId, TICK_INTERVAL);
+        }
       }
       if (entry.getWorker().getIncarnation() != peer.getWorker().getIncarnation()) {
         peer.failPeer("the worker has restarted");

@@ -1,0 +1,98 @@
+package dev.keelson.worker.health;
+
+import dev.keelson.protocol.control.HealthProbe;
+import dev.keelson.protocol.control.HealthReport;
+import dev.keelson.protocol.transport.ConnectionAcceptor;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the leader's health probes, one at a time and on threads of its own. Thread-safe. */
+public final class HealthProber implements AutoCloseable {
+  /** The system property with the number of cores that the process may use. */
+  public static final String CORE_COUNT_PROPERTY = "keelson.core-count";
+
+  private static final Logger logger = LoggerFactory.getLogger(HealthProber.class);
+
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("worker-health-probe", true));
+  private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final Transport transport;
+  private final DiskProbe diskProbe;
+
+  public HealthProber(Transport transport, Path temporaryDirectory) {
+    this.transport = transport;
+    this.diskProbe = new DiskProbe(temporaryDirectory, executor);
+  }
+
+  public static ConnectionAcceptor getEchoAcceptor() {
+    return _ -> NetworkProbe.ECHO_HANDLER;
+  }
+
+  /** Calls {@code listener} on another thread, unless the previous probe is still running. */
+  public void startProbe(HealthProbe probe, Consumer<HealthReport> listener) {
+    if (!isProbing.getAndSet(true)) {
+      executor.execute(
+          () -> {
+            HealthReport report;
+            try {
+              report = measureResources(probe);
+            } catch (RuntimeException e) {
+              logger.warn("A health probe failed", e);
+              return;
+            } finally {
+              isProbing.set(false);
+            }
+            listener.accept(report);
+          });
+    }
+  }
+
+  private HealthReport measureResources(HealthProbe probe) {
+
+    List<CompletableFuture<Double>> pendingRates =
+        probe.getPeerAddressesList().stream()
+            .map(address -> NetworkProbe.measureRate(transport, NodeAddress.parse(address)))
+            .toList();
+    CompletableFuture<Double> pendingDiskRate =
+        CompletableFuture.supplyAsync(diskProbe::measureBytesPerSecond, executor);
+    double cpuRate =
+        new CpuProbe(executor).measureBytesPerSecond(Duration.ofMillis(probe.getCpuSampleMillis()));
+    double diskRate = pendingDiskRate.join();
+    double[] networkRates =
+        pendingRates.stream()
+            .mapToDouble(CompletableFuture::join)
+            .filter(rate -> rate > 0)
+            .sorted()
+            .toArray();
+    // The upper median, so that one slow peer does not make this worker slow.
+    double networkRate = networkRates.length == 0 ? 0 : networkRates[networkRates.length / 2];
+    logger.info(
+        "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s",
+        probe.getRoundId(),
+        Math.round(cpuRate / 1e3),
+        Math.round(diskRate / 1e3),
+        Math.round(networkRate / 1e3));
+    return HealthReport.newBuilder()
+        .setRoundId(probe.getRoundId())
+        .setCpuBytesPerSecond(cpuRate)
+        .setDiskBytesPerSecond(diskRate)
+        .setNetworkBytesPerSecond(networkRate)
+        .build();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

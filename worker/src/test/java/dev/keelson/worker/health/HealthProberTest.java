@@ -1,0 +1,72 @@
+package dev.keelson.worker.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.keelson.protocol.control.HealthProbe;
+import dev.keelson.protocol.control.HealthReport;
+import dev.keelson.protocol.transport.ClusterCredentials;
+import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.Transport;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HealthProberTest {
+  @TempDir Path directory;
+
+  /** The operating system gives all runnable threads equal shares of the cores. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "1, 1, 7", "4, 1, 11", "8, 8, 0", "8, 8, 24", "32, 2, 5"})
+  void estimatesTheAvailableCpuShareWhateverTheWorkersOwnLoad(
+      int coreCount, int probeThreadCount, int foreignThreadCount) {
+    for (int taskThreadCount = 0; taskThreadCount < 50; taskThreadCount++) {
+      int ownThreadCount = probeThreadCount + taskThreadCount;
+      double threadShare = Math.min(1, (double) coreCount / (ownThreadCount + foreignThreadCount));
+
+      assertThat(
+              new CpuProbe.Sample(1, threadShare, ownThreadCount * threadShare)
+                  .getAvailableShare(probeThreadCount, coreCount))
+          .isCloseTo(
+              Math.min(1, (double) coreCount / (probeThreadCount + foreignThreadCount)),
+              within(1e-9));
+    }
+  }
+
+  @Test
+  void measuresTheNetworkDespiteARefusingPeerAndReportsAnUnwritableDiskAsUnmeasured()
+      throws Exception {
+    try (Transport transport =
+            new Transport(new ClusterCredentials("cluster", "token"), "worker", "test", 1);
+        HealthProber prober = new HealthProber(transport, directory.resolve("missing"))) {
+      int echoPort =
+          transport
+              .listen(
+                  NodeAddress.createLoopback(0),
+                  Map.of(ConnectionKind.ECHO, HealthProber.getEchoAcceptor()))
+              .getPort();
+      int refusingPort = transport.listen(NodeAddress.createLoopback(0), Map.of()).getPort();
+      CompletableFuture<HealthReport> result = new CompletableFuture<>();
+
+      prober.startProbe(
+          HealthProbe.newBuilder()
+              .setRoundId(7)
+              .addPeerAddresses("127.0.0.1:" + refusingPort)
+              .addPeerAddresses("127.0.0.1:" + echoPort)
+              .build(),
+          result::complete);
+
+      HealthReport report = result.get(1, TimeUnit.MINUTES);
+      assertThat(report.getRoundId()).isEqualTo(7);
+      assertThat(report.getCpuBytesPerSecond()).isPositive();
+      assertThat(report.getNetworkBytesPerSecond()).isPositive();
+      assertThat(report.getDiskBytesPerSecond()).isZero();
+    }
+  }
+}
