@@ -4,9 +4,11 @@ import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.publish.KafkaCommitter;
+import dev.keelson.connectors.kafka.write.BatchStagingWriter;
+import dev.keelson.connectors.kafka.write.PartitionCountHint;
 import dev.keelson.connectors.kafka.write.RecordEncoder;
 import dev.keelson.connectors.write.ColumnConstraints;
-import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.connectors.write.StagedContent;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
@@ -15,7 +17,7 @@ import dev.keelson.spi.write.SinkWriter;
 import java.util.Arrays;
 import java.util.List;
 
-/** Writes a topic. Tasks stage encoded records, and one transaction sends each commit. */
+/** Writes a topic. Tasks stage record batches, and one transaction sends each commit. */
 final class KafkaSink implements TableSink {
   private final ConnectorContext context;
   private final KafkaTable table;
@@ -55,7 +57,11 @@ final class KafkaSink implements TableSink {
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return RowStagingWriter.createForText(context, jobId, writerName, encoder::encodeRecords);
+    return new BatchStagingWriter(
+        encoder,
+        table.getBatchSettings(),
+        new PartitionCountHint(context, table),
+        new StagedContent(context, jobId, writerName));
   }
 
   @Override

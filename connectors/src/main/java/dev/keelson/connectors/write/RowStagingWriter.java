@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
@@ -18,50 +17,18 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.write.SinkWriter;
 import dev.keelson.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Stages rows for a sink whose committer sends them: inline if small, otherwise in storage. */
 public final class RowStagingWriter implements SinkWriter {
-  private static final int MAX_INLINE_BYTES = 512 * 1024;
-  public static final int MAX_FILE_BYTES = 4 << 20;
-  private static final int COMPRESSION_LEVEL = 1;
   private static final int VERIFICATION_GROUP_SIZE = 32;
 
-  private final ObjectStore store;
-  private final String uriPrefix;
-  private final UnaryOperator<RowBatch> preparer;
-  private final boolean isCompressed;
-  private final List<ByteString> pendingWrites = new ArrayList<>();
-  private MemoryReservation memory = new FixedReservation();
-  private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final StagedContent content;
   private ResultFile.@Nullable Writer encoder;
 
-  /** Creates a writer that stages rows as they are. */
   public RowStagingWriter(ConnectorContext context, String jobId, String writerName) {
-    this(context, jobId, writerName, UnaryOperator.identity(), false);
-  }
-
-  /** Creates a writer that converts rows to text with {@code encoder}, and compresses its files. */
-  public static RowStagingWriter createForText(
-      ConnectorContext context, String jobId, String writerName, UnaryOperator<RowBatch> encoder) {
-    return new RowStagingWriter(context, jobId, writerName, encoder, true);
-  }
-
-  private RowStagingWriter(
-      ConnectorContext context,
-      String jobId,
-      String writerName,
-      UnaryOperator<RowBatch> preparer,
-      boolean isCompressed) {
-    this.isCompressed = isCompressed;
-    this.store = context.objectStore();
-    this.uriPrefix = "%s/staged-rows/%s-".formatted(context.getJobDirectory(jobId), writerName);
-    this.preparer = preparer;
+    this.content = new StagedContent(context, jobId, writerName);
   }
 
   /** Emits the rows of {@code pendingWrites}, in order. */
@@ -73,13 +40,14 @@ public final class RowStagingWriter implements SinkWriter {
     }
   }
 
-  /** Returns the {@link ResultFile} that {@code pendingWrite} holds or refers to. */
+  /** Returns the content that {@code pendingWrite} holds or refers to. */
   public static byte[] readContent(ObjectStore store, ByteString pendingWrite) {
     StagedRows rows = Messages.parseMessage(StagedRows.parser(), pendingWrite);
     byte[] bytes =
         rows.hasUri()
             ? store.readObject(rows.getUri()).orElseThrow(() -> createMissingError(rows.getUri()))
             : rows.getContent().toByteArray();
+    // Only 6661d097 and earlier releases compressed their writes.
     if (rows.getUncompressedByteCount() == 0) {
       return bytes;
     }
@@ -108,7 +76,7 @@ public final class RowStagingWriter implements SinkWriter {
 
   @Override
   public void setMemoryReservation(MemoryReservation memory) {
-    this.memory = memory;
+    content.setMemoryReservation(memory);
   }
 
   @Override
@@ -118,12 +86,10 @@ public final class RowStagingWriter implements SinkWriter {
     }
 
     if (encoder == null) {
-      encoder = new ResultFile.Writer(buffer);
+      encoder = new ResultFile.Writer(content.getOutput());
     }
-    encoder.addBatch(preparer.apply(batch));
-    // The buffer doubles as it grows. Flushing an inline write would free nothing.
-    boolean isReserved = memory.tryResize(2L * buffer.size());
-    if (buffer.size() >= MAX_FILE_BYTES || (!isReserved && buffer.size() > MAX_INLINE_BYTES)) {
+    encoder.addBatch(batch);
+    if (content.isFull(content.tryReserveMemory(0))) {
       flushRows();
     }
   }
@@ -131,22 +97,17 @@ public final class RowStagingWriter implements SinkWriter {
   @Override
   public List<ByteString> prepareCommit() {
     flushRows();
-    List<ByteString> writes = List.copyOf(pendingWrites);
-    pendingWrites.clear();
-    return writes;
+    return content.takeWrites();
   }
 
   @Override
   public List<String> listTemporaryFiles(List<ByteString> writes) {
-    return Messages.parseMessages(StagedRows.parser(), writes).stream()
-        .filter(StagedRows::hasUri)
-        .map(StagedRows::getUri)
-        .toList();
+    return StagedContent.listFiles(writes);
   }
 
   @Override
   public void close() {
-    buffer.reset();
+    content.getOutput().reset();
   }
 
   private void flushRows() {
@@ -155,19 +116,7 @@ public final class RowStagingWriter implements SinkWriter {
     }
     encoder.finish();
     encoder = null;
-    StagedRows.Builder rows = StagedRows.newBuilder();
-    if (buffer.size() <= MAX_INLINE_BYTES) {
-      rows.setContent(ByteString.copyFrom(buffer.toByteArray()));
-    } else {
-      rows.setUri(uriPrefix + UUID.randomUUID());
-      byte[] content = buffer.toByteArray();
-      rows.setUncompressedByteCount(isCompressed ? content.length : 0);
-      store.writeObject(
-          rows.getUri(), isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content);
-    }
-    buffer = new ByteArrayOutputStream();
-    memory.resize(0);
-    pendingWrites.add(rows.build().toByteString());
+    content.finishWrite();
   }
 
   private static KeelsonException createMissingError(String uri) {

@@ -7,11 +7,12 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -38,14 +39,14 @@ public final class BrokerClient implements AutoCloseable {
   private long metadataRequestTimeMillis = ReaderStatus.UNKNOWN_TIME;
   private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
-  public BrokerClient(KafkaTable table, ConsumerConfig configuration) {
+  public BrokerClient(KafkaTable table, AbstractConfig configuration) {
     String topic = table.getTopic();
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
     metadata =
         new Metadata(
-            configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
-            configuration.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
-            configuration.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
+            configuration.getLong(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG),
+            configuration.getLong(CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG),
+            configuration.getLong(CommonClientConfigs.METADATA_MAX_AGE_CONFIG),
             logContext,
             new ClusterResourceListeners()) {
           @Override
@@ -65,7 +66,7 @@ public final class BrokerClient implements AutoCloseable {
             discoveryTimeMillis = metadataRequestTimeMillis;
           }
         };
-    List<String> servers = configuration.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    List<String> servers = configuration.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
     ClientUtils.maybeBootstrapMetadataSynchronously(configuration, servers, metadata);
     client =
         table
@@ -94,6 +95,10 @@ public final class BrokerClient implements AutoCloseable {
   public boolean prepareConnection(Node broker) {
     NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     return client.ready(broker, time.milliseconds());
+  }
+
+  public boolean hasConnectionFailed(Node broker) {
+    return client.connectionFailed(broker);
   }
 
   /** Requires a connection to {@code broker} that is ready. */

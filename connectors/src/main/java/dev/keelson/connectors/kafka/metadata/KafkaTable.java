@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -65,6 +67,7 @@ public final class KafkaTable {
   private final String topic;
   private final Map<String, String> properties;
 
+  private final Supplier<BatchSettings> batchSettings = Suppliers.memoize(this::parseBatchSettings);
   private volatile String refusedResponseNote = "";
 
   public KafkaTable(TableOptions options) {
@@ -169,7 +172,7 @@ public final class KafkaTable {
         () -> new ConsumerConfig(addProperties(configuration, ConsumerConfig.configNames())));
   }
 
-  public MonitoredProducer createProducer(String transactionalId) {
+  private Map<String, Object> createProducerProperties() {
     Map<String, Object> configuration = new HashMap<>();
     configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
     configuration.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
@@ -185,6 +188,23 @@ public final class KafkaTable {
             bytes ->
                 configuration.put(
                     ProducerConfig.BATCH_SIZE_CONFIG, Math.min(bytes, getBufferBytes())));
+    return configuration;
+  }
+
+  public BatchSettings getBatchSettings() {
+    return batchSettings.get();
+  }
+
+  private BatchSettings parseBatchSettings() {
+    return runRequest(
+        () ->
+            BatchSettings.parseSettings(
+                KafkaClients.parseProducerProperties(createProducerProperties()),
+                getMaxRequestBytes()));
+  }
+
+  public MonitoredProducer createProducer(String transactionalId) {
+    Map<String, Object> configuration = createProducerProperties();
     configuration.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     configuration.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
     return runRequest(() -> getClients().createProducer(configuration));

@@ -99,12 +99,16 @@ public record KafkaClients(Consumer<String> refusalListener) {
         });
   }
 
-  @SuppressWarnings("unchecked")
-  public MonitoredProducer createProducer(Map<String, Object> properties) {
+  public static ProducerConfig parseProducerProperties(Map<String, Object> properties) {
     Map<String, Object> allProperties = new HashMap<>(properties);
     allProperties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
     allProperties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
-    ProducerConfig configuration = new ProducerConfig(allProperties);
+    return new ProducerConfig(allProperties);
+  }
+
+  @SuppressWarnings("unchecked")
+  public MonitoredProducer createProducer(Map<String, Object> properties) {
+    ProducerConfig configuration = parseProducerProperties(properties);
     LogContext logContext = new LogContext("[Producer] ");
     ProducerMetadata metadata =
         new ProducerMetadata(
@@ -146,7 +150,8 @@ public record KafkaClients(Consumer<String> refusalListener) {
                   factory.newInstance(
                       configuration, null, null, metadata, network, null, apiVersions, Time.SYSTEM);
             });
-    return new MonitoredProducer(producer, metrics);
+    return new MonitoredProducer(
+        producer, metrics, configuration, new ProducerTransaction(producer, network));
   }
 
   /** Creates a client whose responses may hold records. */

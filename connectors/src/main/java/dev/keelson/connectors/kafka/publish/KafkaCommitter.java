@@ -12,6 +12,7 @@ import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.publish.CommitResolver.Progress;
 import dev.keelson.connectors.kafka.read.RecordProbe;
+import dev.keelson.connectors.kafka.write.PartitionCountHint;
 import dev.keelson.connectors.publish.CommitMarker;
 import dev.keelson.protocol.connector.KafkaIntent;
 import dev.keelson.spi.ConnectorContext;
@@ -133,7 +134,7 @@ public final class KafkaCommitter implements SinkCommitter {
         // This can read the whole topic, so no transaction is open.
         pinKeyPartitionCount(requireNonNull(session));
       }
-      new StagedRecords(context, table, 1, 0).readAllRecords(commit.pendingWrites(), _ -> {});
+      new StagedRecords(context, table, 1, 0).readAllRecords(commit.pendingWrites(), (_, _) -> {});
     }
   }
 
@@ -167,7 +168,7 @@ public final class KafkaCommitter implements SinkCommitter {
   public void publishCommit(SinkCommit commit) {
     publishRecords(
         commit,
-        (records, output) -> records.readAllRecords(commit.pendingWrites(), output::sendRecord));
+        (records, output) -> records.readAllRecords(commit.pendingWrites(), output::sendBatch));
   }
 
   @Override
@@ -175,7 +176,7 @@ public final class KafkaCommitter implements SinkCommitter {
     publishRecords(
         commit,
         (records, output) ->
-            records.readAcceptedRecords(commit.pendingWrites(), output::sendRecord, handler));
+            records.readAcceptedRecords(commit.pendingWrites(), output::sendBatch, handler));
   }
 
   private void publishRecords(
@@ -226,7 +227,7 @@ public final class KafkaCommitter implements SinkCommitter {
         current.startRecords(partitionCount, progress.committedPartitions());
     recordCopier.accept(
         new StagedRecords(context, table, partitionCount, marker.digest()), records);
-    KafkaIntent intent = current.prepareCommit(current.addProducer(records.flushRecords(table)));
+    KafkaIntent intent = current.prepareCommit(current.addProducer(records.flushRecords()));
     // A deposed leader reports committed records as lost. The offsets of the new records show that.
     if (intents.getHighestSequenceNumberWithRecords() >= commit.sequenceNumber()
         && !progress.equals(resolveProgress(current, commit, intents, storedMarker, intent))) {
@@ -270,6 +271,7 @@ public final class KafkaCommitter implements SinkCommitter {
   private void pinKeyPartitionCount(TopicSession current) {
     if (keyPartitionCount == 0) {
       keyPartitionCount = locateKeyPartitionCount(current).pinCount(current.checkTopic());
+      new PartitionCountHint(context, table).writeCount(keyPartitionCount);
     }
   }
 

@@ -1,68 +1,49 @@
 package dev.keelson.connectors.kafka.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
-import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.MemoryReservation;
-import dev.keelson.columnar.ResultFile;
-import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.write.EncodedBatch;
 import dev.keelson.connectors.publish.RejectedRows;
 import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.connectors.write.StagedContent;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.publish.RejectedRowHandler;
-import java.io.ByteArrayInputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import java.util.function.ObjIntConsumer;
 
-/**
- * Reads the staged records of a commit once, and finds those that exceed the size limit. Every
- * attempt to apply the commit assigns a record to the same partition.
- */
+/** Reads the staged records of a commit, and finds those that the topic would reject. */
 final class StagedRecords {
-  /** This many consecutive records without a key go to one partition. */
-  private static final int RECORDS_PER_PARTITION_RUN = 1024;
-
-  /** Covers the headers of a batch and of a record. */
-  private static final int RECORD_OVERHEAD_BYTES = 128;
-
-  /** Compression adds at most one byte to this many incompressible ones. */
-  private static final int BYTES_PER_FRAMING_BYTE = 2048;
-
-  /** A staged file is in memory as its content, as decoded rows and in the producer's buffer. */
+  /** A staged file is in memory as its content, as decoded records and as queued batches. */
   private static final int COPY_COUNT = 3;
 
   /** This many staged files are downloaded while the records of an earlier one are sent. */
   private static final int MAX_DOWNLOAD_COUNT = 3;
 
-  private static final long DOWNLOAD_BYTES = RowStagingWriter.MAX_FILE_BYTES;
+  private static final long DOWNLOAD_BYTES = StagedContent.MAX_FILE_BYTES;
 
   private final ConnectorContext context;
   private final KafkaTable table;
   private final int partitionCount;
-  private long recordIndex;
+  private final long digest;
 
   /** The commit's {@code digest} selects the partition of the first record without a key. */
   StagedRecords(ConnectorContext context, KafkaTable table, int partitionCount, long digest) {
     this.context = context;
     this.table = table;
     this.partitionCount = partitionCount;
-    recordIndex = digest % partitionCount * RECORDS_PER_PARTITION_RUN;
+    this.digest = digest;
   }
 
   /** Emits every record, or throws {@code ROW_REJECTED}. */
-  void readAllRecords(
-      Iterable<ByteString> pendingWrites, Consumer<ProducerRecord<byte[], byte[]>> output) {
+  void readAllRecords(Iterable<ByteString> pendingWrites, ObjIntConsumer<EncodedBatch> output) {
     readRecords(
         pendingWrites,
         output,
@@ -74,7 +55,7 @@ final class StagedRecords {
   /** Emits the records within the size limit, and then gives the others to {@code handler}. */
   void readAcceptedRecords(
       Iterable<ByteString> pendingWrites,
-      Consumer<ProducerRecord<byte[], byte[]>> output,
+      ObjIntConsumer<EncodedBatch> output,
       RejectedRowHandler handler) {
     try (RejectedRows rejectedRows = new RejectedRows(context.createMemoryReservation())) {
       readRecords(pendingWrites, output, rejectedRows::addRow);
@@ -84,8 +65,10 @@ final class StagedRecords {
 
   private void readRecords(
       Iterable<ByteString> pendingWrites,
-      Consumer<ProducerRecord<byte[], byte[]>> output,
+      ObjIntConsumer<EncodedBatch> output,
       BiConsumer<String, String> rejectionListener) {
+    RecordRouter router =
+        new RecordRouter(table, partitionCount, digest, output, rejectionListener);
     Deque<Future<byte[]>> downloads = new ArrayDeque<>();
     try (MemoryReservation memory = context.createMemoryReservation()) {
       Iterator<ByteString> writes = pendingWrites.iterator();
@@ -102,9 +85,9 @@ final class StagedRecords {
           ByteString write = writes.next();
           downloads.add(ParallelRequests.startRequest(() -> readContent(write)));
         }
-        new ResultFile.Reader(new ByteArrayInputStream(content))
-            .readBatches(batch -> emitRecords(batch, output, rejectionListener));
+        router.routeContent(content);
       }
+      router.flushRecords();
     } finally {
       downloads.forEach(download -> download.cancel(true));
     }
@@ -112,35 +95,5 @@ final class StagedRecords {
 
   private byte[] readContent(ByteString write) {
     return RowStagingWriter.readContent(context.objectStore(), write);
-  }
-
-  private void emitRecords(
-      RowBatch batch,
-      Consumer<ProducerRecord<byte[], byte[]>> output,
-      BiConsumer<String, String> rejectionListener) {
-    int maxRequestBytes = table.getMaxRequestBytes();
-    int maxRecordBytes =
-        maxRequestBytes - RECORD_OVERHEAD_BYTES - maxRequestBytes / BYTES_PER_FRAMING_BYTE;
-    BytesColumn keys = batch.getBytesColumn(0);
-    BytesColumn values = batch.getBytesColumn(1);
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      byte[] key = keys.isNull(row) ? null : keys.getBytes(row);
-      byte[] value = values.isNull(row) ? null : values.getBytes(row);
-      int recordBytes = (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
-      int partitionIndex =
-          key == null
-              ? (int) (recordIndex++ / RECORDS_PER_PARTITION_RUN % partitionCount)
-              : BuiltInPartitioner.partitionForKey(key, partitionCount);
-      if (batch.getColumnCount() > 2 && !batch.getColumn(2).isNull(row)) {
-        rejectionListener.accept(values.getString(row), batch.getBytesColumn(2).getString(row));
-      } else if (recordBytes <= maxRecordBytes) {
-        output.accept(new ProducerRecord<>(table.getTopic(), partitionIndex, key, value));
-      } else {
-        rejectionListener.accept(
-            new String(value == null ? keys.getBytes(row) : value, UTF_8),
-            "A record for %s has %d bytes; expected at most %d, as 'properties.max.request.size' and 'properties.buffer.memory' allow"
-                .formatted(table, recordBytes, maxRecordBytes));
-      }
-    }
   }
 }

@@ -26,7 +26,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.metrics.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exclusive use of a topic by one publisher of a cluster. All of them have one transactional id
@@ -40,10 +40,12 @@ final class TopicSession implements AutoCloseable {
   private final GroupOffsets offsets;
   private final FencingToken token;
   private final KafkaProducer<byte[], byte[]> producer;
-  private final Metrics networkMetrics;
+  private final MonitoredProducer monitored;
   private final Set<String> writtenGroups = new HashSet<>();
   private final Supplier<CommitOffsets> commitOffsets;
-  private boolean hasSentRecords;
+
+  /** Null until the first transaction with records. */
+  private @Nullable BatchSender sender;
 
   /** Whether a request that the producer has repeated on a new connection can still arrive. */
   private boolean mayHaveDelayedRequest;
@@ -56,9 +58,8 @@ final class TopicSession implements AutoCloseable {
     table = transactions.table();
     commitOffsets = Suppliers.memoize(() -> new CommitOffsets(transactions.files(), token));
     offsets = new GroupOffsets(table, transactions.admin());
-    MonitoredProducer monitored = table.createProducer(transactions.transactionalId());
+    monitored = table.createProducer(transactions.transactionalId());
     producer = monitored.producer();
-    networkMetrics = monitored.networkMetrics();
   }
 
   /** Opens a session in which nothing hangs in the topic's partitions or in {@code groups}. */
@@ -176,11 +177,13 @@ final class TopicSession implements AutoCloseable {
           ErrorCode.SERVICE_UNAVAILABLE,
           table + ": a connection was lost during the previous transaction");
     }
-    if (!hasSentRecords) {
+    if (sender == null) {
       getFiles().markChecked();
-      hasSentRecords = true;
+      sender =
+          new BatchSender(
+              table, getFiles().topicId(), monitored.configuration(), monitored.transaction());
     }
-    return new TransactionRecords(producer, partitionCount, skippedPartitions);
+    return new TransactionRecords(sender, partitionCount, skippedPartitions);
   }
 
   void writeState(String group, OffsetAndMetadata state) {
@@ -236,7 +239,7 @@ final class TopicSession implements AutoCloseable {
   private double countClosedConnections() {
     return (Double)
         Iterables.find(
-                networkMetrics.metrics().values(),
+                monitored.networkMetrics().metrics().values(),
                 metric -> metric.metricName().name().equals("connection-close-total"))
             .metricValue();
   }
@@ -251,6 +254,9 @@ final class TopicSession implements AutoCloseable {
   /** No retry follows a rejection, and an open transaction blocks consumers until its timeout. */
   void abortTransaction(KeelsonException cause) {
     try {
+      if (sender != null) {
+        sender.awaitResponses();
+      }
       producer.abortTransaction();
     } catch (KafkaException | IllegalStateException e) {
       cause.addSuppressed(e);
@@ -259,6 +265,8 @@ final class TopicSession implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close(Duration.ZERO);
+    try (BatchSender _ = sender) {
+      producer.close(Duration.ZERO);
+    }
   }
 }

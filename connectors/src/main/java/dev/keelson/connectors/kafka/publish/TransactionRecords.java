@@ -2,68 +2,52 @@ package dev.keelson.connectors.kafka.publish;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.connectors.kafka.metadata.KafkaTable;
-import dev.keelson.connectors.kafka.read.RecordProbe;
+import dev.keelson.connectors.kafka.write.EncodedBatch;
 import dev.keelson.protocol.connector.KafkaIntent;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.List;
+import dev.keelson.protocol.connector.KafkaRecordIdentity;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
-/** Sends the records of one transaction, and remembers the first one of each partition. */
+/** Sends the batches of one transaction, and remembers the first record of each partition. */
 final class TransactionRecords {
-  private record FirstRecord(Future<RecordMetadata> metadata, int checksum) {}
+  private final BatchSender sender;
+  private final int partitionCount;
+  private final Set<Integer> skippedPartitions;
+  private final Map<Integer, KafkaRecordIdentity.Builder> firstRecords = new TreeMap<>();
 
-  private final Producer<byte[], byte[]> producer;
-  private final BitSet skippedPartitions = new BitSet();
-  private final @Nullable FirstRecord[] firstRecords;
-  private final List<@Nullable Future<RecordMetadata>> lastRecords;
-
-  TransactionRecords(
-      Producer<byte[], byte[]> producer, int partitionCount, Set<Integer> skippedPartitions) {
-    this.producer = producer;
-    skippedPartitions.forEach(this.skippedPartitions::set);
-    firstRecords = new FirstRecord[partitionCount];
-    lastRecords =
-        new ArrayList<>(
-            Collections.<@Nullable Future<RecordMetadata>>nCopies(partitionCount, null));
+  TransactionRecords(BatchSender sender, int partitionCount, Set<Integer> skippedPartitions) {
+    this.sender = sender;
+    this.partitionCount = partitionCount;
+    this.skippedPartitions = skippedPartitions;
   }
 
-  /** A failed send makes the commit of the transaction fail, so most futures are not needed. */
-  void sendRecord(ProducerRecord<byte[], byte[]> record) {
-    int index = record.partition();
-    if (skippedPartitions.get(index)) {
+  void sendBatch(EncodedBatch batch, int partitionIndex) {
+    if (skippedPartitions.contains(partitionIndex)) {
       return;
     }
-    Future<RecordMetadata> metadata = producer.send(record);
-    lastRecords.set(index, metadata);
-    if (firstRecords[index] == null) {
-      firstRecords[index] = new FirstRecord(metadata, RecordProbe.computeChecksum(record.value()));
+    firstRecords.computeIfAbsent(
+        partitionIndex,
+        _ ->
+            KafkaRecordIdentity.newBuilder()
+                .setPartition(partitionIndex)
+                .setChecksum(batch.firstChecksum()));
+    sender.sendBatch(partitionIndex, batch, this::recordOffsets);
+  }
+
+  private void recordOffsets(int partitionIndex, long startOffset, long endOffset) {
+    KafkaRecordIdentity.Builder record = requireNonNull(firstRecords.get(partitionIndex));
+    if (record.getEndOffset() == 0) {
+      record.setOffset(startOffset);
     }
+    record.setEndOffset(endOffset);
   }
 
   /** Waits until the brokers have acknowledged the records, and describes them. */
-  KafkaIntent flushRecords(KafkaTable table) {
-    producer.flush();
-    KafkaIntent.Builder intent = KafkaIntent.newBuilder().setPartitionCount(firstRecords.length);
-    for (int index = 0; index < firstRecords.length; index++) {
-      FirstRecord record = firstRecords[index];
-      if (record != null) {
-        Future<RecordMetadata> lastRecord = requireNonNull(lastRecords.get(index));
-        intent
-            .addFirstRecordsBuilder()
-            .setPartition(index)
-            .setOffset(table.runRequest(() -> record.metadata().get()).offset())
-            .setEndOffset(table.runRequest(lastRecord::get).offset() + 1)
-            .setChecksum(record.checksum());
-      }
-    }
+  KafkaIntent flushRecords() {
+    sender.flushBatches();
+    KafkaIntent.Builder intent = KafkaIntent.newBuilder().setPartitionCount(partitionCount);
+    firstRecords.values().forEach(intent::addFirstRecords);
     return intent.build();
   }
 }

@@ -19,7 +19,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what has become of transactional records that a broker has acknowledged.
@@ -39,11 +38,7 @@ public record RecordProbe(KafkaTable table, Admin admin, KafkaIntent openIntent)
   }
 
   /** Returns the checksum by which {@link #readStates} recognizes a record's value. */
-  public static int computeChecksum(byte @Nullable [] value) {
-    return value == null ? 0 : computeChecksum(value, 0, value.length);
-  }
-
-  private static int computeChecksum(byte[] bytes, int start, int length) {
+  public static int computeChecksum(byte[] bytes, int start, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, start, Math.max(0, length));
     return (int) checksum.getValue();

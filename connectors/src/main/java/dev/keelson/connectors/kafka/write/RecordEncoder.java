@@ -1,14 +1,14 @@
 package dev.keelson.connectors.kafka.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.columnar.ByteWriter;
-import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonEncoder;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Encodes rows as JSON records. With a primary key, a record's key is a JSON object of the key
@@ -26,45 +26,52 @@ public final class RecordEncoder {
     this.constraints = constraints;
     this.keyIndexes = keyIndexes;
     this.isUpsert = isUpsert;
-    keyEncoder = new JsonEncoder(Arrays.stream(keyIndexes).mapToObj(columns::get).toList());
+    keyEncoder = new JsonEncoder(columns, keyIndexes);
     valueEncoder = new JsonEncoder(columns);
   }
 
-  /** Returns a key column, a value column and, if there are constraints, each row's violation. */
-  public RowBatch encodeRecords(RowBatch rows) {
-    RowBatch keyRows = rows.selectColumns(keyIndexes);
-    BytesColumnBuilder keys = new BytesColumnBuilder(rows.getRowCount());
-    BytesColumnBuilder values = new BytesColumnBuilder(rows.getRowCount());
-    BytesColumnBuilder violations = new BytesColumnBuilder(rows.getRowCount());
-    ByteWriter text = new ByteWriter(0);
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      boolean isDeleted =
-          isUpsert && rows.getLongColumn(rows.getColumnCount() - 1).getLong(row) != 0;
-      text.setSize(0);
-      appendText(keyIndexes.length == 0 ? null : keyEncoder, keyRows, row, text, keys);
-      appendText(isDeleted ? null : valueEncoder, rows, row, text, values);
-      constraints
-          .findViolation(rows, row)
-          .filter(_ -> !isDeleted)
-          .ifPresentOrElse(violations::appendString, violations::appendNull);
-    }
-    return constraints.isEmpty()
-        ? new RowBatch(rows.getRowCount(), keys.build(), values.build())
-        : new RowBatch(rows.getRowCount(), keys.build(), values.build(), violations.build());
+  boolean hasKeys() {
+    return keyIndexes.length > 0;
   }
 
-  private static void appendText(
-      @Nullable JsonEncoder encoder,
-      RowBatch rows,
-      int row,
-      ByteWriter text,
-      BytesColumnBuilder output) {
-    if (encoder == null) {
-      output.appendNull();
-    } else {
-      int start = text.getSize();
-      encoder.encodeRow(rows, row, text);
-      output.appendBytes(text.getArray(), start, text.getSize());
+  /** Returns the record of a row, in {@code text}. */
+  SinkRecord encodeRecord(RowBatch rows, int rowIndex, ByteWriter text) {
+    text.setSize(0);
+    if (hasKeys()) {
+      keyEncoder.encodeRow(rows, rowIndex, text);
     }
+    return appendValue(rows, rowIndex, text);
+  }
+
+  /** If a row violates a constraint, returns a record with the reason as its key. */
+  Optional<SinkRecord> encodeRejection(RowBatch rows, int rowIndex, ByteWriter text) {
+    if (constraints.isEmpty() || isDeleted(rows, rowIndex)) {
+      return Optional.empty();
+    }
+    return constraints
+        .findViolation(rows, rowIndex)
+        .map(
+            reason -> {
+              byte[] key = reason.getBytes(UTF_8);
+              text.setSize(0);
+              text.writeBytes(key, 0, key.length);
+              return appendValue(rows, rowIndex, text);
+            });
+  }
+
+  /** {@code text} has the key, or is empty. */
+  private SinkRecord appendValue(RowBatch rows, int rowIndex, ByteWriter text) {
+    int valueStart = text.getSize();
+    int valueLength = SinkRecord.ABSENT;
+    if (!isDeleted(rows, rowIndex)) {
+      valueEncoder.encodeRow(rows, rowIndex, text);
+      valueLength = text.getSize() - valueStart;
+    }
+    int keyLength = valueStart == 0 ? SinkRecord.ABSENT : valueStart;
+    return new SinkRecord(text.getArray(), 0, keyLength, valueStart, valueLength);
+  }
+
+  private boolean isDeleted(RowBatch rows, int rowIndex) {
+    return isUpsert && rows.getLongColumn(rows.getColumnCount() - 1).getLong(rowIndex) != 0;
   }
 }

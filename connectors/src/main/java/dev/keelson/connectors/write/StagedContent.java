@@ -1,0 +1,86 @@
+package dev.keelson.connectors.write;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.protocol.connector.StagedRows;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.storage.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The bytes that a sink's writer stages for its committer. Each pending write has them inline if
+ * they are few, and otherwise refers to a file in storage.
+ */
+public final class StagedContent {
+  public static final int MAX_FILE_BYTES = 4 << 20;
+  private static final int MAX_INLINE_BYTES = 512 * 1024;
+
+  private final ObjectStore store;
+  private final String uriPrefix;
+  private final List<ByteString> pendingWrites = new ArrayList<>();
+  private MemoryReservation memory = new FixedReservation();
+  private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
+  public StagedContent(ConnectorContext context, String jobId, String writerName) {
+    this.store = context.objectStore();
+    this.uriPrefix = "%s/staged-rows/%s-".formatted(context.getJobDirectory(jobId), writerName);
+  }
+
+  public void setMemoryReservation(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  /** Returns the content of the current write. It is valid until {@link #finishWrite}. */
+  public ByteArrayOutputStream getOutput() {
+    return buffer;
+  }
+
+  /** Reserves memory for the current write, and for {@code otherBytes} of the caller. */
+  public boolean tryReserveMemory(long otherBytes) {
+    // The buffer doubles as it grows.
+    return memory.tryResize(2L * buffer.size() + otherBytes);
+  }
+
+  /** Returns whether the current write should end, after a call of {@link #tryReserveMemory}. */
+  public boolean isFull(boolean isMemoryReserved) {
+    // Finishing an inline write would free nothing.
+    return buffer.size() >= MAX_FILE_BYTES
+        || (!isMemoryReserved && buffer.size() > MAX_INLINE_BYTES);
+  }
+
+  /** Ends the current write unless it is empty, and releases the reserved memory. */
+  public void finishWrite() {
+    if (buffer.size() == 0) {
+      return;
+    }
+    StagedRows.Builder rows = StagedRows.newBuilder();
+    if (buffer.size() <= MAX_INLINE_BYTES) {
+      rows.setContent(ByteString.copyFrom(buffer.toByteArray()));
+    } else {
+      rows.setUri(uriPrefix + UUID.randomUUID());
+      store.writeObject(rows.getUri(), buffer.toByteArray());
+    }
+    buffer = new ByteArrayOutputStream();
+    memory.resize(0);
+    pendingWrites.add(rows.build().toByteString());
+  }
+
+  /** Returns the writes that were finished since the previous call. */
+  public List<ByteString> takeWrites() {
+    List<ByteString> writes = List.copyOf(pendingWrites);
+    pendingWrites.clear();
+    return writes;
+  }
+
+  public static List<String> listFiles(List<ByteString> writes) {
+    return Messages.parseMessages(StagedRows.parser(), writes).stream()
+        .filter(StagedRows::hasUri)
+        .map(StagedRows::getUri)
+        .toList();
+  }
+}
