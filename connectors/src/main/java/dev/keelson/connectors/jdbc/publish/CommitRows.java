@@ -5,14 +5,20 @@ import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
+import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.spi.publish.GroupMember;
 import dev.keelson.spi.publish.RejectedRowHandler;
 import java.io.ByteArrayInputStream;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The staged rows of one commit, of which one staged file is in memory at a time. */
 final class CommitRows {
@@ -20,6 +26,12 @@ final class CommitRows {
   private static final int TEXT_EXPANSION_FACTOR = 4;
 
   private static final int VALUE_OVERHEAD_BYTES = 64;
+
+  /** For fewer rows, the queries that precede a {@link BulkLoad} take longer than it saves. */
+  private static final int MIN_BULK_ROW_COUNT = 2048;
+
+  /** Most upserts of fewer rows replace rows, and would only waste those queries. */
+  private static final int MIN_BULK_UPSERT_ROW_COUNT = 10_000;
 
   private final PostgresSinkDefinition sink;
   private final RowStatements statements;
@@ -57,6 +69,83 @@ final class CommitRows {
   /** After {@code ROW_REJECTED}, the caller must roll the batch back. */
   void applyBatch(RowBatch batch) throws SQLException {
     change = change.addRows(statements.applyBatch(batch, rowHash));
+  }
+
+  /** After {@code ROW_REJECTED}, the caller must roll all batches back. */
+  void applyAllBatches() throws SQLException {
+    LoadAttempt attempt = new LoadAttempt();
+    try {
+      readBatches(attempt);
+      attempt.finishSegment();
+    } catch (SQLException e) {
+      if (attempt.savepoint == null || !PostgresDatabase.isRowError(e)) {
+        throw e;
+      }
+      // INSERT either replaces the row whose key has failed the COPY, or reports the rejected one.
+      Connection connection = statements.getSession().connection();
+      connection.rollback(attempt.savepoint);
+      connection.releaseSavepoint(attempt.savepoint);
+      change = attempt.savedChange;
+      AtomicLong rowCount = new AtomicLong();
+      readBatches(
+          batch -> {
+            if (rowCount.addAndGet(batch.getRowCount()) > attempt.savedRowCount) {
+              applyBatch(batch);
+            }
+          });
+    }
+  }
+
+  /**
+   * Switches to a {@link BulkLoad} once a commit proves large. The load has segments of doubling
+   * size, each under a savepoint, so a failure discards at most half of the rows.
+   */
+  private final class LoadAttempt implements BatchAction {
+    private Optional<BulkLoad> load = Optional.empty();
+    private long rowCount;
+    private long nextSegmentRowCount =
+        sink.mode() == Mode.UPSERT ? MIN_BULK_UPSERT_ROW_COUNT : MIN_BULK_ROW_COUNT;
+
+    // The state at the start of the current segment.
+    @Nullable Savepoint savepoint;
+    RowChecksum savedChange = RowChecksum.ZERO;
+    long savedRowCount;
+
+    @Override
+    public void applyBatch(RowBatch batch) throws SQLException {
+      if (rowCount + batch.getRowCount() >= nextSegmentRowCount) {
+        startSegment(batch);
+      }
+      rowCount += batch.getRowCount();
+      Optional<RowChecksum> loadedRows =
+          load.isPresent() ? load.get().tryAddRows(batch) : Optional.empty();
+      if (loadedRows.isPresent()) {
+        change = change.addRows(loadedRows.get());
+      } else {
+        CommitRows.this.applyBatch(batch);
+      }
+    }
+
+    private void startSegment(RowBatch batch) throws SQLException {
+      finishSegment();
+      savepoint = statements.getSession().connection().setSavepoint();
+      savedChange = change;
+      savedRowCount = rowCount;
+      if (load.isEmpty()) {
+        load = BulkLoad.prepareLoad(statements, rowHash, batch);
+      }
+      nextSegmentRowCount = load.isEmpty() ? Long.MAX_VALUE : 2 * (rowCount + batch.getRowCount());
+    }
+
+    void finishSegment() throws SQLException {
+      if (load.isPresent()) {
+        load.get().copy().finishStatement();
+      }
+      if (savepoint != null) {
+        statements.getSession().connection().releaseSavepoint(savepoint);
+        savepoint = null;
+      }
+    }
   }
 
   /** Returns the rows that have been written, minus those that have been replaced or deleted. */

@@ -23,8 +23,7 @@ record RowHash(String expression, long columnDigest, boolean isReturnable) {
   /** Returns nothing if the session's role cannot read all {@code columns}. */
   static Optional<RowHash> createHash(TargetTable target, List<TargetColumn> columns)
       throws SQLException {
-    List<TargetColumn> sortedColumns =
-        columns.stream().sorted(Comparator.comparing(TargetColumn::name)).toList();
+    List<TargetColumn> sortedColumns = sortColumns(columns);
     String[] names = sortedColumns.stream().map(TargetColumn::name).toArray(String[]::new);
     String expression =
         sortedColumns.stream()
@@ -45,6 +44,10 @@ record RowHash(String expression, long columnDigest, boolean isReturnable) {
         .stream()
         .findFirst()
         .map(row -> new RowHash(expression, columnDigest, row.getFirst().startsWith("t")));
+  }
+
+  static List<TargetColumn> sortColumns(List<TargetColumn> columns) {
+    return columns.stream().sorted(Comparator.comparing(TargetColumn::name)).toList();
   }
 
   String createAggregates() {

@@ -144,13 +144,15 @@ final class RowStatements {
       change = hashStoredRows(insertedRows, rowHash);
     } else {
       insertRows(insertedRows);
-      change =
-          hashRows(
-              rowHash,
-              "(%s) staged".formatted(createSelect(columns)),
-              formatValues(columns, insertedRows));
+      change = hashStagedRows(insertedRows, rowHash);
     }
     return change.subtractRows(oldRows);
+  }
+
+  /** Returns the checksum that {@code rows} have if the table stores them unchanged. */
+  RowChecksum hashStagedRows(RowBatch rows, RowHash rowHash) throws SQLException {
+    return hashRows(
+        rowHash, "(%s) staged".formatted(createSelect(columns)), formatValues(columns, rows));
   }
 
   /** Returns the checksum of the table's rows that have a key of {@code batch}. */
@@ -174,6 +176,33 @@ final class RowStatements {
             .execute(
                 "SELECT %s FROM %s".formatted(rowHash.createAggregates(), fromClause), parameters)
             .getFirst());
+  }
+
+  /**
+   * Returns whether {@code rows} have no deletion, no NULL key and no violation of the script's
+   * constraints.
+   */
+  boolean areValidInsertions(RowBatch rows) {
+    try {
+      columns.forEach(column -> checkDeclaration(column, rows));
+    } catch (KeelsonException _) {
+      return false;
+    }
+    return !isUpsert
+        || (keys.stream().noneMatch(key -> hasNull(rows, key))
+            && RowChanges.selectRows(rows, true).getRowCount() == 0);
+  }
+
+  boolean replacesRows(RowBatch rows) throws SQLException {
+    return isUpsert && countStoredKeys(rows) > 0;
+  }
+
+  SqlSession getSession() {
+    return session;
+  }
+
+  String getQualifiedName() {
+    return qualifiedName;
   }
 
   List<TargetColumn> listWrittenColumns() {
@@ -234,15 +263,7 @@ final class RowStatements {
 
   private void checkValues(RowBatch rows) throws SQLException {
     for (TargetColumn column : columns) {
-      if (column.field().type().kind() == TypeKind.VARCHAR
-          || column.field().type().kind() == TypeKind.VARBINARY) {
-        checkStrings(column, rows.getBytesColumn(column.index()));
-      }
-      if (sink.notNullColumns().contains(column.field().name()) && hasNull(rows, column)) {
-        throw createRejection(
-            "column %s is declared NOT NULL, but the job writes NULL to it"
-                .formatted(column.name()));
-      }
+      checkDeclaration(column, rows);
       if (isUpsert && keys.contains(column) && hasNull(rows, column) && !hasNullsNotDistinctKey()) {
         throw createRejection(
             "the key column %s is NULL; replace the table's key with UNIQUE NULLS NOT DISTINCT (%s) on nullable columns, or use COALESCE in the query"
@@ -254,6 +275,17 @@ final class RowStatements {
             "column %s has type %s, which cannot store '%s' unchanged"
                 .formatted(column.name(), column.storedType(), changedValue.get()));
       }
+    }
+  }
+
+  private void checkDeclaration(TargetColumn column, RowBatch rows) {
+    if (column.field().type().kind() == TypeKind.VARCHAR
+        || column.field().type().kind() == TypeKind.VARBINARY) {
+      checkStrings(column, rows.getBytesColumn(column.index()));
+    }
+    if (sink.notNullColumns().contains(column.field().name()) && hasNull(rows, column)) {
+      throw createRejection(
+          "column %s is declared NOT NULL, but the job writes NULL to it".formatted(column.name()));
     }
   }
 
@@ -420,7 +452,7 @@ final class RowStatements {
             joinNames(keys), assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
   }
 
-  private static String joinNames(List<TargetColumn> columns) {
+  static String joinNames(List<TargetColumn> columns) {
     return columns.stream().map(TargetColumn::name).collect(Collectors.joining(", "));
   }
 }

@@ -83,7 +83,7 @@ final class TransactionRows {
 
   private void applyAllRows() throws SQLException {
     for (CommitRows table : tables) {
-      table.readBatches(table::applyBatch);
+      table.applyAllBatches();
     }
     savepoints.checkDeferredConstraints();
   }

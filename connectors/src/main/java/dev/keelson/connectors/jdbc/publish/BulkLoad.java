@@ -1,0 +1,88 @@
+package dev.keelson.connectors.jdbc.publish;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.jdbc.checksum.RowChecksum;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
+import dev.keelson.connectors.jdbc.publish.copy.CopyEncoder;
+import dev.keelson.connectors.jdbc.publish.copy.CopyStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Adds rows with COPY, where that has the same effect as INSERT.
+ *
+ * @param encoder has the columns in the order of a {@link RowHash}
+ */
+record BulkLoad(
+    RowStatements statements, CopyEncoder encoder, boolean hasChecksum, CopyStatement copy) {
+  private static final int SAMPLE_ROW_COUNT = 128;
+
+  /**
+   * COPY ignores rules and refuses row security, and a trigger may store another row than it got.
+   */
+  private static final String IS_PLAIN_TABLE =
+      """
+      SELECT bool_and(relkind IN ('r', 'p') AND NOT relhasrules AND NOT row_security_active(oid)
+          AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND NOT tgisinternal))
+        AND current_setting('server_encoding') = 'UTF8'
+      FROM pg_class WHERE oid IN (SELECT CAST(? AS regclass) UNION SELECT relid FROM pg_partition_tree(CAST(? AS regclass)))
+      """;
+
+  /** Some C libraries take the bytes A0 and 85 for spaces, which changes the text of a row. */
+  private static final String QUOTES_ONLY_ASCII =
+      "SELECT length(CAST(ROW(chr(224) || chr(261)) AS text)) = 4";
+
+  /**
+   * Returns nothing if the table needs INSERT statements, or the first of {@code rows} show that an
+   * upsert replaces rows.
+   */
+  static Optional<BulkLoad> prepareLoad(
+      RowStatements statements, Optional<RowHash> rowHash, RowBatch rows) throws SQLException {
+    SqlSession session = statements.getSession();
+    String tableName = statements.getQualifiedName();
+    List<TargetColumn> columns = RowHash.sortColumns(statements.listWrittenColumns());
+    CopyEncoder encoder =
+        CopyEncoder.createEncoder(Lists.transform(columns, BulkLoad::describeColumn)).orElse(null);
+    RowBatch sample = rows.slice(0, Math.min(SAMPLE_ROW_COUNT, rows.getRowCount()));
+    if (encoder == null
+        || !encoder.supportsRows(sample)
+        || !statements.areValidInsertions(sample)
+        || !session.queryBoolean(IS_PLAIN_TABLE, tableName, tableName)
+        || statements.replacesRows(sample)) {
+      return Optional.empty();
+    }
+    if (rowHash.isPresent()
+        && !(session.queryBoolean(QUOTES_ONLY_ASCII)
+            && statements
+                .hashStagedRows(sample, rowHash.get())
+                .equals(encoder.computeChecksum(sample)))) {
+      return Optional.empty();
+    }
+    String target = "%s (%s)".formatted(tableName, RowStatements.joinNames(columns));
+    return Optional.of(
+        new BulkLoad(
+            statements,
+            encoder,
+            rowHash.isPresent(),
+            new CopyStatement(session.connection(), target, encoder)));
+  }
+
+  private static CopyEncoder.StoredColumn describeColumn(TargetColumn column) {
+    return new CopyEncoder.StoredColumn(column.index(), column.field().type(), column.storedType());
+  }
+
+  /**
+   * Returns the change of the table's checksum. If {@code rows} need other statements, it returns
+   * nothing and frees the connection for them.
+   */
+  Optional<RowChecksum> tryAddRows(RowBatch rows) throws SQLException {
+    if (!encoder.supportsRows(rows) || !statements.areValidInsertions(rows)) {
+      copy.finishStatement();
+      return Optional.empty();
+    }
+    copy.addRows(rows);
+    return Optional.of(hasChecksum ? encoder.computeChecksum(rows) : RowChecksum.ZERO);
+  }
+}
