@@ -89,6 +89,26 @@ class KafkaCommitFaultTest extends KafkaFaultFixture {
     assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsBatchWhoseRequestOrResponseIsLost(boolean isRequestDelivered) {
+    proxy.injectFault(
+        ApiKeys.PRODUCE,
+        () -> {
+          if (isRequestDelivered) {
+            proxy.captureLastRequest(ApiKeys.PRODUCE).call();
+          }
+          return false;
+        });
+
+    // A committer that has not been used before makes only one attempt.
+    try (SinkCommitter committer = createCommitter()) {
+      committer.publishCommit(stageCommit(1, true, 0));
+    }
+
+    assertThat(readIds()).isEqualTo(listIds(ROW_COUNT));
+  }
+
   @Test
   void abortsATransactionWhoseProducerIdTheCoordinatorHasForgotten() {
     SinkCommit commit = stageCommit(1, true, 0);

@@ -373,10 +373,14 @@ abstract class KafkaFaultFixture {
 
   /** Returns what a {@code read_committed} consumer sees now. */
   List<ConsumerRecord<String, String>> readRecords() {
+    return readRecords(first, topic);
+  }
+
+  static List<ConsumerRecord<String, String>> readRecords(KafkaServer server, String topic) {
     Map<String, Object> configuration =
         Map.of(
             "bootstrap.servers",
-            first.getBootstrapServers(),
+            server.getBootstrapServers(),
             "isolation.level",
             "read_committed",
             "auto.offset.reset",
