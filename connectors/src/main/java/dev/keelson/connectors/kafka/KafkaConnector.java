@@ -107,11 +107,14 @@ public final class KafkaConnector implements Connector {
               .formatted(table.getName(), table.getColumns(sink.getOmittedColumns(0)).getName()));
     }
     for (String key :
-        List.of("properties.partitioner.class", "properties.partitioner.ignore.keys")) {
+        List.of(
+            "properties.partitioner.class",
+            "properties.partitioner.ignore.keys",
+            "properties.interceptor.classes")) {
       if (!table.getOptionsOrDefault(key, "false").equals("false")) {
         throw new KeelsonException(
             ErrorCode.INVALID_OPTION,
-            "Option '%s' of table %s would have no effect, because Keelson chooses each record's partition; remove it"
+            "Option '%s' of table %s would have no effect, because Keelson chooses each record's partition and builds the batches; remove it"
                 .formatted(key, table.getName()));
       }
     }
