@@ -194,7 +194,12 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     Timing runStream(List<Long> expected) throws SQLException {
       SubmitJobRequest request =
           SubmitJobRequest.forScript(prepareRun(false))
-              .withOptions(Map.of("execution.checkpointing.interval", "1 s"));
+              .withOptions(
+                  Map.of(
+                      "execution.checkpointing.interval",
+                      "1 s",
+                      "stream.snapshot-tables",
+                      "items"));
       KeelsonClient client = cluster.getClient();
       WorkerProcesses workers = new WorkerProcesses(cluster);
       double startCpuSeconds = workers.measureCpuSeconds();
