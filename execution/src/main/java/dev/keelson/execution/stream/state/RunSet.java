@@ -28,9 +28,6 @@ final class RunSet implements AutoCloseable {
   /** The fraction of live entries is estimated once in this many snapshots. */
   private static final int SNAPSHOTS_PER_ESTIMATE = 16;
 
-  /** All runs are merged, whatever their sizes, once less than this fraction of them is live. */
-  private static final double MIN_LIVE_FRACTION = 0.2;
-
   private static final int MAX_CONCURRENT_MERGE_COUNT = 8;
 
   /** A backlog can create more runs per snapshot than one merge takes. */
@@ -119,8 +116,8 @@ final class RunSet implements AutoCloseable {
   private int nextQueueIndex;
   private long snapshotsSinceEstimate;
 
-  /** No merge starts while this estimate reads the runs. */
-  private CompletableFuture<Double> liveFraction = CompletableFuture.completedFuture(1.0);
+  /** How many of the oldest runs to merge. No run is merged or dropped while it is estimated. */
+  private CompletableFuture<Integer> deadRunCount = CompletableFuture.completedFuture(0);
 
   RunSet(StateFiles files, KeyGroupRange keyGroups, Executor executor, long minRunBytes) {
     this.minRunBytes = minRunBytes;
@@ -217,7 +214,7 @@ final class RunSet implements AutoCloseable {
   CompletableFuture<List<StateFile>> takeSnapshot(DeadEntries deadEntries) {
     deleteReplacedRuns();
     List.copyOf(merges).forEach(this::installIfFinished);
-    if (liveFraction.isDone()) {
+    if (deadRunCount.isDone()) {
       dropExpiredRuns(deadEntries);
       startMerges(deadEntries);
       startEstimateIfDue(deadEntries);
@@ -261,11 +258,11 @@ final class RunSet implements AutoCloseable {
       return;
     }
     snapshotsSinceEstimate = 0;
-    List<SortedRun> runs = listDurableMembers().reversed().stream().map(Member::awaitRun).toList();
+    List<SortedRun> runs = listDurableMembers().stream().map(Member::awaitRun).toList();
     if (runs.stream().mapToLong(SortedRun::getByteCount).sum() > minRunBytes) {
-      liveFraction =
+      deadRunCount =
           CompletableFuture.supplyAsync(
-              () -> new LiveFractionEstimator().estimateFraction(runs, deadEntries), executor);
+              () -> LiveFractionEstimator.countDeadRuns(runs, deadEntries), executor);
     }
   }
 
@@ -305,10 +302,13 @@ final class RunSet implements AutoCloseable {
   private void startMerges(DeadEntries deadEntries) {
     List<Member> candidates = listDurableMembers();
     // Sizes alone would never merge a large run whose entries have expired or been deleted.
-    if (Futures.awaitResult(liveFraction) < MIN_LIVE_FRACTION && !candidates.isEmpty()) {
-      startMerge(candidates, deadEntries);
+    if (Futures.awaitResult(deadRunCount) > 0) {
+      startMerge(
+          candidates.subList(0, deadRunCount.join()),
+          deadEntries,
+          LiveFractionEstimator.MAX_DEAD_MERGE_FRACTION);
     }
-    liveFraction = CompletableFuture.completedFuture(1.0);
+    deadRunCount = CompletableFuture.completedFuture(0);
     MergePolicy policy = new MergePolicy(minRunBytes, deadEntries.canExpireRuns());
     for (int count = 0;
         count < MAX_NEW_MERGES_PER_SNAPSHOT && merges.size() < MAX_CONCURRENT_MERGE_COUNT;
@@ -318,7 +318,7 @@ final class RunSet implements AutoCloseable {
       if (selection == null) {
         return;
       }
-      startMerge(candidates.subList(selection.startIndex(), selection.endIndex()), deadEntries);
+      startMerge(candidates.subList(selection.startIndex(), selection.endIndex()), deadEntries, 1);
     }
   }
 
@@ -328,9 +328,11 @@ final class RunSet implements AutoCloseable {
         run.estimateByteCount(), member.isMerging, recentKeys.overlapsRanges(run.getKeyRanges()));
   }
 
-  private void startMerge(List<Member> inputs, DeadEntries deadEntries) {
+  /** The output is expected to have at most {@code keptFraction} of the entries. */
+  private void startMerge(List<Member> inputs, DeadEntries deadEntries, double keptFraction) {
     List<SortedRun> runs = inputs.reversed().stream().map(Member::awaitRun).toList();
-    RunLayout layout = RunLayout.planMerge(runs, Long::sum);
+    RunLayout layout =
+        RunLayout.planMerge(runs, (total, size) -> total + (long) (keptFraction * size));
     boolean includesOldestRun = inputs.getFirst().equals(members.getFirst());
     if (includesOldestRun
         && members.stream()

@@ -182,6 +182,28 @@ final class LargeStateTest {
   }
 
   @Test
+  void rewritesOnlyTheExpiredFileThatOneFutureKeyRetains() {
+    sizes = new StoreSizes(1, 64 << 20, Long.MAX_VALUE);
+    try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of())) {
+      addKeys(store, new long[] {Long.MAX_VALUE});
+      List<StateFile> files = List.of();
+      for (int start = 1; start < 40_000; start += 10_000) {
+        addKeys(store, listTimes(start, start + 10_000));
+        files = takeSnapshot(store, KeyExpiry.NEVER);
+      }
+      List<StateFile> laterFiles = List.of();
+      for (int index = 0; index < 40; index++) {
+        laterFiles = takeSnapshot(store, createExpiryBelow(15_000));
+      }
+
+      assertThat(laterFiles.subList(1, laterFiles.size())).isEqualTo(files.subList(1, 4));
+      assertThat(scanTimes(store)).hasSize(30_001).contains(Long.MAX_VALUE);
+      assertThat(laterFiles.getFirst().getByteCount())
+          .isLessThan(files.getFirst().getByteCount() / 2);
+    }
+  }
+
+  @Test
   void keepsExpiredFileWhoseTombstoneHidesOlderEntry() {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of())) {
       writeValues(store, new long[] {1, 1000}, "old");
