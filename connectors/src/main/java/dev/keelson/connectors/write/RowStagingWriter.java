@@ -107,7 +107,7 @@ public final class RowStagingWriter implements SinkWriter {
 
   @Override
   public void close() {
-    content.getOutput().reset();
+    content.discardContent();
   }
 
   private void flushRows() {

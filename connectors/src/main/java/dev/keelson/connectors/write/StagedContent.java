@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.FixedReservation;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.connectors.encoding.Messages;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedRows;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStore;
@@ -11,6 +12,9 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * The bytes that a sink's writer stages for its committer. Each pending write has them inline if
@@ -25,6 +29,11 @@ public final class StagedContent {
   private final List<ByteString> pendingWrites = new ArrayList<>();
   private MemoryReservation memory = new FixedReservation();
   private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
+  /** The last file is uploaded while the writer fills the next one. */
+  private Future<?> upload = CompletableFuture.completedFuture(true);
+
+  private long uploadBytes;
 
   public StagedContent(ConnectorContext context, String jobId, String writerName) {
     this.store = context.objectStore();
@@ -43,7 +52,7 @@ public final class StagedContent {
   /** Reserves memory for the current write, and for {@code otherBytes} of the caller. */
   public boolean tryReserveMemory(long otherBytes) {
     // The buffer doubles as it grows.
-    return memory.tryResize(2L * buffer.size() + otherBytes);
+    return memory.tryResize(2L * buffer.size() + (upload.isDone() ? 0 : uploadBytes) + otherBytes);
   }
 
   /** Returns whether the current write should end, after a call of {@link #tryReserveMemory}. */
@@ -53,28 +62,50 @@ public final class StagedContent {
         || (!isMemoryReserved && buffer.size() > MAX_INLINE_BYTES);
   }
 
-  /** Ends the current write unless it is empty, and releases the reserved memory. */
+  /** Ends the current write unless it is empty, and releases the memory that it no longer needs. */
   public void finishWrite() {
     if (buffer.size() == 0) {
       return;
     }
+    byte[] content = buffer.toByteArray();
+    buffer = new ByteArrayOutputStream();
+    var _ = ParallelRequests.getResult(upload);
     StagedRows.Builder rows = StagedRows.newBuilder();
-    if (buffer.size() <= MAX_INLINE_BYTES) {
-      rows.setContent(ByteString.copyFrom(buffer.toByteArray()));
+    if (content.length <= MAX_INLINE_BYTES) {
+      rows.setContent(ByteString.copyFrom(content));
     } else {
       rows.setUri(uriPrefix + UUID.randomUUID());
-      store.writeObject(rows.getUri(), buffer.toByteArray());
+      startUpload(rows.getUri(), content);
     }
-    buffer = new ByteArrayOutputStream();
-    memory.resize(0);
+    var _ = tryReserveMemory(0);
     pendingWrites.add(rows.build().toByteString());
   }
 
-  /** Returns the writes that were finished since the previous call. */
+  private void startUpload(String uri, byte[] content) {
+    if (content.length >= MAX_FILE_BYTES && memory.tryResize(2L * content.length)) {
+      uploadBytes = content.length;
+      upload =
+          ParallelRequests.startRequest(Executors.callable(() -> store.writeObject(uri, content)));
+    } else {
+      store.writeObject(uri, content);
+    }
+  }
+
+  /**
+   * Returns the writes that were finished since the previous call, once their files are durable.
+   */
   public List<ByteString> takeWrites() {
+    var _ = ParallelRequests.getResult(upload);
+    memory.resize(0);
     List<ByteString> writes = List.copyOf(pendingWrites);
     pendingWrites.clear();
     return writes;
+  }
+
+  /** Discards the current write, and interrupts an unfinished upload. */
+  public void discardContent() {
+    buffer.reset();
+    upload.cancel(true);
   }
 
   public static List<String> listFiles(List<ByteString> writes) {

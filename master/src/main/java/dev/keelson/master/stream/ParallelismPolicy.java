@@ -2,13 +2,16 @@ package dev.keelson.master.stream;
 
 import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.plan.StreamSettings;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
  * Sizes a job whose script sets no parallelism. The job starts small, doubles while a stage is
- * short of CPU and the backlog will not drain soon, and halves again after a long time of low load.
+ * short of CPU and the backlog either will not drain soon or keeps returning, and halves again
+ * after a long time of low load.
  */
 final class ParallelismPolicy {
   static final int INITIAL_SLOT_COUNT = 4;
@@ -21,7 +24,16 @@ final class ParallelismPolicy {
   /** A backlog that drains within this time at the current rate is not worth a restore. */
   private static final long MIN_DRAIN_TIME_MILLIS = 60_000;
 
+  /**
+   * A job that keeps up only on average falls behind this often within {@link #LAG_WINDOW_MILLIS}.
+   */
+  private static final int MIN_LAG_EPISODE_COUNT = 3;
+
+  private static final long LAG_WINDOW_MILLIS = 120_000;
+
   private final StreamSettings settings;
+  private final Deque<Long> lagStartTimesMillis = new ArrayDeque<>();
+  private boolean hasCaughtUp;
   private int targetSlotCount;
   private long overloadStartMillis;
   private long overloadStartBacklog;
@@ -45,6 +57,8 @@ final class ParallelismPolicy {
   void handleExecutionStart(long nowMillis) {
     overloadStartMillis = nowMillis;
     overloadStartBacklog = 0;
+    lagStartTimesMillis.clear();
+    hasCaughtUp = false;
     underloadStartMillis = nowMillis;
   }
 
@@ -85,19 +99,46 @@ final class ParallelismPolicy {
       underloadStartMillis = nowMillis;
     }
     long overloadMillis = nowMillis - overloadStartMillis;
-    if (overloadMillis >= GROWTH_DELAY_MILLIS) {
+    if (countLagEpisodes(execution, scalableUtilization, nowMillis) >= MIN_LAG_EPISODE_COUNT) {
+      return tryGrow(slotCount, usableSlotCount);
+    } else if (overloadMillis >= GROWTH_DELAY_MILLIS) {
       double drainedPerMillisecond = (double) (overloadStartBacklog - backlog) / overloadMillis;
-      int limit = Math.max(INITIAL_SLOT_COUNT, usableSlotCount / 2);
-      if (backlog > drainedPerMillisecond * MIN_DRAIN_TIME_MILLIS
-          && slotCount < Math.min(limit, usableSlotCount)) {
-        targetSlotCount = Math.min(2 * slotCount, limit);
-        return true;
-      }
+      return backlog > drainedPerMillisecond * MIN_DRAIN_TIME_MILLIS
+          && tryGrow(slotCount, usableSlotCount);
     } else if (nowMillis - underloadStartMillis >= SHRINK_DELAY_MILLIS
         && slotCount > INITIAL_SLOT_COUNT) {
       targetSlotCount = Math.max(INITIAL_SLOT_COUNT, slotCount / 2);
       return true;
     }
     return false;
+  }
+
+  /**
+   * Counts the recent times at which a source has fallen half an interval behind for lack of CPU.
+   * With the barrier period, the lag then exceeds the interval.
+   */
+  private int countLagEpisodes(Execution execution, double utilization, long nowMillis) {
+    long unreadAgeMillis =
+        execution.getStatuses().stream()
+            .mapToLong(status -> status.getSource().getUnreadAgeMillis())
+            .max()
+            .orElse(0);
+    if (unreadAgeMillis <= settings.getCheckpointIntervalMillis() / 2) {
+      hasCaughtUp = true;
+    } else if (hasCaughtUp && utilization >= HIGH_UTILIZATION) {
+      hasCaughtUp = false;
+      lagStartTimesMillis.addLast(nowMillis);
+    }
+    lagStartTimesMillis.removeIf(startMillis -> nowMillis - startMillis > LAG_WINDOW_MILLIS);
+    return lagStartTimesMillis.size();
+  }
+
+  private boolean tryGrow(int slotCount, int usableSlotCount) {
+    int limit = Math.max(INITIAL_SLOT_COUNT, usableSlotCount / 2);
+    if (slotCount >= Math.min(limit, usableSlotCount)) {
+      return false;
+    }
+    targetSlotCount = Math.min(2 * slotCount, limit);
+    return true;
   }
 }

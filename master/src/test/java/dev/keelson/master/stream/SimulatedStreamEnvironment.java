@@ -11,6 +11,7 @@ public abstract class SimulatedStreamEnvironment {
   final Set<String> storedFiles = new TreeSet<>();
   final Set<String> stagedFiles = new TreeSet<>();
   boolean isOverloaded;
+  long unreadAgeMillis;
 
   protected SimulatedStreamEnvironment(long seed) {
     random = new Random(seed);

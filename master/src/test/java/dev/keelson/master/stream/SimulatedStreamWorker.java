@@ -110,6 +110,7 @@ public final class SimulatedStreamWorker {
                 .setBarrierCheckpointId(barrierId)
                 .setCpuUtilization(cluster.isOverloaded ? 1 : 0.1)
                 .getSourceBuilder()
+                .setUnreadAgeMillis(cluster.unreadAgeMillis)
                 .setBacklogRecordCount(cluster.isOverloaded ? cluster.getTimeMillis() : 0);
         if (cluster.getTimeMillis() >= sourceOutageStartMillis) {
           source

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -365,6 +366,23 @@ final class StreamCoordinatorTest {
     assertThat(status.unreachableReaderCount()).isEqualTo(status.parallelism());
     assertThat(status.waitCause()).contains("the broker is unreachable");
     assertThat(status.restartCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, 6", "true, false, 4", "false, true, 4"})
+  void growsIfShortOverloadsRepeatedlyDelayEvents(
+      boolean isOverloaded, boolean isBehind, int expectedParallelism) {
+    for (int episodeIndex = 0; episodeIndex < 3; episodeIndex++) {
+      assertThat(cluster.getStatus().parallelism()).isEqualTo(ParallelismPolicy.INITIAL_SLOT_COUNT);
+      cluster.runFor(20_000);
+      cluster.isOverloaded = isOverloaded;
+      cluster.unreadAgeMillis = isBehind ? INTERVAL_MILLIS : 0;
+      cluster.runFor(5000);
+      cluster.isOverloaded = false;
+      cluster.unreadAgeMillis = 0;
+    }
+
+    assertThat(cluster.getStatus().parallelism()).isEqualTo(expectedParallelism);
   }
 
   @Test

@@ -25,7 +25,7 @@ final class StagedRecords {
   private static final int COPY_COUNT = 3;
 
   /** This many staged files are downloaded while the records of an earlier one are sent. */
-  private static final int MAX_DOWNLOAD_COUNT = 3;
+  private static final int MAX_DOWNLOAD_COUNT = 8;
 
   private static final long DOWNLOAD_BYTES = StagedContent.MAX_FILE_BYTES;
 

@@ -139,6 +139,6 @@ public final class BatchStagingWriter implements SinkWriter {
 
   @Override
   public void close() {
-    buffers = null;
+    content.discardContent();
   }
 }
