@@ -1,16 +1,22 @@
 package dev.keelson.connectors.jdbc;
 
 import static dev.keelson.connectors.TestTables.TOKEN;
+import static dev.keelson.connectors.TestTables.assertFailure;
 import static dev.keelson.connectors.TestTables.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.jdbc.publish.PostgresCommitter;
+import dev.keelson.protocol.connector.StagedRows;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.ObjectUris;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -198,6 +204,28 @@ class PostgresBulkLoadTest {
   }
 
   @Test
+  void repeatsCommitWhoseStagedRowsWereUnreadableDuringTheCopy() throws SQLException {
+    TestTables tables = new TestTables(directory);
+    TableDefinition table = postgres.defineTable("totals", TOTAL_COLUMNS);
+    List<ByteString> writes = tables.stageRows(table, Mode.APPEND, "job", createTotals());
+    ByteString missingWrite =
+        StagedRows.newBuilder()
+            .setUri(ObjectUris.toUri(directory.resolve("absent")))
+            .build()
+            .toByteString();
+    SinkCommit failingCommit =
+        new SinkCommit("job", 1, true, List.of(writes.getFirst(), missingWrite));
+
+    try (SinkCommitter committer = tables.createSink(table, Mode.APPEND).createCommitter(TOKEN)) {
+      assertFailure(
+          ErrorCode.PATH_NOT_FOUND, () -> committer.publishCommit(failingCommit), "absent");
+      committer.publishCommit(new SinkCommit("job", 1, true, writes));
+    }
+
+    assertThat(postgres.queryColumn("SELECT sum(cents) FROM totals")).containsExactly("10000");
+  }
+
+  @Test
   void rejectsOnlyTheRowThatFailsTheCopy() throws SQLException {
     postgres.execute("CREATE TABLE totals (id bigint CHECK (id <> 8000), cents bigint)");
 
@@ -229,10 +257,11 @@ class PostgresBulkLoadTest {
   }
 
   private int publishTotals() {
-    return publishRows(
-        postgres.defineTable("totals", TOTAL_COLUMNS),
-        Mode.APPEND,
-        LongStream.range(0, 10_000).mapToObj(id -> createRow(id, 1L)).toList());
+    return publishRows(postgres.defineTable("totals", TOTAL_COLUMNS), Mode.APPEND, createTotals());
+  }
+
+  private static List<List<Object>> createTotals() {
+    return LongStream.range(0, 10_000).mapToObj(id -> createRow(id, 1L)).toList();
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.keelson.connectors.kafka.publish;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.connectors.kafka.metadata.BrokerClient;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.network.ProducerTransaction;
@@ -20,6 +18,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -63,7 +62,7 @@ final class BatchSender implements AutoCloseable {
     final Deque<QueuedBatch> batches = new ArrayDeque<>();
     int nextSequenceNumber;
 
-    /** The attempts to send the first batch. */
+    // These fields describe the attempts to send the first batch.
     long deadlineNanos;
 
     long retryTimeNanos;
@@ -142,8 +141,12 @@ final class BatchSender implements AutoCloseable {
 
   /** Waits for the responses to all sent requests, so that an abort follows their batches. */
   void awaitResponses() {
-    while (inFlightRequestCount > 0) {
-      client.pollNetwork(POLL_TIMEOUT_MILLIS);
+    while (inFlightRequestCount > 0 && !Thread.currentThread().isInterrupted()) {
+      try {
+        client.pollNetwork(POLL_TIMEOUT_MILLIS);
+      } catch (ApiException _) {
+        // An error in the metadata must not prevent the abort. Each request ends by its timeout.
+      }
     }
   }
 
@@ -299,7 +302,7 @@ final class BatchSender implements AutoCloseable {
       waitingPartitions.add(partition);
       client.getMetadata().requestUpdate(false);
     } else {
-      failure = requireNonNull(error);
+      failure = error;
     }
   }
 

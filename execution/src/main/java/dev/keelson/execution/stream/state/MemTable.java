@@ -1,6 +1,5 @@
 package dev.keelson.execution.stream.state;
 
-
 /**
  * The entries in memory: {@link EntryPages} and an open-addressing index. An entry is overwritten
  * in place until the next flush, and never changes afterwards. A snapshot therefore takes the
