@@ -1,5 +1,7 @@
 package dev.keelson.formats.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
@@ -121,7 +123,9 @@ final class ParquetWriter implements FormatWriter {
             StatisticsBounds.mergeChunks(
                 column,
                 rowGroups.stream()
-                    .map(group -> group.getColumns().get(node.leafIndex()).getMeta_data())
+                    .map(
+                        group ->
+                            requireNonNull(group.getColumns()).get(node.leafIndex()).getMeta_data())
                     .toList()));
       }
     }

@@ -118,17 +118,13 @@ final class DeltaCompactor {
    * deleted rows.
    */
   void startRewrite(DeltaSnapshot snapshot) {
-    // Without deletion vectors, an upsert rewrites every file that has a changed key, so large
-    // files would slow it down.
     boolean purgesDeletedRows = upsertsWithVectors(snapshot);
-    long limitBytes =
-        TIER_LIMIT_BYTES.get(
-            target.mode() == SinkDefinition.Mode.UPSERT && !purgesDeletedRows ? 1 : 2);
+    Predicate<FileAction> isSmall = file -> isSmall(file, purgesDeletedRows);
     Predicate<FileAction> needsPurge = file -> purgesDeletedRows && hasManyDeletedRows(file);
     Deque<FileAction> candidates = new ArrayDeque<>();
     Consumer<FileAction> collector =
         file -> {
-          if ((file.getSize() < limitBytes || needsPurge.test(file))
+          if ((isSmall.test(file) || needsPurge.test(file))
               && candidates.add(file)
               && candidates.size() > MAX_CANDIDATE_COUNT) {
             candidates.removeFirst();
@@ -140,9 +136,7 @@ final class DeltaCompactor {
       // Reading the whole checkpoint of a large table at every commit would delay the stream.
       snapshot.getFiles().forEachCachedFile(collector);
     }
-    findLargestGroup(
-            candidates.stream().filter(file -> file.getSize() < limitBytes),
-            DeltaCompactor::getTier)
+    findLargestGroup(candidates.stream().filter(isSmall), DeltaCompactor::getTier)
         .filter(files -> files.size() >= MIN_FILE_COUNT)
         .or(
             () ->
@@ -172,6 +166,19 @@ final class DeltaCompactor {
         .max(Comparator.comparingInt(List::size));
   }
 
+  /**
+   * An upsert rewrites each file that has a changed key, or that file's deletion vector, so large
+   * files would slow it down.
+   */
+  private boolean isSmall(FileAction file, boolean upsertsWithVectors) {
+    if (upsertsWithVectors) {
+      return file.getSize() < TIER_LIMIT_BYTES.getLast()
+          && file.parseStatistics().findRowCount().orElse(0) < DeltaMerger.FILE_ROW_COUNT;
+    }
+    return file.getSize()
+        < TIER_LIMIT_BYTES.get(target.mode() == SinkDefinition.Mode.UPSERT ? 1 : 2);
+  }
+
   private static boolean hasManyDeletedRows(FileAction file) {
     return file.getDeletedRowCount() >= MIN_DELETED_ROW_COUNT
         && file.getDeletedRowCount() * MAX_ROWS_PER_DELETED_ROW
@@ -190,6 +197,9 @@ final class DeltaCompactor {
       List<FileAction> files, DeltaWriterFactory writers, FileActionCodec codec) {
     try (PartitionedWriter writer = rewrittenFiles.createWriter(writers)) {
       writer.assumeSinglePartition();
+      if (target.mode() == SinkDefinition.Mode.UPSERT && writers.format().getHasDeletionVectors()) {
+        writer.setTargetFileRowCount(DeltaMerger.FILE_ROW_COUNT);
+      }
       writers
           .createReader()
           .readFiles(

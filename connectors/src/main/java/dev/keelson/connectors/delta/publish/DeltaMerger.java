@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaMerger implements AutoCloseable {
   /** Bounds what one changed key rewrites: its file, or that file's deletion vector. */
-  private static final long FILE_ROW_COUNT = 1 << 17;
+  static final long FILE_ROW_COUNT = 1 << 17;
 
   private final DeltaTarget target;
   private final DeltaWriterFactory writers;
