@@ -60,6 +60,30 @@ JOIN (SELECT owner_id, site_id, COUNT(*) AS reading_count, SUM(age_minutes) AS t
 WHERE NOT EXISTS (SELECT 1 FROM sites s WHERE s.site_id = e.site_id AND s.price BETWEEN 10 AND 12)
 GROUP BY ROLLUP (e.model, e.installation_year);
 
+-- Chains of operators on one key, strings as keys, and a join with repeated keys and a condition.
+CREATE VIEW weekly AS
+SELECT sensor_code, site_group, week, SUM(cost) AS cost, MAX(label) AS last_label, COUNT(DISTINCT category) AS category_count
+FROM (SELECT 'S-' || CAST(sensor_id / 8 AS VARCHAR) AS sensor_code, MOD(site_id, 3) AS site_group, cost, label, category,
+             EXTRACT(WEEK FROM reading_time + INTERVAL '6' HOUR) AS week
+      FROM readings WHERE EXTRACT(HOUR FROM reading_time) < 12) r
+GROUP BY sensor_code, site_group, week;
+
+CREATE VIEW trends AS
+SELECT w.*, SUM(cost) OVER weeks AS total_cost, LEAD(week, 1, 53) OVER weeks AS next_week, LAG(last_label) OVER weeks AS previous_label,
+       SUM(category_count) OVER (weeks ROWS 3 PRECEDING) AS recent_count
+FROM weekly w
+WINDOW weeks AS (PARTITION BY sensor_code, site_group ORDER BY week);
+
+CREATE OR REPLACE TABLE peaks WITH ('connector' = 'delta', 'path' = '${directory}/peaks') AS
+SELECT sensor_code, week, suffix
+FROM (SELECT t.sensor_code, t.week, LOWER(SPLIT_PART(t.previous_label, 'A', 2)) AS suffix,
+             ROW_NUMBER() OVER (PARTITION BY t.sensor_code ORDER BY GREATEST(t.total_cost - t.cost, 0) DESC, t.recent_count) AS peak_rank
+      FROM trends t
+      LEFT JOIN (SELECT 'S-' || SUBSTRING(sensor_name, 9) AS sensor_code, MOD(owner_id, 16) AS week FROM sensors) s
+        ON t.sensor_code = s.sensor_code AND s.week >= t.week AND s.week < t.next_week
+      WHERE t.total_cost > 100 OR s.week IS NULL) p
+WHERE peak_rank <= 3;
+
 -- A large table with dense keys, and a larger input that probes it.
 CREATE OR REPLACE TABLE neighbor_totals WITH ('connector' = 'delta', 'path' = '${directory}/neighbors') AS
 SELECT p.site_id, SUM(n.amount) AS total_amount, MAX(n.site_id) AS max_site_id

@@ -150,7 +150,27 @@ public final class BitPacking {
     }
   }
 
-  private static boolean usesVectors(int count) {
+  /**
+   * Sets {@code values[r]} to {@code value} for each row r below {@code count} whose flag is set.
+   */
+  public static void setFlaggedValues(boolean[] flags, int count, long[] values, long value) {
+    int row = 0;
+    if (usesVectors(count)) {
+      for (; row <= count - Long.SIZE; row += Long.SIZE) {
+        for (long word = VectorBitPacking.packFlags(flags, row); word != 0; word &= word - 1) {
+          values[row + Long.numberOfTrailingZeros(word)] = value;
+        }
+      }
+    }
+    for (; row < count; row++) {
+      values[row] ^= (values[row] ^ value) & -(flags[row] ? 1 : 0);
+    }
+  }
+
+  /**
+   * Returns whether {@code count} values are converted with vectors, which is several times faster.
+   */
+  public static boolean usesVectors(int count) {
     return count >= MIN_VECTOR_COUNT && VECTOR_WARM_UP.isReady(count);
   }
 

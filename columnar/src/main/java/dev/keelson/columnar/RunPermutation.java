@@ -137,7 +137,7 @@ final class RunPermutation {
       BytesColumn source, int[] positions, int[] offsets, byte[] data) {
     source.prefetchValues();
     for (int row = 0; row < source.getRowCount(); row++) {
-      System.arraycopy(
+      ShortBytes.copyBytes(
           source.getData(),
           source.getStart(row),
           data,

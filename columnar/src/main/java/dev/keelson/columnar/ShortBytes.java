@@ -16,6 +16,18 @@ public final class ShortBytes {
 
   private ShortBytes() {}
 
+  /** Like {@code System.arraycopy} between two arrays. */
+  static void copyBytes(byte[] source, int start, byte[] target, int position, int length) {
+    if (length >= Long.BYTES && length <= MAX_LENGTH) {
+      int lastOffset = length - Long.BYTES;
+      LittleEndian.setLong(target, position, LittleEndian.getLong(source, start));
+      LittleEndian.setLong(
+          target, position + lastOffset, LittleEndian.getLong(source, start + lastOffset));
+    } else {
+      System.arraycopy(source, start, target, position, length);
+    }
+  }
+
   /**
    * Returns whether {@code left[leftStart..leftEnd)} equals {@code right[rightStart..rightEnd)}.
    */

@@ -21,6 +21,37 @@ public final class ValueOrder {
     return value ^ ((value >> 63) & flipMask);
   }
 
+  /**
+   * Stores a long for each row, such that a greater value never has a smaller long. That of NULL is
+   * arbitrary.
+   */
+  public static void computePrefixes(Column column, long flipMask, long[] prefixes) {
+    int rowCount = column.getRowCount();
+    switch (column) {
+      case LongColumn longs -> {
+        long[] values = longs.getValues();
+        for (int row = 0; row < rowCount; row++) {
+          prefixes[row] = toOrderedLong(values[row], flipMask);
+        }
+      }
+      case Int128Column decimals -> {
+        for (int row = 0; row < rowCount; row++) {
+          long high = decimals.getHighWords()[row];
+          long low = decimals.getLowWords()[row];
+          prefixes[row] = high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
+        }
+      }
+      case BytesColumn strings -> {
+        for (int row = 0; row < rowCount; row++) {
+          long word =
+              LittleEndian.getPaddedLong(
+                  strings.getData(), strings.getStart(row), strings.getEnd(row));
+          prefixes[row] = Long.reverseBytes(word) ^ Long.MIN_VALUE;
+        }
+      }
+    }
+  }
+
   /** Like {@code Arrays.compareUnsigned}, which takes longer to start than short values take. */
   public static int compareBytes(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {

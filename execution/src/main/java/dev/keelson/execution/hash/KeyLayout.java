@@ -95,10 +95,23 @@ final class KeyLayout {
       long usedBits =
           nulls == null
               ? packValues(values, rowCount, base, mask, shifts[index], target)
-              : packNullableValues(values, nulls, rowCount, base, mask, shifts[index], target);
+              : packNullableValues(
+                  values,
+                  findNullFlags(components, index),
+                  rowCount,
+                  base,
+                  mask,
+                  shifts[index],
+                  target);
       excessBits |= usedBits & ~mask;
     }
     return excessBits == 0;
+  }
+
+  /** Returns the column's flag component, since a loop over booleans would not be vectorized. */
+  private static long[] findNullFlags(KeyComponent[] components, int valueIndex) {
+    return components[components[valueIndex - 1].nulls() == null ? valueIndex - 1 : valueIndex - 2]
+        .getValues();
   }
 
   private static long packValues(
@@ -114,7 +127,7 @@ final class KeyLayout {
 
   private static long packNullableValues(
       long[] values,
-      boolean[] nulls,
+      long[] nullFlags,
       int rowCount,
       long base,
       long mask,
@@ -122,7 +135,7 @@ final class KeyLayout {
       long[] target) {
     long usedBits = 0;
     for (int row = 0; row < rowCount; row++) {
-      long code = (values[row] - base) & ((nulls[row] ? 1L : 0L) - 1);
+      long code = (values[row] - base) & (nullFlags[row] - 1);
       usedBits |= code;
       target[row] |= (code & mask) << shift;
     }

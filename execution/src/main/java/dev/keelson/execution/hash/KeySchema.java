@@ -1,6 +1,7 @@
 package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
@@ -206,9 +207,8 @@ final class KeySchema {
 
     private KeyComponent encodeFlags(int componentIndex, boolean[] nulls, int rowCount) {
       long[] flags = getBuffer(componentIndex, rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        flags[row] = nulls[row] ? 1 : 0;
-      }
+      Arrays.fill(flags, 0, rowCount, 0);
+      BitPacking.setFlaggedValues(nulls, rowCount, flags, 1);
       return new KeyComponent(flags, null);
     }
 

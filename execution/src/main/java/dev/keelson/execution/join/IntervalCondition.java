@@ -2,9 +2,7 @@ package dev.keelson.execution.join;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
-import dev.keelson.columnar.Int128Column;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.ValueOrder;
 import dev.keelson.execution.expression.ExpressionCompiler;
@@ -80,18 +78,8 @@ record IntervalCondition(Expression buildValue, Expression probeValue, boolean i
       return null;
     }
     long[] values = new long[pairs.getRowCount()];
-    if (column instanceof Int128Column decimals) {
-      for (int row = 0; row < values.length; row++) {
-        long high = decimals.getHighWords()[row];
-        long low = decimals.getLowWords()[row];
-        values[row] = high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
-      }
-    } else {
-      long flipMask = ValueOrder.getFlipMask(TypeCodec.decodeType(buildValue.getType()));
-      for (int row = 0; row < values.length; row++) {
-        values[row] = ValueOrder.toOrderedLong(((LongColumn) column).getLong(row), flipMask);
-      }
-    }
+    ValueOrder.computePrefixes(
+        column, ValueOrder.getFlipMask(TypeCodec.decodeType(buildValue.getType())), values);
     return values;
   }
 }

@@ -55,6 +55,7 @@ public final class TopRankOperator implements Operator {
   private final RankFilter rankFilter;
   private final SortOrder order;
   private final RowPacker packer;
+  private final @Nullable RankPruner pruner;
   private Deque<PackedBatch> batches = new ArrayDeque<>();
   private long rowCount;
   private long retainedBytes;
@@ -90,6 +91,7 @@ public final class TopRankOperator implements Operator {
     this.reservation = context.createReservation("Top rank");
     this.rankFilter = new RankFilter(node, types.size(), context);
     this.packer = RowPacker.forMemory(types);
+    this.pruner = RankPruner.isSupported(node) ? new RankPruner(node, types, context) : null;
     this.order =
         SortOrder.forPartitions(
             node.getPartitionColumnsList(), node.getOrderList(), node.getTieBreakersList(), types);
@@ -100,7 +102,10 @@ public final class TopRankOperator implements Operator {
     if (node.getLimit() < 1) {
       return;
     }
-    RowBatch candidates = thresholds == null ? batch : thresholds.selectRows(batch);
+    RowBatch candidates = pruner == null ? batch : pruner.selectRows(batch);
+    if (thresholds != null && candidates.getRowCount() > 0) {
+      candidates = thresholds.selectRows(candidates);
+    }
     if (candidates.getRowCount() > 0) {
       bufferBatch(candidates);
     }
@@ -171,6 +176,7 @@ public final class TopRankOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
+    closePruner();
     reservation.resize(retainedBytes);
     if (spill != null) {
       for (int partition = 0; partition < PartitionedSpill.PARTITION_COUNT; partition++) {
@@ -263,8 +269,15 @@ public final class TopRankOperator implements Operator {
     return new PartitionSorter("Top rank", types, partitionColumns, order, context);
   }
 
+  private void closePruner() {
+    if (pruner != null) {
+      pruner.close();
+    }
+  }
+
   @Override
   public void close() {
+    closePruner();
     batches.clear();
     reservation.close();
     if (spill != null) {

@@ -1,6 +1,7 @@
 package dev.keelson.formats.parquet;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Int128Column;
@@ -29,9 +30,12 @@ final class NullExpansion {
   private static long[] expandLongs(long[] values, boolean[] nulls, ArrayArena arena) {
     long[] result = arena.allocateLongs(nulls.length);
     int valueIndex = 0;
-    for (int index = 0; index < nulls.length; index++) {
-      result[index] = nulls[index] ? 0 : values[valueIndex++];
+    int lastIndex = values.length - 1;
+    for (int index = 0; lastIndex >= 0 && index < nulls.length; index++) {
+      result[index] = values[Math.min(valueIndex, lastIndex)];
+      valueIndex += nulls[index] ? 0 : 1;
     }
+    BitPacking.setFlaggedValues(nulls, nulls.length, result, 0);
     return result;
   }
 

@@ -33,6 +33,16 @@ final class BitPacking {
     }
   }
 
+  private static boolean tryUnpackWithVectors(
+      byte[] bytes, long bitOffset, int bitWidth, long base, long[] output, int offset, int count) {
+    if (bitOffset % Byte.SIZE != 0 || !dev.keelson.columnar.BitPacking.usesVectors(count)) {
+      return false;
+    }
+    dev.keelson.columnar.BitPacking.unpackLongs(
+        bytes, (int) (bitOffset >>> 3), base, bitWidth, output, offset, count);
+    return true;
+  }
+
   /** Writes the entries of {@code dictionary} at the packed indexes, which the JVM range-checks. */
   static void unpackEntries(
       byte[] bytes,
@@ -42,6 +52,12 @@ final class BitPacking {
       long[] output,
       int offset,
       int count) {
+    if (tryUnpackWithVectors(bytes, bitOffset, bitWidth, 0, output, offset, count)) {
+      for (int index = offset; index < offset + count; index++) {
+        output[index] = dictionary[(int) output[index]];
+      }
+      return;
+    }
     long mask = (1L << bitWidth) - 1;
     int index = offset;
     if (4 * bitWidth <= MAX_SINGLE_WORD_WIDTH) {
@@ -73,6 +89,13 @@ final class BitPacking {
       long[] output,
       int offset,
       int count) {
+    if (tryUnpackWithVectors(bytes, bitOffset, bitWidth, minDelta, output, offset, count)) {
+      for (int index = offset; index < offset + count; index++) {
+        sum += output[index];
+        output[index] = sum;
+      }
+      return sum;
+    }
     long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
     for (int index = offset; index < offset + count; index++, bitOffset += bitWidth) {
       int byteOffset = (int) (bitOffset >>> 3);

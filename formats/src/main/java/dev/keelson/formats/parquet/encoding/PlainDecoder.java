@@ -5,6 +5,7 @@ import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.ShortBytes;
 import dev.keelson.formats.io.BufferPool;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -145,7 +146,7 @@ final class PlainDecoder implements ValueDecoder {
     for (int position = 0; position < count; position++) {
       int index = selection.getIndex(position);
       int source = start + allOffsets[index] + (index + 1) * Integer.BYTES;
-      System.arraycopy(
+      ShortBytes.appendBytes(
           page, source, data, offsets[position], offsets[position + 1] - offsets[position]);
     }
     return new BytesColumn(count, data, offsets, null);

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.kernel;
 
+import dev.keelson.columnar.BitPacking;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,7 @@ public final class Nulls {
 
   public static void clearNullRows(int rowCount, long[] values, boolean @Nullable [] nulls) {
     if (nulls != null) {
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        values[rowIndex] &= (nulls[rowIndex] ? 1 : 0) - 1;
-      }
+      BitPacking.setFlaggedValues(nulls, rowCount, values, 0);
     }
   }
 
