@@ -12,7 +12,9 @@ import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.formats.text.ValueWriter;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,20 @@ class ValueWriterTest {
           .isEqualTo(BigDecimal.valueOf(value / 10, scale).toPlainString());
       assertThat(writeLong(DataType.DOUBLE, LongColumn.encodeDouble(quotient)))
           .isEqualTo(Double.toString(quotient));
+    }
+  }
+
+  @Test
+  void spellsWideDecimalsOfEveryLength() {
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      BigInteger magnitude = new BigInteger(random.nextInt(70), random);
+      BigDecimal value =
+          new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), random.nextInt(22));
+      DataType type = DataType.ofDecimal(38, value.scale());
+      ByteWriter text = new ByteWriter(0);
+      ValueWriter.writeValue(type, ColumnValues.createConstant(type, value, 1), 0, text);
+      assertThat(new String(text.toByteArray(), UTF_8)).isEqualTo(value.toPlainString());
     }
   }
 
