@@ -179,6 +179,14 @@ public final class SinkBenchmark {
             .putAllOptions(options);
     TableSink sink =
         registry.createSink(SinkDefinition.newBuilder().setTable(table).setMode(mode).build());
+    measurePass(sink, mode, 0);
+    if (mode == Mode.UPSERT && options.containsKey("table-name")) {
+      measurePass(sink, mode, 1);
+    }
+  }
+
+  /** Every pass writes the same ids. */
+  private void measurePass(TableSink sink, Mode mode, int passIndex) {
     long stagingCpuNanos = 0;
     long publicationNanos = 0;
     try (SinkCommitter committer = sink.createCommitter(new FencingToken("benchmark", 1));
@@ -197,16 +205,18 @@ public final class SinkBenchmark {
           stagingCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
         publicationNanos -= System.nanoTime();
-        committer.publishCommit(new SinkCommit(mode.name(), commitIndex + 1L, true, writes));
+        committer.publishCommit(
+            new SinkCommit(
+                mode.name(), (long) passIndex * COMMIT_COUNT + commitIndex + 1, true, writes));
         publicationNanos += System.nanoTime();
       }
     }
     long rowCount = (long) (COMMIT_COUNT - WARMUP_COMMIT_COUNT) * TASK_COUNT * rowsPerTask;
     System.out.printf(
         Locale.ROOT,
-        "%s %s: %,.0f rows/s published, %d ns of CPU per row staged%n",
-        options.get("connector"),
+        "%s of %s keys: %,.0f rows/s published, %d ns of CPU per row staged%n",
         mode,
+        passIndex == 0 ? "new" : "stored",
         1e9 * rowCount / publicationNanos,
         stagingCpuNanos / rowCount);
   }

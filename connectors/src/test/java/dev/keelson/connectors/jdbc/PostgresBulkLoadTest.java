@@ -26,9 +26,11 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -176,7 +178,7 @@ class PostgresBulkLoadTest {
 
   /** The change at {@code changeIndex} repeats an earlier key. A staged batch has 3,000 rows. */
   @ParameterizedTest
-  @CsvSource({"9000, false, 0", "13000, false, 0", "25000, false, 12000", "13000, true, 18000"})
+  @CsvSource({"9000, false, 9000", "13000, false, 0", "25000, false, 12000", "13000, true, 18000"})
   void upsertsKeyThatExistsAmongNewOnes(int changeIndex, boolean isDeletion, int copiedRowCount)
       throws SQLException {
     postgres.execute(
@@ -223,6 +225,29 @@ class PostgresBulkLoadTest {
     }
 
     assertThat(postgres.queryColumn("SELECT sum(cents) FROM totals")).containsExactly("10000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsChecksumWhileLargeUpsertsReplaceAndDeleteRows(int keyColumnCount) throws SQLException {
+    Random random = new Random(1);
+    List<List<Object>> changes = new ArrayList<>();
+    Set<List<Object>> expectedKeys = new HashSet<>();
+    for (long index = 0; index < 15_000; index++) {
+      boolean isDeletion = random.nextInt(10) == 0;
+      changes.add(createRow(index % 4000, random.nextLong(2), isDeletion));
+      List<Object> key = changes.getLast().subList(0, keyColumnCount);
+      var _ = isDeletion ? expectedKeys.remove(key) : expectedKeys.add(key);
+    }
+
+    publishRows(
+        postgres.defineTable("totals", TOTAL_COLUMNS).toBuilder()
+            .addAllPrimaryKey(List.of("id", "cents").subList(0, keyColumnCount))
+            .build(),
+        Mode.UPSERT,
+        changes);
+
+    assertThat(postgres.execute("SELECT FROM totals")).hasSameSizeAs(expectedKeys);
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Adds rows with COPY, where that has the same effect as INSERT.
+ * Adds rows with COPY and hashes them locally, for a table that stores exactly what it is sent.
  *
  * @param encoder has the columns in the order of a {@link RowHash}
  */
@@ -34,10 +34,7 @@ record BulkLoad(
   private static final String QUOTES_ONLY_ASCII =
       "SELECT length(CAST(ROW(chr(224) || chr(261)) AS text)) = 4";
 
-  /**
-   * Returns nothing if the table needs INSERT statements, or the first of {@code rows} show that an
-   * upsert replaces rows.
-   */
+  /** Returns nothing if the table or the first of {@code rows} do not qualify. */
   static Optional<BulkLoad> prepareLoad(
       RowStatements statements, Optional<RowHash> rowHash, RowBatch rows) throws SQLException {
     SqlSession session = statements.getSession();
@@ -45,12 +42,10 @@ record BulkLoad(
     List<TargetColumn> columns = RowHash.sortColumns(statements.listWrittenColumns());
     CopyEncoder encoder =
         CopyEncoder.createEncoder(Lists.transform(columns, BulkLoad::describeColumn)).orElse(null);
-    RowBatch sample = rows.slice(0, Math.min(SAMPLE_ROW_COUNT, rows.getRowCount()));
+    RowBatch sample = takeSample(rows);
     if (encoder == null
         || !encoder.supportsRows(sample)
-        || !statements.areValidInsertions(sample)
-        || !session.queryBoolean(IS_PLAIN_TABLE, tableName, tableName)
-        || statements.replacesRows(sample)) {
+        || !session.queryBoolean(IS_PLAIN_TABLE, tableName, tableName)) {
       return Optional.empty();
     }
     if (rowHash.isPresent()
@@ -67,6 +62,19 @@ record BulkLoad(
             encoder,
             rowHash.isPresent(),
             new CopyStatement(session.connection(), target, encoder)));
+  }
+
+  private static RowBatch takeSample(RowBatch rows) {
+    return rows.slice(0, Math.min(SAMPLE_ROW_COUNT, rows.getRowCount()));
+  }
+
+  /** Returns whether the first of {@code rows} replace or delete stored rows, which COPY cannot. */
+  boolean startsWithStoredKeys(RowBatch rows) throws SQLException {
+    return statements.replacesRows(takeSample(rows));
+  }
+
+  Optional<RowChecksum> tryComputeChecksum(RowBatch rows) {
+    return Optional.of(rows).filter(encoder::supportsRows).map(encoder::computeChecksum);
   }
 
   private static CopyEncoder.StoredColumn describeColumn(TargetColumn column) {

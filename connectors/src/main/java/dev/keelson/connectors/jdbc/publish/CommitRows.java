@@ -30,8 +30,8 @@ final class CommitRows {
   /** For fewer rows, the queries that precede a {@link BulkLoad} take longer than it saves. */
   private static final int MIN_BULK_ROW_COUNT = 2048;
 
-  /** Most upserts of fewer rows replace rows, and would only waste those queries. */
-  private static final int MIN_BULK_UPSERT_ROW_COUNT = 10_000;
+  /** Most upserts of fewer rows replace some rows, which would make a COPY fail. */
+  private static final int MIN_COPIED_UPSERT_ROW_COUNT = 10_000;
 
   private final PostgresSinkDefinition sink;
   private final RowStatements statements;
@@ -39,6 +39,7 @@ final class CommitRows {
   private final Optional<RejectedRowHandler> rejectedRowHandler;
   private final Optional<RowHash> rowHash;
   private RowChecksum change = RowChecksum.ZERO;
+  private Optional<BulkLoad> load = Optional.empty();
 
   @FunctionalInterface
   interface BatchAction {
@@ -68,7 +69,10 @@ final class CommitRows {
 
   /** After {@code ROW_REJECTED}, the caller must roll the batch back. */
   void applyBatch(RowBatch batch) throws SQLException {
-    change = change.addRows(statements.applyBatch(batch, rowHash));
+    change =
+        change.addRows(
+            statements.applyBatch(
+                batch, rowHash, rows -> load.flatMap(hasher -> hasher.tryComputeChecksum(rows))));
   }
 
   /** After {@code ROW_REJECTED}, the caller must roll all batches back. */
@@ -101,10 +105,9 @@ final class CommitRows {
    * size, each under a savepoint, so a failure discards at most half of the rows.
    */
   private final class LoadAttempt implements BatchAction {
-    private Optional<BulkLoad> load = Optional.empty();
+    private boolean usesCopy;
     private long rowCount;
-    private long nextSegmentRowCount =
-        sink.mode() == Mode.UPSERT ? MIN_BULK_UPSERT_ROW_COUNT : MIN_BULK_ROW_COUNT;
+    private long nextSegmentRowCount = MIN_BULK_ROW_COUNT;
 
     // The state at the start of the current segment.
     @Nullable Savepoint savepoint;
@@ -118,7 +121,7 @@ final class CommitRows {
       }
       rowCount += batch.getRowCount();
       Optional<RowChecksum> loadedRows =
-          load.isPresent() ? load.get().tryAddRows(batch) : Optional.empty();
+          usesCopy ? load.orElseThrow().tryAddRows(batch) : Optional.empty();
       if (loadedRows.isPresent()) {
         change = change.addRows(loadedRows.get());
       } else {
@@ -134,7 +137,12 @@ final class CommitRows {
       if (load.isEmpty()) {
         load = BulkLoad.prepareLoad(statements, rowHash, batch);
       }
-      nextSegmentRowCount = load.isEmpty() ? Long.MAX_VALUE : 2 * (rowCount + batch.getRowCount());
+      long endRowCount = rowCount + batch.getRowCount();
+      usesCopy =
+          load.isPresent()
+              && (sink.mode() != Mode.UPSERT || endRowCount >= MIN_COPIED_UPSERT_ROW_COUNT)
+              && !load.get().startsWithStoredKeys(batch);
+      nextSegmentRowCount = load.isEmpty() ? Long.MAX_VALUE : 2 * endRowCount;
     }
 
     void finishSegment() throws SQLException {

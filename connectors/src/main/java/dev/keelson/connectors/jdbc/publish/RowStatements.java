@@ -17,16 +17,16 @@ import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Inserts, upserts and deletes batches of rows. Rows travel as one text array per column. */
+/** Inserts, upserts and deletes batches of rows. Rows travel as one array per column. */
 final class RowStatements {
   /**
    * A DEFAULT can belong to the column, to its domain or to a view's base column. Only the target
@@ -111,15 +111,24 @@ final class RowStatements {
   /**
    * Applies staged rows. After {@code ROW_REJECTED}, the caller must roll the batch back.
    *
+   * @param localHasher returns the checksum that rows have once they are stored, if it can
    * @return the change of the table's checksum; zero without {@code rowHash}
    */
-  RowChecksum applyBatch(RowBatch batch, Optional<RowHash> rowHash) throws SQLException {
+  RowChecksum applyBatch(
+      RowBatch batch,
+      Optional<RowHash> rowHash,
+      Function<RowBatch, Optional<RowChecksum>> localHasher)
+      throws SQLException {
     try {
       RowBatch insertedRows = isUpsert ? RowChanges.selectRows(batch, false) : batch;
       RowBatch deletedRows = isUpsert ? RowChanges.selectRows(batch, true) : batch.slice(0, 0);
       checkValues(insertedRows);
       if (rowHash.isPresent()) {
-        return applyHashedRows(insertedRows, deletedRows, rowHash.get());
+        return applyHashedRows(
+            insertedRows,
+            deletedRows,
+            rowHash.get(),
+            storesEveryValue() ? localHasher.apply(insertedRows) : Optional.empty());
       }
       deleteRows(deletedRows);
       insertRows(insertedRows);
@@ -130,14 +139,27 @@ final class RowStatements {
     }
   }
 
-  private RowChecksum applyHashedRows(RowBatch insertedRows, RowBatch deletedRows, RowHash rowHash)
+  /**
+   * An upsert skips a stored row if it writes only keys, and keeps a stored key -0 for the key 0.
+   */
+  private boolean storesEveryValue() {
+    return !isUpsert
+        || (!updatedColumns.isEmpty()
+            && keys.stream().noneMatch(key -> key.field().type().isFloatingPoint()));
+  }
+
+  private RowChecksum applyHashedRows(
+      RowBatch insertedRows,
+      RowBatch deletedRows,
+      RowHash rowHash,
+      Optional<RowChecksum> insertedChecksum)
       throws SQLException {
     RowChecksum oldRows = hashStoredRows(deletedRows, rowHash);
     deleteRows(deletedRows);
     RowChecksum change;
     if (rowHash.isReturnable()
         && !(isUpsert && keys.stream().anyMatch(key -> hasNull(insertedRows, key)))) {
-      change = insertReturningChange(insertedRows, rowHash);
+      change = insertReturningChange(insertedRows, rowHash, insertedChecksum);
     } else if (isUpsert) {
       oldRows = oldRows.addRows(hashStoredRows(insertedRows, rowHash));
       insertRows(insertedRows);
@@ -152,7 +174,7 @@ final class RowStatements {
   /** Returns the checksum that {@code rows} have if the table stores them unchanged. */
   RowChecksum hashStagedRows(RowBatch rows, RowHash rowHash) throws SQLException {
     return hashRows(
-        rowHash, "(%s) staged".formatted(createSelect(columns)), formatValues(columns, rows));
+        rowHash, "(%s) staged".formatted(createSelect(columns)), createArrays(columns, rows));
   }
 
   /** Returns the checksum of the table's rows that have a key of {@code batch}. */
@@ -210,10 +232,11 @@ final class RowStatements {
   }
 
   private void insertRows(RowBatch rows) throws SQLException {
-    checkInsertedCount(rows, session.executeUpdate(createInsert(), formatValues(columns, rows)));
+    checkInsertedCount(rows, session.executeUpdate(createInsert(), createArrays(columns, rows)));
   }
 
-  private RowChecksum insertReturningChange(RowBatch rows, RowHash rowHash) throws SQLException {
+  private RowChecksum insertReturningChange(
+      RowBatch rows, RowHash rowHash, Optional<RowChecksum> knownChecksum) throws SQLException {
     // The subquery has the statement's snapshot, so it sees the row that the upsert replaces.
     String oldHash =
         isUpsert
@@ -228,11 +251,15 @@ final class RowStatements {
     // The server cannot add the hashes, because WITH refuses an INSERT into a table with rules.
     List<List<String>> hashes =
         session.execute(
-            "%s RETURNING %s, %s".formatted(createInsert(), rowHash.expression(), oldHash),
-            formatValues(columns, rows));
+            "%s RETURNING %s, %s"
+                .formatted(
+                    createInsert(),
+                    knownChecksum.isPresent() ? "0" : rowHash.expression(),
+                    oldHash),
+            createArrays(columns, rows));
     checkInsertedCount(rows, hashes.size());
     long addedRowCount = 0;
-    long hashSum = 0;
+    long hashSum = knownChecksum.map(RowChecksum::hashSum).orElse(0L);
     for (List<String> row : hashes) {
       hashSum += Long.parseLong(row.getFirst());
       if (row.getLast().isEmpty()) {
@@ -401,7 +428,7 @@ final class RowStatements {
           }
           RowBatch keyRows = rows.gather(Ints.toArray(rowIndexes), 0, rowIndexes.size());
           filters.add(
-              new KeyFilter(condition.toString(), List.of(formatValues(otherKeys, keyRows))));
+              new KeyFilter(condition.toString(), List.of(createArrays(otherKeys, keyRows))));
         });
     return filters;
   }
@@ -428,17 +455,17 @@ final class RowStatements {
     return "%s rejects a row: %s".formatted(tableIdentity, reason);
   }
 
-  static Object[] formatValues(List<TargetColumn> columns, RowBatch rows) {
-    return columns.stream().map(column -> column.formatValues(rows)).toArray();
+  static Object[] createArrays(List<TargetColumn> columns, RowBatch rows) {
+    return columns.stream().map(column -> column.createArray(rows)).toArray();
   }
 
   static String createSelect(List<TargetColumn> columns) {
     return "SELECT %s FROM unnest(%s) AS staged (%s)"
         .formatted(
             columns.stream()
-                .map(column -> "CAST(%s AS %s)".formatted(column.name(), column.valueType()))
+                .map(column -> column.createElementValue() + " AS " + column.name())
                 .collect(Collectors.joining(", ")),
-            String.join(", ", Collections.nCopies(columns.size(), "CAST(? AS text[])")),
+            String.join(", ", Lists.transform(columns, TargetColumn::createArrayParameter)),
             joinNames(columns));
   }
 

@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
@@ -139,7 +140,39 @@ record TargetColumn(
     return "CAST(%s AS %s)".formatted(name, storedType);
   }
 
-  @Nullable String[] formatValues(RowBatch rows) {
+  /** The driver sends an array of numbers in binary, which spares the server from parsing text. */
+  private boolean isSentAsNumber() {
+    return IntegerTypes.getBitWidth(field.type()) > 0 || field.type().kind() == TypeKind.DATE;
+  }
+
+  /** Returns the SQL of the parameter that {@link #createArray} supplies. */
+  String createArrayParameter() {
+    return isSentAsNumber() ? "CAST(? AS bigint[])" : "CAST(? AS text[])";
+  }
+
+  /**
+   * Returns an expression that converts an element of that array, of this name, to {@code
+   * valueType}.
+   */
+  String createElementValue() {
+    return field.type().kind() == TypeKind.DATE
+        ? "DATE '1970-01-01' + CAST(%s AS integer)".formatted(name)
+        : "CAST(%s AS %s)".formatted(name, valueType);
+  }
+
+  Object createArray(RowBatch rows) {
+    if (!isSentAsNumber()) {
+      return formatValues(rows);
+    }
+    LongColumn column = rows.getLongColumn(index);
+    @Nullable Long[] values = new Long[rows.getRowCount()];
+    for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+      values[rowIndex] = column.isNull(rowIndex) ? null : column.getLong(rowIndex);
+    }
+    return values;
+  }
+
+  private @Nullable String[] formatValues(RowBatch rows) {
     return PostgresTypes.formatValues(field.type(), rows.getColumn(index));
   }
 

@@ -52,7 +52,7 @@ record ViolatedKey(List<String> quotedColumnNames, String values) {
         session.execute(
             "SELECT concat_ws(', ', %s) FROM (%s) keys"
                 .formatted(storedValues, RowStatements.createSelect(keyColumns)),
-            RowStatements.formatValues(keyColumns, rows));
+            RowStatements.createArrays(keyColumns, rows));
     return IntStream.range(0, keys.size())
         .filter(index -> values.startsWith(keys.get(index).getFirst() + ")"))
         .boxed()
