@@ -68,6 +68,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The leader: what it logs, when, and how many messages it sends](leader.md)
 - [Leaving a silent worker, path or leader](failover.md)
 - [What the masters store: passwords and files without an owner](stored-secrets-and-garbage.md)
+- [Rolling upgrades: one version, activated through the log](rolling-upgrades.md)
 - [JVM settings of the nodes](jvm-settings.md)
 - [The first job of a cluster](cold-start.md)
 - [The HTTP server: Netty in place of the JDK's](http-server.md)

@@ -11,6 +11,7 @@ import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
+import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.GuardedObjectStore;
@@ -105,7 +106,8 @@ public final class MasterNode implements AutoCloseable {
                     _ ->
                         leadership
                             .getWorkerGateway()
-                            .createHeartbeatHandler(log::recordWorkerHeartbeat))));
+                            .createHeartbeatHandler(log::recordWorkerHeartbeat)),
+            () -> ProtocolVersions.CURRENT.excludeBefore(state.getCluster().getProtocolVersion())));
     RestServer restServer = addResource(new RestServer(configuration, log, state, leadership));
     restPort = restServer.getPort();
     leadership.setDescriptor(
@@ -113,6 +115,7 @@ public final class MasterNode implements AutoCloseable {
             .setNodeId(nodeId)
             .setRestUrl(restServer.getAdvertisedUrl())
             .build());
+    leadership.enableUpgrades(log, options.activationDelay);
     log.start(leadership);
     logger.info(
         "Master {} listens on {} and serves {}",

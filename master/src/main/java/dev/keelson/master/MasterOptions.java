@@ -18,6 +18,7 @@ public final class MasterOptions {
   final LeaderSettings leaderSettings;
   final int snapshotIntervalEntries;
   final boolean skipsVoteGate;
+  final Duration activationDelay;
 
   MasterOptions(Map<String, String> values) {
     this.values = values;
@@ -42,6 +43,7 @@ public final class MasterOptions {
                         "planning.timeout-millis", PlanningLimits.DEFAULT.timeout().toMillis()))));
     snapshotIntervalEntries = parseInteger("log.snapshot-interval-entries", 2048);
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
+    activationDelay = Duration.ofMillis(parseInteger("upgrade.activation-delay-millis", 600_000));
     for (String key : values.keySet()) {
       if (!defaultValues.containsKey(key)) {
         throw new KeelsonException(

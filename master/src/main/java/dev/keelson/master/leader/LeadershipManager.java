@@ -6,19 +6,23 @@ import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.WaitCauses;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.raft.LeadershipListener;
+import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,8 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   private final CompletableFuture<Void> termination;
   private volatile LeaderDescriptor descriptor = LeaderDescriptor.getDefaultInstance();
   private volatile @Nullable Leader leader;
+  private volatile Consumer<DecisionLog> upgradeMonitor = _ -> {};
+  private volatile @Nullable Thread upgradeThread;
 
   /** {@code termination} fails when the log does. */
   public LeadershipManager(
@@ -70,6 +76,12 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
   /** Sets what this master logs when it leads, so that the others can redirect clients to it. */
   public void setDescriptor(LeaderDescriptor newDescriptor) {
     descriptor = newDescriptor;
+  }
+
+  /** Makes each leader activate this release's protocol version; see {@link UpgradeMonitor}. */
+  public void enableUpgrades(ReplicatedLog masters, Duration activationDelay) {
+    upgradeMonitor =
+        log -> new UpgradeMonitor(masters, gateway, log).runUntilActivated(activationDelay);
   }
 
   public Optional<Leader> findLeader() {
@@ -109,6 +121,10 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     newLeader.start();
     leader = newLeader;
     gateway.beginEpoch(newLeader.getWorkerReceiver());
+    if (state.getCluster().getProtocolVersion() < ProtocolVersions.CURRENT.max()) {
+      upgradeThread =
+          Thread.ofVirtual().name("leader-upgrade").start(() -> upgradeMonitor.accept(log));
+    }
   }
 
   @Override
@@ -116,6 +132,7 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
     Optional<Leader> previous = findLeader();
     leader = null;
     previous.ifPresent(Leader::stop);
+    Optional.ofNullable(upgradeThread).ifPresent(Thread::interrupt);
     gateway.endEpoch();
     storageVerifier.endEpoch();
   }

@@ -5,6 +5,7 @@ import dev.keelson.protocol.raft.RaftCall;
 import dev.keelson.protocol.transport.Connection;
 import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.NodeAddress;
+import dev.keelson.protocol.transport.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -66,6 +67,7 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
     return switch (method) {
       case GET_POSITION ->
           member.createPositionReport().toBuilder()
+              .setMaxProtocolVersion(ProtocolVersions.CURRENT.max())
               .setHearsWorkers(reachability.hasRecentWorkerHeartbeat())
               .build()
               .toByteArray();

@@ -13,6 +13,7 @@ import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.transport.ProtocolVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,14 @@ final class MonitoringRoutes {
         "keelson_master_epoch",
         "The last epoch in this master's log",
         masters.state().getCluster().getLeader().getEpoch());
+    page.addGauge(
+        "keelson_active_protocol_version",
+        "The protocol version that the cluster uses",
+        masters.state().getCluster().getProtocolVersion());
+    page.addGauge(
+        "keelson_max_protocol_version",
+        "The protocol version of this master's release",
+        ProtocolVersions.CURRENT.max());
     page.addGauge(
         "keelson_garbage_entries",
         "Logged garbage that awaits its last sweep",

@@ -1,11 +1,14 @@
 package dev.keelson.master.state;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.protocol.log.EpochProgress;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.MasterReplacement;
 import dev.keelson.protocol.log.StateSnapshot;
+import dev.keelson.protocol.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -22,6 +25,12 @@ public final class ClusterStore implements StateComponent {
   private LeaderDescriptor leader = LeaderDescriptor.getDefaultInstance();
   private volatile StorageIdentity storage = StorageIdentity.getDefaultInstance();
   private final Deque<EpochProgress> epochs = new ArrayDeque<>();
+  private volatile int protocolVersion = ProtocolVersions.INITIAL_VERSION;
+
+  /** Returns the highest protocol version whose messages and formats the cluster may use. */
+  public int getProtocolVersion() {
+    return protocolVersion;
+  }
 
   /** Returns the last leader that has announced itself. */
   public synchronized LeaderDescriptor getLeader() {
@@ -48,6 +57,7 @@ public final class ClusterStore implements StateComponent {
     switch (record.getKindCase()) {
       case SUBMISSION, COMMIT_DECISION -> countDecision();
       case MASTER_REPLACEMENT -> replaceMaster(record.getMasterReplacement());
+      case PROTOCOL_VERSION -> activateVersion(record.getProtocolVersion());
       case STORAGE -> updateStorage(record.getStorage());
       case LEADER -> {
         leader = record.getLeader();
@@ -55,6 +65,16 @@ public final class ClusterStore implements StateComponent {
       }
       default -> {}
     }
+  }
+
+  private void activateVersion(int version) {
+    if (version > ProtocolVersions.CURRENT.max()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "the cluster has activated protocol version %d; this release supports %s"
+              .formatted(version, ProtocolVersions.CURRENT));
+    }
+    protocolVersion = Math.max(protocolVersion, version);
   }
 
   private void countDecision() {
@@ -95,6 +115,7 @@ public final class ClusterStore implements StateComponent {
     snapshot
         .setLeader(leader)
         .setStorage(storage)
+        .setProtocolVersion(protocolVersion)
         .addAllEpochs(epochs)
         .putAllAddedMasterAddresses(addedMasterAddresses);
   }
@@ -104,6 +125,7 @@ public final class ClusterStore implements StateComponent {
     addedMasterAddresses.clear();
     addedMasterAddresses.putAll(snapshot.getAddedMasterAddressesMap());
     addedMasterAddressList = List.copyOf(addedMasterAddresses.values());
+    activateVersion(snapshot.getProtocolVersion());
     leader = snapshot.getLeader();
     storage = snapshot.getStorage();
     epochs.clear();

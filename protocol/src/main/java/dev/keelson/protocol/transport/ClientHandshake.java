@@ -36,7 +36,8 @@ final class ClientHandshake extends Handshake {
       challenge = frame.parseHeader(HandshakeChallenge.parser());
       request =
           HandshakeRequest.newBuilder()
-              .setProtocolVersion(Transport.PROTOCOL_VERSION)
+              .setProtocolVersion(ProtocolVersions.CURRENT.max())
+              .setMinProtocolVersion(ProtocolVersions.CURRENT.min())
               .setClusterId(credentials.clusterId())
               .setNodeId(nodeId)
               .setKind(kind)
@@ -56,7 +57,8 @@ final class ClientHandshake extends Handshake {
       throw new HandshakeException(
           "%s did not prove that it has the node token".formatted(address));
     }
-    Connection connection = new Connection(context.channel(), challenge.getNodeId());
+    Connection connection =
+        new Connection(context.channel(), challenge.getNodeId(), challenge.getProtocolVersion());
     openConnection(context, connection, handler);
     if (!result.complete(connection)) {
       connection.close();

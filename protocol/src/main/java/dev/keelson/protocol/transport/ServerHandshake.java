@@ -23,18 +23,25 @@ final class ServerHandshake extends Handshake {
 
   private final Map<ConnectionKind, ConnectionAcceptor> acceptors;
   private final Map<ConnectionKind, EventLoopGroup> dedicatedThreads;
+  private final ProtocolVersions versions;
   private final HandshakeChallenge challenge;
 
   ServerHandshake(
       ClusterCredentials credentials,
       String nodeId,
       Map<ConnectionKind, ConnectionAcceptor> acceptors,
-      Map<ConnectionKind, EventLoopGroup> dedicatedThreads) {
+      Map<ConnectionKind, EventLoopGroup> dedicatedThreads,
+      ProtocolVersions versions) {
     super(credentials, nodeId);
+    this.versions = versions;
     this.acceptors = acceptors;
     this.dedicatedThreads = dedicatedThreads;
     this.challenge =
-        HandshakeChallenge.newBuilder().setNodeId(nodeId).setNonce(createNonce()).build();
+        HandshakeChallenge.newBuilder()
+            .setNodeId(nodeId)
+            .setNonce(createNonce())
+            .setProtocolVersion(versions.max())
+            .build();
   }
 
   @Override
@@ -80,7 +87,8 @@ final class ServerHandshake extends Handshake {
         HandshakeResponse.newBuilder()
             .setProof(computeProof(SERVER_PURPOSE, challenge, request))
             .build());
-    Connection connection = new Connection(context.channel(), request.getNodeId());
+    Connection connection =
+        new Connection(context.channel(), request.getNodeId(), request.getProtocolVersion());
     ConnectionAcceptor acceptor = Objects.requireNonNull(acceptors.get(request.getKind()));
     openConnection(context, connection, acceptor.acceptConnection(connection));
   }
@@ -98,10 +106,9 @@ final class ServerHandshake extends Handshake {
   }
 
   private Optional<String> findRefusal(HandshakeRequest request) {
-    if (request.getProtocolVersion() != Transport.PROTOCOL_VERSION) {
-      return Optional.of(
-          "protocol version is %d; expected %d"
-              .formatted(request.getProtocolVersion(), Transport.PROTOCOL_VERSION));
+    ProtocolVersions peerVersions = ProtocolVersions.ofRequest(request);
+    if (!versions.sharesVersion(peerVersions)) {
+      return Optional.of("protocol version is %s; expected %s".formatted(peerVersions, versions));
     }
     if (!isEqualProof(computeProof(CLIENT_PURPOSE, challenge, request), request.getProof())) {
       return Optional.of("the node token is wrong");

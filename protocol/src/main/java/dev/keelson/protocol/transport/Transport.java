@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  * that must not wait behind bulk data, such as heartbeats, uses a second instance. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
-  /** Nodes with different versions refuse each other's connections. */
-  public static final int PROTOCOL_VERSION = 6;
 
   /** The limit on a frame's header and payload together. A larger frame closes the connection. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
@@ -120,6 +118,15 @@ public final class Transport implements AutoCloseable {
   public TransportServer listen(
       NodeAddress bindAddress, Map<ConnectionKind, ConnectionAcceptor> acceptors)
       throws IOException {
+    return listen(bindAddress, acceptors, () -> ProtocolVersions.CURRENT);
+  }
+
+  /** Like {@link #listen(NodeAddress, Map)}, for peers that share one of {@code versions}. */
+  public TransportServer listen(
+      NodeAddress bindAddress,
+      Map<ConnectionKind, ConnectionAcceptor> acceptors,
+      Supplier<ProtocolVersions> versions)
+      throws IOException {
     Optional<SslContext> serverTls =
         credentials.tlsFiles().map(files -> files.createServerContext(ClientAuth.REQUIRE));
     ChannelFuture binding =
@@ -132,7 +139,9 @@ public final class Transport implements AutoCloseable {
             .childHandler(
                 createInitializer(
                     serverTls,
-                    () -> new ServerHandshake(credentials, nodeId, acceptors, dedicatedThreads)))
+                    () ->
+                        new ServerHandshake(
+                            credentials, nodeId, acceptors, dedicatedThreads, versions.get())))
             .bind(bindAddress.toSocketAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
