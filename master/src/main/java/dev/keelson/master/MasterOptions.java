@@ -2,16 +2,23 @@ package dev.keelson.master;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.admission.ResourceGroup;
+import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.planning.PlanningLimits;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The parsed form of {@link MasterConfiguration#options()}; see docs/configuration.md. */
 public final class MasterOptions {
+  private static final Pattern GROUP_KEY = Pattern.compile("groups\\.([a-z][a-z0-9_-]{0,62})\\..*");
+
   private final Map<String, String> values;
   private final Map<String, String> defaultValues = new TreeMap<>();
 
@@ -31,8 +38,7 @@ public final class MasterOptions {
                 parseInteger(
                     "membership.rack-lost-timeout-millis", defaults.rackLostTimeoutMillis()),
                 parseInteger("membership.restart-grace-millis", defaults.restartGraceMillis())),
-            parseInteger("jobs.max-running", 200),
-            parseInteger("jobs.max-unfinished", 1000),
+            parseGroups(),
             parseInteger("jobs.max-history", 1000),
             new PlanningLimits(
                 Duration.ofMillis(
@@ -52,6 +58,59 @@ public final class MasterOptions {
                 .formatted(key, defaultValues.keySet()));
       }
     }
+  }
+
+  private ResourceGroups parseGroups() {
+    int maxRunningJobCount = parseInteger("jobs.max-running", 200);
+    int maxUnfinishedJobCount = parseInteger("jobs.max-unfinished", 1000);
+    Map<String, ResourceGroup> groups = new HashMap<>();
+    for (String key : values.keySet()) {
+      Matcher matcher = GROUP_KEY.matcher(key);
+      if (matcher.matches() && !matcher.group(1).equals(ResourceGroup.DEFAULT_NAME)) {
+        groups.computeIfAbsent(
+            matcher.group(1), name -> parseGroup(name, maxRunningJobCount, maxUnfinishedJobCount));
+      }
+    }
+    int totalPercent = groups.values().stream().mapToInt(ResourceGroup::guaranteedPercent).sum();
+    if (totalPercent >= 100) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "The master options groups.NAME.guaranteed-percent add up to %d; expected at most 99, because the default group gets the rest"
+              .formatted(totalPercent));
+    }
+    groups.put(
+        ResourceGroup.DEFAULT_NAME,
+        new ResourceGroup(
+            ResourceGroup.DEFAULT_NAME,
+            100 - totalPercent,
+            100,
+            maxRunningJobCount,
+            maxUnfinishedJobCount));
+    return new ResourceGroups(groups);
+  }
+
+  private ResourceGroup parseGroup(String name, int maxRunningJobCount, int maxUnfinishedJobCount) {
+    String prefix = "groups." + name + ".";
+    int guaranteedPercent = parsePercent(prefix + "guaranteed-percent", 1);
+    int maxPercent = parsePercent(prefix + "max-percent", 100);
+    if (maxPercent < guaranteedPercent) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Master option '%smax-percent' is %d; expected at least its guaranteed-percent (%d)"
+              .formatted(prefix, maxPercent, guaranteedPercent));
+    }
+    return new ResourceGroup(
+        name,
+        guaranteedPercent,
+        maxPercent,
+        parseInteger(prefix + "max-running", maxRunningJobCount),
+        parseInteger(prefix + "max-unfinished", maxUnfinishedJobCount));
+  }
+
+  private int parsePercent(String key, int defaultValue) {
+    return Integer.parseInt(
+        getValue(
+            key, Integer.toString(defaultValue), "[1-9][0-9]?|100", "an integer from 1 to 100"));
   }
 
   Map<String, String> getDefaultValues() {
@@ -79,7 +138,7 @@ public final class MasterOptions {
     return value;
   }
 
-  public static LeaderSettings createDefaultLeaderSettings() {
-    return new MasterOptions(Map.of()).leaderSettings;
+  public static LeaderSettings parseLeaderSettings(Map<String, String> options) {
+    return new MasterOptions(options).leaderSettings;
   }
 }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +46,13 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Timeout(60)
 class MasterNodeTest {
   private static final Map<String, String> OPTIONS =
-      Map.of("jobs.max-running", "1", "jobs.max-unfinished", "3");
+      Map.of(
+          "jobs.max-running",
+          "1",
+          "jobs.max-unfinished",
+          "3",
+          "groups.night.guaranteed-percent",
+          "50");
 
   @TempDir Path directory;
   private final RaftMember member =
@@ -144,6 +151,31 @@ class MasterNodeTest {
             Map.of("path", path),
             baseDirectory.toString(),
             null));
+  }
+
+  @Test
+  void givesEachResourceGroupItsOwnLimits() {
+    assertThat(Stream.generate(this::submitJob).limit(3)).hasSize(3);
+    Supplier<String> nightJobs =
+        () ->
+            client.submitJob(
+                SubmitJobRequest.forScript("SELECT 1").withOptions(Map.of("job.group", "night")));
+
+    List<String> jobIds = Stream.generate(nightJobs).limit(3).toList();
+
+    assertThat(jobIds)
+        .map(jobId -> client.getJob(jobId).state())
+        .containsExactly(JobState.RUNNING, JobState.QUEUED, JobState.QUEUED);
+    assertThatThrownBy(nightJobs::get).hasMessageContaining("groups.night.max-unfinished is 3");
+    client.cancelJob(client.listJobs().getFirst().id());
+    assertThatThrownBy(
+            () ->
+                client.submitJob(SubmitJobRequest.forScript("SET 'job.group' = 'night'; SELECT 1")))
+        .hasMessageContaining("groups.night.max-unfinished is 3");
+    assertThatThrownBy(
+            () -> client.submitJob(SubmitJobRequest.forScript("SET 'job.group' = 'day'; SELECT 1")))
+        .hasMessageContaining("'job.group' is 'day'; expected one of [default, night]");
+    assertThat(client.getJob(submitJob()).state()).isEqualTo(JobState.QUEUED);
   }
 
   @Test
@@ -423,6 +455,21 @@ class MasterNodeTest {
         .hasMessageContaining("'jobs.max' is unknown");
     assertThatThrownBy(() -> new MasterOptions(Map.of("jobs.max-running", "0")))
         .hasMessageContaining("is '0'; expected an integer");
+    assertThatThrownBy(
+            () ->
+                new MasterOptions(
+                    Map.of(
+                        "groups.a.guaranteed-percent", "60", "groups.b.guaranteed-percent", "40")))
+        .hasMessageContaining("add up to 100");
+    assertThatThrownBy(
+            () ->
+                new MasterOptions(
+                    Map.of("groups.a.guaranteed-percent", "60", "groups.a.max-percent", "50")))
+        .hasMessageContaining("'groups.a.max-percent' is 50");
+    assertThatThrownBy(() -> new MasterOptions(Map.of("groups.a.share", "1")))
+        .hasMessageContaining("'groups.a.share' is unknown");
+    assertThatThrownBy(() -> new MasterOptions(Map.of("groups.default.max-percent", "1")))
+        .hasMessageContaining("is unknown");
     String documentation = Files.readString(Path.of("../docs/configuration.md"));
     new MasterOptions(Map.of())
         .getDefaultValues()

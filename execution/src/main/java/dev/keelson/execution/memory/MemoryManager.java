@@ -4,6 +4,7 @@ import dev.keelson.columnar.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class MemoryManager {
   private final long capacityBytes;
   private final long spillLimitBytes;
   private final int slotCount;
+  private volatile Map<String, Double> jobWeights = Map.of();
 
   // This manager's monitor guards these fields, and the sizes of all tasks and reservations.
   private final List<TaskMemory> batchTasks = new ArrayList<>();
@@ -67,8 +69,17 @@ public final class MemoryManager {
     return !streamTasks.isEmpty();
   }
 
-  public synchronized TaskMemory createTaskMemory(TaskKind kind) {
-    TaskMemory task = new TaskMemory(this, kind);
+  /** Sets the fraction of an equal share that each batch task of a job gets. The default is 1. */
+  public void setJobWeights(Map<String, Double> weightsByJobId) {
+    jobWeights = weightsByJobId;
+  }
+
+  public TaskMemory createTaskMemory(TaskKind kind) {
+    return createTaskMemory(kind, "");
+  }
+
+  public synchronized TaskMemory createTaskMemory(TaskKind kind, String jobId) {
+    TaskMemory task = new TaskMemory(this, kind, jobId);
     (kind == TaskKind.BATCH ? batchTasks : streamTasks).add(task);
     return task;
   }
@@ -106,23 +117,33 @@ public final class MemoryManager {
       return spillLimitBytes / 2 / Math.max(1, streamTasks.size());
     }
     // Tiny and suspended tasks can make the tasks outnumber the slots.
-    int shareCount = countBatchShares();
-    long guaranteedBytes = spillLimitBytes / 2 / Math.max(slotCount, shareCount);
-    long freeBytes =
+    double shareCount = countBatchShares();
+    double guaranteedBytes = spillLimitBytes / 2.0 / Math.max(slotCount, shareCount);
+    double freeBytes =
         computeBatchPoolBytes() - Math.max(0, slotCount - shareCount) * guaranteedBytes;
     for (TaskMemory other : batchTasks) {
       freeBytes -=
           other.equals(task)
               ? 0
-              : Math.max(other.reservedBytes, other.hasYieldedShare ? 0 : guaranteedBytes);
+              : Math.max(
+                  (double) other.reservedBytes,
+                  other.hasYieldedShare ? 0 : getWeight(other) * guaranteedBytes);
     }
-    return Math.max(guaranteedBytes, Math.min(computeEqualShareBytes(), freeBytes));
+    return (long)
+        Math.max(
+            getWeight(task) * guaranteedBytes,
+            Math.min(getWeight(task) * computeEqualShareBytes(), freeBytes));
+  }
+
+  private double getWeight(TaskMemory task) {
+    return jobWeights.getOrDefault(task.jobId, 1.0);
   }
 
   /** Asks the batch tasks other than {@code requester} to spill what exceeds an equal share. */
   synchronized void requestEqualShares(TaskMemory requester) {
-    long shareBytes = computeEqualShareBytes();
+    double equalShareBytes = computeEqualShareBytes();
     for (TaskMemory task : batchTasks) {
+      long shareBytes = (long) (getWeight(task) * equalShareBytes);
       if (!task.equals(requester) && task.reservedBytes > shareBytes) {
         task.requestRevocation(shareBytes);
       }
@@ -165,14 +186,14 @@ public final class MemoryManager {
         || requester.reservedBytes < holder.reservedBytes;
   }
 
-  private long computeEqualShareBytes() {
+  private double computeEqualShareBytes() {
     return computeBatchPoolBytes() / Math.max(1, countBatchShares());
   }
 
-  private int countBatchShares() {
-    int shareCount = 0;
+  private double countBatchShares() {
+    double shareCount = 0;
     for (TaskMemory task : batchTasks) {
-      shareCount += task.hasYieldedShare ? 0 : 1;
+      shareCount += task.hasYieldedShare ? 0 : getWeight(task);
     }
     return shareCount;
   }

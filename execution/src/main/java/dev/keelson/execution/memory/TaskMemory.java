@@ -15,6 +15,7 @@ public final class TaskMemory implements AutoCloseable {
   private static final long NO_REVOCATION = Long.MAX_VALUE;
 
   final MemoryManager.TaskKind kind;
+  final String jobId;
 
   // Only the task's thread writes these fields, and it holds the manager's monitor to do so.
   final List<ManagedReservation> reservations = new ArrayList<>();
@@ -28,7 +29,8 @@ public final class TaskMemory implements AutoCloseable {
   private Runnable waitAction = this::revokeRequestedMemory;
   private boolean isRevoking;
 
-  TaskMemory(MemoryManager manager, MemoryManager.TaskKind kind) {
+  TaskMemory(MemoryManager manager, MemoryManager.TaskKind kind, String jobId) {
+    this.jobId = jobId;
     this.manager = manager;
     this.kind = kind;
   }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.execution.memory.MemoryManager.TaskKind;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryManagerTest {
@@ -27,6 +30,18 @@ class MemoryManagerTest {
 
     assertThat(reserveAll(manager.createTaskMemory(TaskKind.BATCH))).isGreaterThanOrEqualTo(600);
     assertThat(manager.getReservedBytes()).isLessThanOrEqualTo(3200);
+  }
+
+  @Test
+  void dividesMemoryByTheWeightsOfTheJobs() {
+    manager.setJobWeights(Map.of("light", 0.25));
+    TaskMemory task = manager.createTaskMemory(TaskKind.BATCH, "heavy");
+    List<TaskMemory> lightTasks =
+        Stream.generate(() -> manager.createTaskMemory(TaskKind.BATCH, "light")).limit(4).toList();
+    lightTasks.forEach(MemoryManagerTest::reserveAll);
+
+    assertThat(task.getShareBytes()).isEqualTo(1600);
+    assertThat(lightTasks).allMatch(lightTask -> lightTask.getShareBytes() == 400);
   }
 
   @Test

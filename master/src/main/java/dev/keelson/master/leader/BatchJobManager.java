@@ -1,6 +1,8 @@
 package dev.keelson.master.leader;
 
 import com.google.protobuf.ByteString;
+import dev.keelson.master.admission.AdmissionQueue;
+import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.scheduler.BatchScheduler;
@@ -18,12 +20,11 @@ import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,19 +66,18 @@ final class BatchJobManager {
   private final WorkerSessions sessions;
   private final JobExecutor executor;
   private final CommitManager commits;
-  private final int maxRunningJobCount;
+  private final AdmissionQueue admissionQueue;
   private final Map<String, AdmittedJob> admittedJobs = new HashMap<>();
-  private final LinkedHashMap<String, BatchJob> queuedJobs = new LinkedHashMap<>();
+  private final Map<String, BatchJob> queuedJobs = new HashMap<>();
   private final PlanBudget planBudget;
   private long admittedPlanBytes;
-  private int unreadJobCount;
 
   BatchJobManager(
       LeaderContext context,
       StateMachines machines,
       JobExecutor executor,
       CommitManager commits,
-      int maxRunningJobCount) {
+      ResourceGroups groups) {
     this.context = context;
     this.loop = machines.loop();
     this.scheduler = machines.scheduler();
@@ -86,29 +86,36 @@ final class BatchJobManager {
     this.executor = executor;
     this.commits = commits;
     this.planBudget = new PlanBudget(context.state(), Runtime.getRuntime().maxMemory());
-    this.maxRunningJobCount = maxRunningJobCount;
+    this.admissionQueue = new AdmissionQueue(groups);
   }
 
   /** Reserves the admission of the live jobs of earlier epochs, until {@link #addInheritedJobs}. */
-  void expectInheritedJobs(List<String> jobIds) {
-    unreadJobCount = jobIds.size();
-    scheduler.expectInheritedJobs(jobIds);
+  void expectInheritedJobs(List<JobRecord> jobs) {
+    jobs.forEach(
+        job -> admissionQueue.addUnreadJob(job.getJobId(), job.getSubmission().getGroupName()));
+    scheduler.expectInheritedJobs(jobs.stream().map(JobRecord::getJobId).toList());
   }
 
   /** Adds the expected jobs that are still live, ahead of the queued jobs of this epoch. */
   void addInheritedJobs(SequencedMap<String, BatchJob> inheritedJobs) {
-    Map<String, BatchJob> waitingJobs = new LinkedHashMap<>(inheritedJobs);
-    waitingJobs.keySet().removeIf(jobId -> !context.state().getJobs().isJobLive(jobId));
-    waitingJobs.putAll(queuedJobs);
-    queuedJobs.clear();
-    unreadJobCount = 0;
-    waitingJobs.forEach(this::addJob);
+    inheritedJobs.forEach(
+        (jobId, job) -> {
+          if (context.state().getJobs().isJobLive(jobId)) {
+            queueJob(jobId, job);
+          }
+        });
+    admitQueuedJobs();
     scheduler.markInheritedJobsStarted();
   }
 
   void addJob(String jobId, BatchJob job) {
-    queuedJobs.put(jobId, job);
+    queueJob(jobId, job);
     admitQueuedJobs();
+  }
+
+  private void queueJob(String jobId, BatchJob job) {
+    queuedJobs.put(jobId, job);
+    admissionQueue.addJob(jobId, job.plan().getSettings().getOptionsMap());
   }
 
   /**
@@ -117,14 +124,16 @@ final class BatchJobManager {
    */
   private void admitQueuedJobs() {
     boolean isBudgetAwaited = false;
-    Iterator<Map.Entry<String, BatchJob>> queue = queuedJobs.entrySet().iterator();
-    while (admittedJobs.size() + unreadJobCount < maxRunningJobCount && queue.hasNext()) {
-      Map.Entry<String, BatchJob> next = queue.next();
-      long planBytes = planBudget.getCountedBytes(next.getKey());
+    for (String jobId : admissionQueue.listAdmissibleJobIds()) {
+      BatchJob job = queuedJobs.get(jobId);
+      if (job == null) {
+        continue;
+      }
+      long planBytes = planBudget.getCountedBytes(jobId);
       if (planBytes == 0
           || (!isBudgetAwaited && planBudget.fitsBeside(admittedPlanBytes, planBytes))) {
-        admitJob(next.getKey(), next.getValue(), planBytes);
-        queue.remove();
+        admitJob(jobId, job, planBytes);
+        queuedJobs.remove(jobId);
       } else {
         isBudgetAwaited = true;
       }
@@ -148,6 +157,7 @@ final class BatchJobManager {
       admittedPlanBytes -= job.planBytes;
     }
     scheduler.removeJob(jobId);
+    admissionQueue.removeJob(jobId);
     admitQueuedJobs();
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
@@ -44,7 +45,7 @@ public final class JobManager {
       StateMachines machines,
       JobExecutor executor,
       ReadIsolation readIsolation,
-      int maxRunningJobCount) {
+      ResourceGroups groups) {
     this.context = context;
     this.loop = machines.loop();
     this.executor = executor;
@@ -52,7 +53,7 @@ public final class JobManager {
     this.readIsolation = readIsolation;
     streamJobs = new StreamJobManager(context, machines, executor);
     commits = new CommitManager(context, machines, executor, readIsolation, streamJobs);
-    batchJobs = new BatchJobManager(context, machines, executor, commits, maxRunningJobCount);
+    batchJobs = new BatchJobManager(context, machines, executor, commits, groups);
   }
 
   CommitManager getCommits() {
@@ -77,7 +78,7 @@ public final class JobManager {
     List<JobRecord> liveBatchJobs =
         liveJobs.stream().filter(job -> !JobRecords.isStream(job)).toList();
     if (!liveBatchJobs.isEmpty()) {
-      batchJobs.expectInheritedJobs(liveBatchJobs.stream().map(JobRecord::getJobId).toList());
+      batchJobs.expectInheritedJobs(liveBatchJobs);
       executor.executeConcurrently(
           liveBatchJobs.getFirst().getJobId(), () -> recoverBatchJobs(liveBatchJobs));
     }

@@ -1,6 +1,8 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.admission.ResourceGroups;
+import dev.keelson.master.admission.SubmissionLimiter;
 import dev.keelson.master.catalog.CatalogAdmission;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
@@ -33,7 +35,7 @@ public final class JobSubmitter {
   private final LeaderContext context;
   private final EventLoop loop;
   private final JobManager jobs;
-  private final int maxUnfinishedJobCount;
+  private final SubmissionLimiter limiter;
   private final RequestDigests digests;
   private final RequestGate gate;
   private final StreamAdmission streamAdmission;
@@ -47,7 +49,7 @@ public final class JobSubmitter {
       JobManager jobs,
       ReadIsolation readIsolation,
       PlanningSupervisor planning,
-      int maxUnfinishedJobCount) {
+      ResourceGroups groups) {
     this.digests = new RequestDigests(context.blobs().getKey());
     this.context = context;
     this.gate = new RequestGate(context);
@@ -58,7 +60,7 @@ public final class JobSubmitter {
     this.planner =
         new SubmissionPlanner(
             context, loop, workers, jobs.getCommits(), streamAdmission, readIsolation, planning);
-    this.maxUnfinishedJobCount = maxUnfinishedJobCount;
+    this.limiter = new SubmissionLimiter(groups, context.state().getJobs());
   }
 
   /**
@@ -107,29 +109,25 @@ public final class JobSubmitter {
 
   private void createJob(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
       throws InterruptedException {
-    SubmissionRequester requester =
-        new SubmissionRequester(
-            context,
-            request.requestId(),
-            digests.computeRequestDigest(request),
-            isClientDisconnected);
-    requester.refuseRetryAfterLeaderFailure();
-    int unfinishedJobCount =
-        context.state().getJobs().countUnfinishedJobs() + gate.countRunningAttempts() - 1;
-    if (unfinishedJobCount >= maxUnfinishedJobCount) {
-      throw new RequestRefusedException(
-          Reason.TOO_MANY_JOBS,
-          "%d jobs are unfinished; the master option jobs.max-unfinished is %d"
-              .formatted(unfinishedJobCount, maxUnfinishedJobCount));
+    try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options())) {
+      SubmissionRequester requester =
+          new SubmissionRequester(
+              context,
+              request.requestId(),
+              digests.computeRequestDigest(request),
+              permit.getGroup().name(),
+              isClientDisconnected);
+      requester.refuseRetryAfterLeaderFailure();
+      catalogAdmission.runAttempts(() -> tryCreateJob(request, requester, permit));
     }
-
-    catalogAdmission.runAttempts(() -> tryCreateJob(request, requester));
   }
 
   private Optional<CatalogConflict> tryCreateJob(
-      SubmitJobRequest request, SubmissionRequester requester) throws InterruptedException {
+      SubmitJobRequest request, SubmissionRequester requester, SubmissionLimiter.Permit permit)
+      throws InterruptedException {
     Instant now = Instant.now();
     try (PlannedSubmission planned = planner.planSubmission(request, now, requester)) {
+      permit.updateGroup(planned.plan().getSettings().getOptionsMap());
       CatalogTransaction transaction = planned.catalogTransaction();
       if (catalogAdmission.findConflict(transaction).isPresent() || !tryLogSubmission(planned)) {
         // The conflicting job may have finished since.

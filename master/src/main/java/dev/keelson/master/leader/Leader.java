@@ -97,14 +97,7 @@ public final class Leader {
     WorkerManager workers = core.getWorkers();
 
     submitter =
-        new JobSubmitter(
-            context,
-            loop,
-            workers,
-            jobs,
-            readIsolation,
-            planning,
-            settings.maxUnfinishedJobCount());
+        new JobSubmitter(context, loop, workers, jobs, readIsolation, planning, settings.groups());
     statusReporter = core.getStatusReporter();
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
     resultReader = new ResultReader(context);

@@ -34,11 +34,10 @@ public final class LeaderCore {
     executor = new JobExecutor(context.log(), environment.jobThreads(), environment.planner());
     StateMachines machines =
         StateMachines.createForEpoch(
-            context, environment.loop(), environment.streamLoop(), settings.membership());
+            context, environment.loop(), environment.streamLoop(), settings);
     scheduler = machines.scheduler();
     ClusterTimeline timeline = new ClusterTimeline();
-    jobs =
-        new JobManager(context, machines, executor, readIsolation, settings.maxRunningJobCount());
+    jobs = new JobManager(context, machines, executor, readIsolation, settings.groups());
     workers =
         new WorkerManager(
             machines,

@@ -25,7 +25,8 @@ record StateMachines(
     CommitCoordinator commits) {
 
   static StateMachines createForEpoch(
-      LeaderContext context, EventLoop loop, EventLoop streamLoop, MembershipSettings settings) {
+      LeaderContext context, EventLoop loop, EventLoop streamLoop, LeaderSettings leaderSettings) {
+    MembershipSettings settings = leaderSettings.membership();
     long epoch = context.epoch();
     WorkerRegistry registry = new WorkerRegistry(settings, loop.getNowMillis());
     WorkerSessions sessions = new WorkerSessions(epoch, settings.suspectTimeoutMillis());
@@ -42,7 +43,8 @@ record StateMachines(
         sessions,
         registry,
         slowWorkers,
-        new BatchScheduler(epoch, registry, slowWorkers, loop.getNowMillis()),
+        new BatchScheduler(
+            epoch, registry, slowWorkers, leaderSettings.groups(), loop.getNowMillis()),
         new StreamCoordinator(epoch),
         new CommitCoordinator(context.state().getJobs().listJobs(), loop.getNowMillis()));
   }

@@ -120,8 +120,12 @@ public final class StatusReporter {
       waitCauses.addAll(summary.waitCauses());
     }
     if (state == JobState.QUEUED) {
+      String groupName = job.getSubmission().getGroupName();
       waitCauses.add(
-          "The cluster runs as many batch jobs as the master option jobs.max-running allows"
+          (groupName.isEmpty()
+                  ? "The cluster runs as many batch jobs as the master option jobs.max-running allows"
+                  : "The job's group runs as many batch jobs as the master option groups.%s.max-running allows"
+                      .formatted(groupName))
               + (job.getSubmission().getPlanBytes() > PlanBudget.MAX_EXEMPT_BYTES
                   ? ", or as many large plans as the leader's --memory allows"
                   : ""));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
 import dev.keelson.master.commit.ReadIsolation;
@@ -36,6 +37,7 @@ import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.function.Release;
+import dev.keelson.spi.option.CommonOptions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -153,6 +155,10 @@ final class SubmissionPlanner {
       StreamAdmission.addRejectedRowPolicy(plan, submission);
     }
 
+    CommonOptions.GROUP
+        .getValue(plan.getSettings())
+        .filter(name -> !name.equals(ResourceGroup.DEFAULT_NAME))
+        .ifPresent(submission::setGroupName);
     SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
 
     context

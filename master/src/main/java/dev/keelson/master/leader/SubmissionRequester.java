@@ -17,8 +17,14 @@ record SubmissionRequester(
     LeaderContext context,
     String requestId,
     long requestDigest,
+    String groupName,
     BooleanSupplier isClientDisconnected)
     implements PlanningSupervisor.Requester {
+  @Override
+  public String getQueueName() {
+    return groupName;
+  }
+
   @Override
   public boolean isDisconnected() {
     return isClientDisconnected.getAsBoolean();

@@ -10,6 +10,7 @@ import dev.keelson.protocol.plan.PlanStep;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,13 @@ public final class PlanningSupervisor {
     /** The leader itself. */
     Requester LEADER = new Requester() {};
 
+    /**
+     * Returns the queue for start permits. Each resource group has one, and so do the running jobs.
+     */
+    default String getQueueName() {
+      return "";
+    }
+
     /** Returns whether nobody waits for the result any more. It is polled frequently. */
     default boolean isDisconnected() {
       return false;
@@ -57,7 +65,7 @@ public final class PlanningSupervisor {
 
   private final PlanningLimits limits;
   private final HeapGauge heap;
-  private final Semaphore startPermits = new Semaphore(START_PERMIT_COUNT, true);
+  private final Map<String, Semaphore> startPermitsByQueue = new ConcurrentHashMap<>();
   private final Semaphore expensivePermits = new Semaphore(EXPENSIVE_PERMIT_COUNT, true);
   private final Set<PlanningAttempt<?>> attempts = ConcurrentHashMap.newKeySet();
 
@@ -102,6 +110,7 @@ public final class PlanningSupervisor {
   private final class Supervision<T> {
     private final Requester requester;
     private final PlanningAttempt<T> attempt;
+    private final Semaphore startPermits;
     private final Set<Semaphore> heldPermits = new HashSet<>();
     private final Tier tier;
     private boolean hasSharedHeap;
@@ -112,6 +121,9 @@ public final class PlanningSupervisor {
     Supervision(Supplier<T> planner, Requester requester, Tier tier) throws InterruptedException {
       this.requester = requester;
       this.tier = tier;
+      startPermits =
+          startPermitsByQueue.computeIfAbsent(
+              requester.getQueueName(), _ -> new Semaphore(START_PERMIT_COUNT, true));
       Semaphore permits = tier == Tier.FIRST ? startPermits : expensivePermits;
       while (!permits.tryAcquire(getPermitCount(), 1, TimeUnit.SECONDS)) {
         checkConnection();

@@ -39,11 +39,6 @@ public final class RequestGate {
     this.archive = new RequestArchive(context);
   }
 
-  /** Returns the number of request ids that have an attempt in progress. */
-  public int countRunningAttempts() {
-    return attemptsByRequestId.size();
-  }
-
   /**
    * Returns the job of {@code requestId}, after calling {@code creator} if there is none. Attempts
    * with the same id run one at a time.

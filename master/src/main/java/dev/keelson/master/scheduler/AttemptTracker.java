@@ -59,7 +59,10 @@ final class AttemptTracker {
     if (assignment.getKind() == Assignment.Kind.COMPUTE) {
       outbox.sendInputSources(stage, worker);
       assignment.setTask(task.getDefinition()).setSkipsSinks(stage.hasSinks && !task.needsSinks());
-      assignment.setJobWeight(stage.job.options.weight());
+      assignment
+          .setJobWeight(stage.job.options.weight())
+          .setGroupName(stage.job.group.name())
+          .setGroupPercent(stage.job.group.guaranteedPercent());
       addSliceHints(task, assignment);
       assignment.setUnneededSubPartitions(stage.inputs.findUnneededSubPartitions(task));
       assignment.setEstimatedInputBytes(stage.inputs.estimateBytes(task));

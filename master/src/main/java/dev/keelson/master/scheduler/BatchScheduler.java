@@ -1,6 +1,7 @@
 package dev.keelson.master.scheduler;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.membership.SlowWorkerDetector;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
@@ -43,6 +44,7 @@ public final class BatchScheduler {
 
   private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
   private final WorkerPool workers;
+  private final ResourceGroups groups;
   private final Outbox outbox = new Outbox();
   private final InheritedJobs inheritedJobs = new InheritedJobs();
   private final NetworkCosts networkCosts = new NetworkCosts();
@@ -72,7 +74,12 @@ public final class BatchScheduler {
 
   /** The host passes the changes of {@code registry} to {@link #updateWorker} as they happen. */
   public BatchScheduler(
-      long epoch, WorkerRegistry registry, SlowWorkerDetector slowWorkers, long nowMillis) {
+      long epoch,
+      WorkerRegistry registry,
+      SlowWorkerDetector slowWorkers,
+      ResourceGroups groups,
+      long nowMillis) {
+    this.groups = groups;
     workers = new WorkerPool(registry, slowWorkers);
     this.nowMillis = nowMillis;
     registrationDeadlineMillis = nowMillis + REGISTRATION_TIMEOUT_MILLIS;
@@ -113,7 +120,8 @@ public final class BatchScheduler {
   /** Starts a job with its logged steps and decisions, each in log order. */
   public void startJob(
       String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {
-    ScheduledJob job = new ScheduledJob(jobId, settings, nowMillis);
+    ScheduledJob job =
+        new ScheduledJob(jobId, settings, groups.getGroup(settings.getOptionsMap()), nowMillis);
     job.isRecovered = isRecovering;
     job.isInherited = inheritedJobs.containsJob(jobId);
     steps.forEach(job::addPlanStep);

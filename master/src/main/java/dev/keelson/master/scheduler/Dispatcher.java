@@ -17,9 +17,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns ready tasks to workers. Jobs share slots by weight, and recovery has a budget. Tasks are
- * assigned ahead of need, so that a worker fetches for several at once and never waits for the
- * leader; a worker that runs dry takes over tasks that are still queued elsewhere.
+ * Assigns ready tasks to workers. Jobs share slots by the {@link SharePolicy}, and recovery has a
+ * budget. Tasks are assigned ahead of need, so that a worker fetches for several at once and never
+ * waits for the leader; a worker that runs dry takes over tasks that are still queued elsewhere.
  */
 final class Dispatcher {
   // The share of all slots that reruns and backups may use while another job has waiting tasks.
@@ -43,9 +43,6 @@ final class Dispatcher {
   static final int NORMAL_PRIORITY = 2;
   private static final int BACKUP_PRIORITY = 3;
 
-  private static final Comparator<ScheduledJob> USAGE_ORDER =
-      Comparator.comparingDouble(job -> (double) job.slotAttemptCount / job.options.weight());
-
   private final WorkerPool workers;
   private final AttemptTracker attempts;
   private final TaskIsolator isolator;
@@ -54,6 +51,7 @@ final class Dispatcher {
   private final Map<TaskQueue, Double> queueDepths = new HashMap<>();
   // The jobs with first runs in the workers' queues; null until it is needed.
   private @Nullable Set<ScheduledJob> queuedJobs;
+  private SharePolicy sharePolicy = new SharePolicy(List.of(), 0);
   private long nowMillis;
 
   Dispatcher(WorkerPool workers, AttemptTracker attempts) {
@@ -71,13 +69,10 @@ final class Dispatcher {
     readyJobs.clear();
     queueDepths.clear();
     queuedJobs = jobs.size() > 1 ? null : Set.of();
-    int totalWeight = 0;
+    sharePolicy = new SharePolicy(jobs, workers.getSlotCount());
     for (ScheduledJob job : jobs) {
       if (!job.readyTasks.isEmpty()) {
         readyJobs.add(job);
-      }
-      if (!job.readyTasks.isEmpty() || job.slotAttemptCount > 0) {
-        totalWeight += job.options.weight();
       }
     }
     if (!readyJobs.isEmpty() && workers.getSlotCount() > 0) {
@@ -92,11 +87,16 @@ final class Dispatcher {
       fillIdleSlots(candidates, true);
       for (ScheduledJob job : List.copyOf(readyJobs)) {
         startRecoveries(job);
-        assignPriorityTasks(job, totalWeight);
+        assignPriorityTasks(job);
       }
       candidates.forEach(this::fillQueue);
     }
     isolator.startIsolatedTasks(nowMillis);
+    jobs.forEach(job -> job.vacatedWorkers.clear());
+  }
+
+  boolean isAtGroupLimit(ScheduledJob job) {
+    return sharePolicy.isAtLimit(job);
   }
 
   /** Returns whether reruns of {@code job} wait for the recovery budget. */
@@ -182,6 +182,7 @@ final class Dispatcher {
     double tasksPerSlot = (double) queue.getSize() / workers.getSlotCount();
     return queue.reason == AttemptReason.FIRST_RUN
         && !stage.hasScans
+        && !SharePolicy.hasLimit(stage.job)
         && !isTiny(stage)
         && 2 * queue.getSize() > stage.tasks.length
         && tasksPerSlot <= MAX_DIVIDED_TASKS_PER_SLOT
@@ -259,7 +260,7 @@ final class Dispatcher {
     if (!worker.acceptsTasks()) {
       return null;
     }
-    readyJobs.sort(USAGE_ORDER);
+    readyJobs.sort(sharePolicy::compareClaims);
     for (ScheduledJob job : readyJobs) {
       for (TaskQueue queue : job.readyTasks.listQueues()) {
         boolean isBackup = queue.reason == AttemptReason.BACKUP;
@@ -275,19 +276,23 @@ final class Dispatcher {
   }
 
   /** Puts tiny stages, and the tasks of a job below its fair share, ahead of the queued tasks. */
-  private void assignPriorityTasks(ScheduledJob job, int totalWeight) {
-    boolean hasOtherJobs = totalWeight > job.options.weight();
-    double fairShare = (double) workers.getSlotCount() * job.options.weight() / totalWeight;
+  private void assignPriorityTasks(ScheduledJob job) {
+    double fairShare = sharePolicy.getContestedSlotCount(job);
+    double maxAttemptCount = sharePolicy.getGuaranteedAttemptCount(job);
     for (TaskQueue queue : job.readyTasks.listQueues()) {
       boolean isTiny = isTiny(queue.stage);
       while (queue.reason != AttemptReason.BACKUP
           && queue.getSize() > 0
-          && (isTiny || (hasOtherJobs && job.slotAttemptCount < fairShare))) {
+          && (isTiny || job.slotAttemptCount < maxAttemptCount)) {
         ScheduledWorker worker = queue.findInputHolder();
+        if (worker == null && !isTiny) {
+          worker = job.vacatedWorkers.pollFirst();
+        }
         if (worker == null || !worker.acceptsTasksOf(queue.stage)) {
           worker = workers.findNextWorker(other -> other.acceptsTasksOf(queue.stage));
         }
-        if (worker == null || !tryAssignTask(queue, worker, true, FAIR_SHARE_PRIORITY)) {
+        int priority = job.slotAttemptCount < fairShare ? FAIR_SHARE_PRIORITY : NORMAL_PRIORITY;
+        if (worker == null || !tryAssignTask(queue, worker, true, priority)) {
           break;
         }
       }
@@ -326,6 +331,7 @@ final class Dispatcher {
     ScheduledJob job = queue.stage.job;
     // The previous task of the same pass may have reserved the worker.
     if (!worker.acceptsTasks()
+        || sharePolicy.isAtLimit(job)
         || (queue.reason != AttemptReason.FIRST_RUN && isRecoveryThrottled(job))) {
       return false;
     }
@@ -364,6 +370,7 @@ final class Dispatcher {
       task.stage.job.backupAttemptCount++;
     }
     task.stage.placement.addWorker(worker.index);
+    sharePolicy.recordAssignment(task.stage.job);
     attempts.startAttempt(task, worker, reason, assignment, nowMillis);
   }
 }

@@ -120,7 +120,11 @@ final class ProgressReporter {
     int otherAttemptCount =
         workers.getWorkers().stream().mapToInt(worker -> worker.slotAttempts.size()).sum()
             - job.slotAttemptCount;
-    if (job.readyTasks.hasFirstRuns() && otherAttemptCount > 0) {
+    if (job.readyTasks.hasFirstRuns() && dispatcher.isAtGroupLimit(job)) {
+      causes.add(
+          "The job's group uses the %d%% of the slots that the master option %s allows"
+              .formatted(job.group.maxPercent(), job.group.getOptionKey("max-percent")));
+    } else if (job.readyTasks.hasFirstRuns() && otherAttemptCount > 0) {
       causes.add(
           "Other jobs have %d tasks on the cluster's %d slots; this job's share follows job.weight, which is %d"
               .formatted(otherAttemptCount, workers.getSlotCount(), job.options.weight()));

@@ -149,6 +149,9 @@ final class ReportHandler {
       Attempt attempt = worker.attempts.get(result.getAttempt());
       if (attempt != null) {
         attempts.removeAttempt(attempt);
+        if (attempt.isProducer() && worker.slotAttempts.size() >= worker.getSlotCount()) {
+          attempt.task.stage.job.vacatedWorkers.add(worker);
+        }
       }
       if (result.getKind() == Assignment.Kind.UPLOAD) {
         workers.getUploadRate().recordUpload(result, nowMillis);

@@ -1,12 +1,15 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.protocol.control.ChosenOutputs;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.Failure;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.Stage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +21,7 @@ final class ScheduledJob {
   final String id;
   final JobSettings settings;
   final SchedulingOptions options;
+  final ResourceGroup group;
   final long startMillis;
   // Indexed by stage id, which is a topological order.
   final List<ScheduledStage> stages = new ArrayList<>();
@@ -25,6 +29,9 @@ final class ScheduledJob {
   final FailureLog failureLog = new FailureLog();
   // Tasks that wait for the end of a retry delay.
   final Set<ScheduledTask> delayedTasks = new LinkedHashSet<>();
+  // The busy workers that have finished a task since the last dispatch. Replacing those tasks in
+  // place keeps the job's attempts evenly spread.
+  final Deque<ScheduledWorker> vacatedWorkers = new ArrayDeque<>();
   // Digests that the next decision logs.
   final List<ChosenOutputs.Entry> proposedOutputs = new ArrayList<>();
   // Stages whose checkpoints the next decision makes garbage.
@@ -58,7 +65,8 @@ final class ScheduledJob {
   double reportedFraction;
   @Nullable Failure failure;
 
-  ScheduledJob(String id, JobSettings settings, long startMillis) {
+  ScheduledJob(String id, JobSettings settings, ResourceGroup group, long startMillis) {
+    this.group = group;
     this.startMillis = startMillis;
     this.id = id;
     this.settings = settings;

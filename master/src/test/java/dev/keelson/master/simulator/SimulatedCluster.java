@@ -2,6 +2,8 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.master.MasterOptions;
+import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.JobPlan;
@@ -29,6 +31,7 @@ final class SimulatedCluster {
   final List<SimulatedHost> hosts = new ArrayList<>();
   final SplittableRandom random;
   final int slotsPerWorker;
+  final LeaderSettings leaderSettings;
   final InMemoryStore store = new InMemoryStore();
   boolean jobsShareTable;
   long tableWriteMillis = 1;
@@ -41,6 +44,16 @@ final class SimulatedCluster {
   private final Map<String, SimulatedJob> jobs = new LinkedHashMap<>();
 
   SimulatedCluster(long seed, int rackCount, int workersPerRack, int slotsPerWorker) {
+    this(seed, rackCount, workersPerRack, slotsPerWorker, Map.of());
+  }
+
+  SimulatedCluster(
+      long seed,
+      int rackCount,
+      int workersPerRack,
+      int slotsPerWorker,
+      Map<String, String> masterOptions) {
+    this.leaderSettings = MasterOptions.parseLeaderSettings(masterOptions);
     this.random = new SplittableRandom(seed);
     this.slotsPerWorker = slotsPerWorker;
     leader = new SimulatedLeader(this, 1, new ReplicatedState().createSnapshot());

@@ -4,7 +4,6 @@ import com.google.common.collect.MoreCollectors;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.NodeStatus;
 import dev.keelson.connectors.encoding.Messages;
-import dev.keelson.master.MasterOptions;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PinnedTables;
@@ -15,7 +14,6 @@ import dev.keelson.master.leader.EventLoop;
 import dev.keelson.master.leader.JobSummary;
 import dev.keelson.master.leader.LeaderCore;
 import dev.keelson.master.leader.LeaderEnvironment;
-import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.Exclusion;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
@@ -54,7 +52,6 @@ final class SimulatedLeader extends SimulatedProcess {
   private static final long EXIT_PROBE_MILLIS = 50;
   private static final long LOG_COMMIT_MILLIS = 5;
   private static final EncryptionKey KEY = new EncryptionKey("key");
-  private static final LeaderSettings SETTINGS = MasterOptions.createDefaultLeaderSettings();
 
   final long epoch;
   final ReplicatedState state = new ReplicatedState();
@@ -130,7 +127,7 @@ final class SimulatedLeader extends SimulatedProcess {
             (plannerState, statistics, _) ->
                 SimulatedJob.planNextStep(cluster, plannerState, statistics),
             this::probeWorker);
-    core = new LeaderCore(context, SETTINGS, environment, readIsolation, _ -> {});
+    core = new LeaderCore(context, cluster.leaderSettings, environment, readIsolation, _ -> {});
     core.subscribeToLog();
     try {
       blockingCallMillis = cluster.planReadMillis;

@@ -86,6 +86,9 @@ final class SimulatedWorker extends SimulatedProcess {
   private AttemptResult lastUpload = AttemptResult.getDefaultInstance();
   private Connection connection;
   private int knownWorkerCount;
+  // The task time of each resource group, divided by its percentage. No task is suspended.
+  private final Map<String, Double> groupUsages = new HashMap<>();
+  private double minGroupUsage;
   private long drainDeadlineMillis = Long.MAX_VALUE;
 
   SimulatedWorker(SimulatedCluster cluster, SimulatedHost host) {
@@ -426,7 +429,9 @@ final class SimulatedWorker extends SimulatedProcess {
           runs.values().stream()
               .filter(run -> run.assignment.getKind() == Assignment.Kind.COMPUTE)
               .filter(run -> !run.isRunning && !run.isBlocked() && run.hasInputs())
-              .min(Comparator.comparingInt(run -> run.assignment.getPriority()));
+              .min(
+                  Comparator.comparingDouble(this::getGroupUsage)
+                      .thenComparingInt(run -> run.assignment.getPriority()));
       if (next.isEmpty()) {
         return;
       }
@@ -434,7 +439,18 @@ final class SimulatedWorker extends SimulatedProcess {
     }
   }
 
+  /** A group cannot save up a claim while it has no task. */
+  private double getGroupUsage(Run run) {
+    return Math.max(minGroupUsage, groupUsages.getOrDefault(run.assignment.getGroupName(), 0.0));
+  }
+
   private void startRun(Run run) {
+    minGroupUsage = getGroupUsage(run);
+    groupUsages.put(
+        run.assignment.getGroupName(),
+        minGroupUsage
+            + (double) getJob(run).getTaskMillis(run.stage.getStage().getStageId())
+                / run.assignment.getGroupPercent());
     run.isRunning = true;
     SimulatedJob job = getJob(run);
     AttemptId id = run.assignment.getAttempt();

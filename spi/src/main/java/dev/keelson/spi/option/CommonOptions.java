@@ -13,6 +13,11 @@ public final class CommonOptions {
   public static final JobOption<Integer> WEIGHT =
       declareOption("job.weight", ANY, createIntegerParser(1, 1000), 1);
 
+  /** The resource group, which the masters' options define. */
+  public static final JobOption<Optional<String>> GROUP =
+      declareOption("job.group", ANY, OptionParser.createTextParser("the name of a resource group"))
+          .markTuning();
+
   public static final JobOption<List<String>> LOCATION_VARIABLES =
       declareOption(
               "job.location-variables",

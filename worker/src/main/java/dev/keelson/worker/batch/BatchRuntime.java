@@ -404,6 +404,7 @@ public final class BatchRuntime implements AutoCloseable {
       }
     }
     slots.assignSlots(queue, System.nanoTime());
+    services.memoryManager().setJobWeights(slots.getMemoryWeights());
     if (!isTimeSliceScheduled && slots.isContended()) {
       isTimeSliceScheduled = true;
       services

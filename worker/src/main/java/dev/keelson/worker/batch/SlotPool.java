@@ -1,11 +1,10 @@
 package dev.keelson.worker.batch;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Decides which attempts run. Jobs share the slots' time in proportion to their weights: a free
- * slot goes to the job that has used the least, and a task that has run for a time slice is
- * suspended in favor of such a job. A suspended task keeps its state. Belongs to the event loop,
- * and has no clock.
+ * Decides which attempts run. Resource groups and their jobs share the slots' time: a free slot
+ * goes to the job with the best claim, and a task that has run for a time slice is suspended in
+ * favor of such a job. See journal/resource-groups.md. A suspended task keeps its state. Belongs to
+ * the event loop, and has no clock.
  */
 final class SlotPool {
   static final Duration TIME_SLICE = Duration.ofMillis(100);
@@ -36,18 +36,17 @@ final class SlotPool {
 
   private static final int MAX_COPY_COUNT = 2;
 
-  private static final class JobShare {
-    final int weight;
-    // The suspended tasks, and then the ready ones in the order of their priority.
-    final Deque<Attempt> waitingTasks = new ArrayDeque<>();
-    int startedTaskCount;
-    // The slot time divided by the weight, relative to the waiting job that has used the least.
-    double usageNanos;
+  /**
+   * A job with this many times the share of another suspends its tasks after the short time slice.
+   */
+  private static final int DOMINANT_SHARE_FACTOR = 8;
 
-    JobShare(int weight) {
-      this.weight = weight;
-    }
-  }
+  private static final Duration SHORT_TIME_SLICE = Duration.ofMillis(5);
+
+  /** A job with a share of this many slots starts tasks however many are suspended. */
+  private static final double MIN_EXEMPT_SLOT_SHARE = 0.25;
+
+  private static final double MIN_MEMORY_WEIGHT = 0.25;
 
   private final int slotCount;
   private final Function<Attempt, RunHandle> runStarter;
@@ -57,6 +56,7 @@ final class SlotPool {
   private final Map<Attempt, Long> runningTasks = new LinkedHashMap<>();
   private final Map<Attempt, Long> suspendedTasks = new LinkedHashMap<>();
   private final Set<Attempt> yieldedTasks = new HashSet<>();
+  private List<JobShare> runnableJobs = List.of();
   private int copyCount;
   private long nowNanos;
 
@@ -84,7 +84,9 @@ final class SlotPool {
     chargeJobs(timeNanos);
     yieldSlots();
     collectWaitingTasks(queue);
-    serveJobs(_ -> runningTasks.size() < slotCount);
+    updateShares();
+    serveJobs(
+        job -> runningTasks.size() < slotCount && (isResuming(job) || allowsFurtherTask(job)));
     startTinyTasks(queue);
     serveJobs(this::trySuspendTaskFor);
   }
@@ -107,7 +109,11 @@ final class SlotPool {
     List<JobShare> candidates = new ArrayList<>(jobs.values());
     candidates.removeIf(job -> job.waitingTasks.isEmpty());
     while (!candidates.isEmpty()) {
-      JobShare job = Collections.min(candidates, this::compareClaims);
+      JobShare job =
+          Collections.min(
+              candidates,
+              Comparator.comparing((JobShare other) -> !isOverdue(other))
+                  .thenComparing(JobShare.CLAIM_ORDER));
       boolean hasSlot = slotSource.test(job);
       if (hasSlot) {
         runTask(job.waitingTasks.removeFirst());
@@ -147,23 +153,53 @@ final class SlotPool {
   }
 
   /**
-   * Only time during which a job waits counts, so a job cannot save up a claim while it is idle.
+   * The time that a job could not use, because it had no task or could not start one, is no debt of
+   * the others.
    */
   private void chargeJobs(long timeNanos) {
-    for (Attempt task : runningTasks.keySet()) {
-      JobShare job = getJob(task);
-      job.usageNanos += (double) (timeNanos - nowNanos) / job.weight;
-    }
+    double elapsedNanos = (double) (timeNanos - nowNanos);
     nowNanos = timeNanos;
-    double minUsageNanos = Double.POSITIVE_INFINITY;
-    for (JobShare job : jobs.values()) {
+    runningTasks.keySet().forEach(task -> getJob(task).addCredit(-elapsedNanos));
+    double minDebtNanos = Double.POSITIVE_INFINITY;
+    for (JobShare job : runnableJobs) {
+      job.addCredit(job.share * runningTasks.size() * elapsedNanos);
       if (!job.waitingTasks.isEmpty()) {
-        minUsageNanos = Math.min(minUsageNanos, job.usageNanos);
+        minDebtNanos = Math.min(minDebtNanos, Math.max(0, job.getRelativeDebt()));
       }
     }
-    for (JobShare job : jobs.values()) {
-      job.usageNanos = Math.max(0, job.usageNanos - minUsageNanos);
+    for (JobShare job : runnableJobs) {
+      job.forgiveDebt(minDebtNanos);
     }
+  }
+
+  /** A group's share goes to those of its jobs that can run. */
+  private void updateShares() {
+    JobShare.divideShares(
+        jobs.values(),
+        (job, share) -> {
+          job.nominalShare = share;
+          job.share = share;
+        });
+    runnableJobs =
+        jobs.values().stream()
+            .filter(job -> job.startedTaskCount > 0 || allowsFurtherTask(job))
+            .toList();
+    JobShare.divideShares(runnableJobs, (job, share) -> job.share = share);
+  }
+
+  /**
+   * Returns the memory of a task by job id, relative to that of a task of the job with the most.
+   */
+  Map<String, Double> getMemoryWeights() {
+    if (jobs.size() < 2) {
+      return Map.of();
+    }
+    ToDoubleFunction<JobShare> taskShare =
+        job -> Math.min(1, job.nominalShare * slotCount / Math.max(1, job.startedTaskCount));
+    double maxTaskShare = jobs.values().stream().mapToDouble(taskShare).max().orElseThrow();
+    return Map.copyOf(
+        Maps.transformValues(
+            jobs, job -> Math.max(MIN_MEMORY_WEIGHT, taskShare.applyAsDouble(job) / maxTaskShare)));
   }
 
   /** Starts copies and isolated tasks, and queues the other tasks by job. */
@@ -195,35 +231,38 @@ final class SlotPool {
     return job.startedTaskCount == 0 && job.waitingTasks.isEmpty();
   }
 
-  /** Orders two waiting jobs by their claim to the next slot. */
-  private int compareClaims(JobShare first, JobShare second) {
-    int order = Double.compare(getEffectiveUsage(first), getEffectiveUsage(second));
-    return order != 0
-        ? order
-        : Double.compare(
-            (double) first.startedTaskCount / first.weight,
-            (double) second.startedTaskCount / second.weight);
+  private boolean isResuming(JobShare waitingJob) {
+    return suspendedTasks.containsKey(waitingJob.waitingTasks.getFirst());
   }
 
-  private double getEffectiveUsage(JobShare waitingJob) {
-    long suspensionNanos =
-        nowNanos - suspendedTasks.getOrDefault(waitingJob.waitingTasks.getFirst(), nowNanos);
-    return suspensionNanos > MAX_SUSPENSION.toNanos() ? -1 : waitingJob.usageNanos;
+  private boolean isOverdue(JobShare waitingJob) {
+    return nowNanos - suspendedTasks.getOrDefault(waitingJob.waitingTasks.getFirst(), nowNanos)
+        > MAX_SUSPENSION.toNanos();
   }
 
-  private boolean trySuspendTaskFor(JobShare job) {
-    boolean isResuming = suspendedTasks.containsKey(job.waitingTasks.getFirst());
-    if (!isResuming && !canStartExtraTask(job)) {
+  private boolean canPreempt(JobShare waitingJob, JobShare runningJob, long runNanos) {
+    if (waitingJob.isEligible() && waitingJob.share >= DOMINANT_SHARE_FACTOR * runningJob.share) {
+      return runNanos >= SHORT_TIME_SLICE.toNanos();
+    }
+    if (runNanos < TIME_SLICE.toNanos()) {
       return false;
     }
     // A job's own tasks take turns too, because one may wait for a join table that another builds.
+    return waitingJob.equals(runningJob)
+        ? isResuming(waitingJob)
+        : isOverdue(waitingJob)
+            || runningJob.getRelativeDebt() >= Math.max(0, waitingJob.getRelativeDebt());
+  }
+
+  private boolean trySuspendTaskFor(JobShare job) {
+    if (!isResuming(job) && !canStartExtraTask(job)) {
+      return false;
+    }
     Optional<Attempt> preemptedTask =
         runningTasks.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue() >= TIME_SLICE.toNanos())
+            .filter(entry -> canPreempt(job, getJob(entry.getKey()), nowNanos - entry.getValue()))
             .map(Map.Entry::getKey)
-            .filter(task -> isResuming || !getJob(task).equals(job))
-            .max(Comparator.comparingDouble(task -> getJob(task).usageNanos))
-            .filter(task -> getJob(task).usageNanos >= getEffectiveUsage(job));
+            .max(Comparator.comparingDouble(task -> getJob(task).getRelativeDebt()));
     preemptedTask.ifPresent(
         task -> {
           runningTasks.remove(task);
@@ -236,9 +275,16 @@ final class SlotPool {
 
   /** Started tasks hold memory, so a job starts only as many as it needs to use its share. */
   private boolean canStartExtraTask(JobShare job) {
-    long totalWeight = jobs.values().stream().mapToLong(other -> other.weight).sum();
-    return job.startedTaskCount * totalWeight < (long) slotCount * job.weight
-        && suspendedTasks.size() < slotCount + EXTRA_SUSPENDED_TASK_COUNT;
+    // The tolerance keeps a share of exactly N slots from being rounded up to N + 1 tasks.
+    return job.startedTaskCount < slotCount * job.nominalShare * (1 - 1e-9)
+        && allowsFurtherTask(job);
+  }
+
+  /** Each exempt job starts at most its share of extra tasks, so the total stays bounded. */
+  private boolean allowsFurtherTask(JobShare job) {
+    return suspendedTasks.size() < slotCount + EXTRA_SUSPENDED_TASK_COUNT
+        || (slotCount * job.nominalShare >= MIN_EXEMPT_SLOT_SHARE
+            && job.startedTaskCount < slotCount * job.nominalShare);
   }
 
   private void runTask(Attempt task) {
@@ -257,7 +303,6 @@ final class SlotPool {
 
   private JobShare getJob(Attempt task) {
     return jobs.computeIfAbsent(
-        task.getId().getStage().getJobId(),
-        _ -> new JobShare(Math.max(1, task.assignment.getJobWeight())));
+        task.getId().getStage().getJobId(), _ -> new JobShare(task.assignment));
   }
 }

@@ -50,7 +50,7 @@ public record WorkerServices(
     return new TaskContext(
         settings,
         classLoaders.getClassLoader(jobId, settings),
-        memoryManager.createTaskMemory(kind),
+        memoryManager.createTaskMemory(kind, jobId),
         temporaryDirectory);
   }
 }

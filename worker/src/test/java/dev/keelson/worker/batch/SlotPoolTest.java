@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the pool on simulated time with tasks that never finish, unless a test ends them. */
@@ -79,6 +80,42 @@ class SlotPoolTest {
 
     assertThat(queue).allMatch(task -> runs.get(task).tickCount > 0);
     assertThat(countTicks(lightJob)).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1000, 0.85, 0.99", "night, 1, 0.45, 0.55"})
+  void givesAJobOfShortTasksItsShareWhileManyOtherJobsComeAndGo(
+      String groupName, int weight, double minShare, double maxShare) {
+    List<Attempt> otherTasks = new ArrayList<>();
+    for (int index = 0; index < 150; index++) {
+      otherTasks.addAll(addTasks("other" + index, 1, 1));
+    }
+    advanceTicks(100);
+    Assignment.Builder assignment =
+        Assignment.newBuilder().setJobWeight(weight).setGroupName(groupName);
+    List<Attempt> tasks = new ArrayList<>();
+    runs.values().forEach(run -> run.tickCount = 0);
+
+    for (int tick = 0; tick < 1_000; tick++) {
+      while (tasks.stream().filter(queue::contains).count() < 2 * SLOT_COUNT) {
+        tasks.add(addTask(assignment));
+      }
+      advanceTicks(1);
+      for (Attempt task : List.copyOf(queue)) {
+        if (task.run instanceof FakeRun run
+            && run.tickCount >= (otherTasks.contains(task) ? 10 : 3)) {
+          finishTask(task);
+          if (otherTasks.contains(task)) {
+            otherTasks.addAll(addTasks("other" + otherTasks.size(), 1, 1));
+          }
+        }
+      }
+      assertThat(pool.getSuspendedTaskCount()).isLessThanOrEqualTo(2 * SLOT_COUNT + 16);
+    }
+
+    assertThat((double) countTicks(tasks) / (1_000 * SLOT_COUNT)).isBetween(minShare, maxShare);
+    assertThat(countTicks(tasks) + countTicks(otherTasks)).isEqualTo(1_000 * SLOT_COUNT);
+    assertThat(pool.getMemoryWeights()).containsEntry("", 1.0).containsEntry("other149", 0.25);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package dev.keelson.master.scheduler;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Divides the slots for one pass of the dispatcher: among the resource groups that have tasks, by
+ * their guaranteed percentages, and within a group among such jobs, by their weights.
+ */
+final class SharePolicy {
+  private static final class GroupUsage {
+    int totalWeight;
+    int slotAttemptCount;
+  }
+
+  private final Map<String, GroupUsage> usagesByGroup = new HashMap<>();
+  private final int slotCount;
+  private int totalPercent;
+  private int activeJobCount;
+
+  SharePolicy(Collection<ScheduledJob> jobs, int slotCount) {
+    this.slotCount = slotCount;
+    for (ScheduledJob job : jobs) {
+      if (!job.readyTasks.isEmpty() || job.slotAttemptCount > 0) {
+        GroupUsage usage = getUsage(job);
+        totalPercent += usage.totalWeight == 0 ? job.group.guaranteedPercent() : 0;
+        usage.totalWeight += job.options.weight();
+        usage.slotAttemptCount += job.slotAttemptCount;
+        activeJobCount++;
+      }
+    }
+  }
+
+  /** Orders jobs by their claim to the next slot, the highest first. */
+  int compareClaims(ScheduledJob first, ScheduledJob second) {
+    if (!first.group.name().equals(second.group.name())) {
+      int order = Double.compare(getGroupLoad(first), getGroupLoad(second));
+      return order != 0 ? order : first.group.name().compareTo(second.group.name());
+    }
+    return Double.compare(
+        (double) first.slotAttemptCount / first.options.weight(),
+        (double) second.slotAttemptCount / second.options.weight());
+  }
+
+  /** Returns the slots that {@code job} may take from other jobs, which is 0 if there are none. */
+  double getContestedSlotCount(ScheduledJob job) {
+    return activeJobCount <= 1
+        ? 0
+        : (double) slotCount
+            * job.group.guaranteedPercent()
+            / totalPercent
+            * job.options.weight()
+            / getUsage(job).totalWeight;
+  }
+
+  /**
+   * Returns the attempts that {@code job} gets although the workers' queues are long. Each worker
+   * gives a group only its percentage of the time, so every group needs an attempt on every slot.
+   * The last term is for the tasks that fetch their input meanwhile.
+   */
+  double getGuaranteedAttemptCount(ScheduledJob job) {
+    return activeJobCount <= 1
+        ? 0
+        : (double) slotCount * job.options.weight() / getUsage(job).totalWeight
+            + Math.floor(getContestedSlotCount(job));
+  }
+
+  static boolean hasLimit(ScheduledJob job) {
+    return job.group.maxPercent() < 100;
+  }
+
+  boolean isAtLimit(ScheduledJob job) {
+    return hasLimit(job)
+        && getUsage(job).slotAttemptCount >= Math.max(1, slotCount * job.group.maxPercent() / 100);
+  }
+
+  void recordAssignment(ScheduledJob job) {
+    getUsage(job).slotAttemptCount++;
+  }
+
+  private double getGroupLoad(ScheduledJob job) {
+    return (double) getUsage(job).slotAttemptCount / job.group.guaranteedPercent();
+  }
+
+  private GroupUsage getUsage(ScheduledJob job) {
+    return usagesByGroup.computeIfAbsent(job.group.name(), _ -> new GroupUsage());
+  }
+}
