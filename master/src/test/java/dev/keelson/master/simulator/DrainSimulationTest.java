@@ -109,7 +109,7 @@ class DrainSimulationTest {
 
   @Test
   void restartsATaskThatCannotFinishBeforeTheDeadlineAtOnce() {
-    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 100_000));
+    cluster.submitJob(JobShape.createChain(1, 1, 100_000));
     cluster.advanceTime(1_000);
 
     cluster.hosts.stream()

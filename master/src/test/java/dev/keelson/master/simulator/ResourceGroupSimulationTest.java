@@ -46,7 +46,8 @@ class ResourceGroupSimulationTest {
     SimulatedJob job = cluster.submitJob(shape, Map.of("job.group", groupName));
     cluster.waitForSuccess(job);
 
-    assertThat((double) job.getDurationMillis() / baselineJob.getDurationMillis()).isLessThan(2.2);
+    assertThat((double) job.getDurationMillis() / baselineJob.getDurationMillis())
+        .isLessThan(maxRatio);
     assertThat(otherJobs.stream().mapToLong(other -> other.firstRunMillis).sum())
         .isGreaterThan(job.firstRunMillis * 8 / 10);
   }

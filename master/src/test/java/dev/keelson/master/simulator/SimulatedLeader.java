@@ -39,7 +39,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +62,7 @@ final class SimulatedLeader extends SimulatedProcess {
   private final LoopThread mainThread;
   private final LoopThread streamThread;
   private final LeaderCore core;
-  private final Map<Integer, SimulatedHost> hostsByIndex = new HashMap<>();
+  private final List<SimulatedHost> hostsByIndex = new ArrayList<>();
   private int aliveWorkerCount;
   private long blockingCallMillis;
 
@@ -147,7 +147,12 @@ final class SimulatedLeader extends SimulatedProcess {
 
   /** Records the index that a registration has given to {@code host}. */
   void recordIndex(SimulatedHost host) {
-    hostsByIndex.put(getStatus(host).index(), host);
+    int index = getStatus(host).index();
+    if (index == hostsByIndex.size()) {
+      hostsByIndex.add(host);
+    } else {
+      hostsByIndex.set(index, host);
+    }
   }
 
   List<WorkerStatus> listStatuses() {
