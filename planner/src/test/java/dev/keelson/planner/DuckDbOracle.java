@@ -83,7 +83,12 @@ public final class DuckDbOracle implements AutoCloseable {
     return declarations.toString();
   }
 
-  List<List<Object>> queryRows(String sql) throws SQLException {
+  public List<List<Object>> queryRows(String sql) throws SQLException {
+    return queryRows(connection, sql);
+  }
+
+  public static List<List<Object>> queryRows(Connection connection, String sql)
+      throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       List<List<Object>> rows = new ArrayList<>();

@@ -171,13 +171,19 @@ public final class LocalJobRunner {
 
   public static JobResult runScript(
       String script, Path directory, PlanConfiguration configuration, long seed) {
-    LocalJobRunner runner = new LocalJobRunner(directory, configuration.getCluster(), seed);
-    JobPlan plan = planScript(script, configuration.getOptions(), directory);
-    runner.injectsFailures = configuration.injectsFailures();
-    if (!configuration.distortsSizes()) {
+    return runScript(script, directory, configuration.getSettings(), seed);
+  }
+
+  public static JobResult runScript(
+      String script, Path directory, PlanSettings settings, long seed) {
+    LocalJobRunner runner = new LocalJobRunner(directory, settings.cluster(), seed);
+    JobPlan plan = planScript(script, settings.options(), directory);
+    runner.injectsFailures = settings.injectsFailures();
+    if (settings.minDistortedMagnitude().isEmpty()) {
       return runner.runJob(plan, UnaryOperator.identity());
     }
-    SizeDistortion distortion = new SizeDistortion(seed, configuration.getMinDistortedMagnitude());
+    SizeDistortion distortion =
+        new SizeDistortion(seed, settings.minDistortedMagnitude().getAsDouble());
     ByteString state = distortion.distortSplits(plan.getBatchPlannerState());
     return runner.runJob(
         plan.toBuilder().setBatchPlannerState(state).build(), distortion::distortStatistics);

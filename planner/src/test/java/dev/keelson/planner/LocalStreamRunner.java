@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,13 +59,17 @@ import java.util.stream.Stream;
 public final class LocalStreamRunner implements AutoCloseable {
   private static final long STATE_MEMORY_BYTES = 4 << 20;
 
+  /** What each task has. {@code executor} writes, uploads and merges its state files. */
+  public record Resources(
+      StoreSizes storeSizes, long memoryBytes, Executor executor, InlineLimits inlineLimits) {}
+
   private record Channel(RunningTask consumer, int leafIndex, Deque<RowBatch> batches) {}
 
   private final class RunningTask {
     final Stage stage;
     final int taskIndex;
     final TaskContext context =
-        TaskContext.createStandalone(STATE_MEMORY_BYTES, directory.resolve("spill"));
+        TaskContext.createStandalone(resources.memoryBytes(), directory.resolve("spill"));
     final StreamFragment fragment;
     final BoundedScans scans;
     final Optional<SourceFilter> source;
@@ -77,14 +82,14 @@ public final class LocalStreamRunner implements AutoCloseable {
               directory.resolve("local-" + random.nextInt(2)),
               objectStore,
               ObjectUris.toUri(directory.resolve("state")),
-              InlineLimits.NONE);
+              resources.inlineLimits());
       StateEnvironment environment =
           new StateEnvironment(
               checkpoint,
               KeyGroupRange.ofTask(taskIndex, taskCount),
               files,
-              Runnable::run,
-              storeSizes);
+              resources.executor(),
+              resources.storeSizes());
       fragment =
           new StreamFragment(
               plan.getStream(), stage.getStageId(), context, environment, this::createOutput);
@@ -125,7 +130,7 @@ public final class LocalStreamRunner implements AutoCloseable {
 
   private final Path directory;
   private final Random random;
-  private final StoreSizes storeSizes;
+  private final Resources resources;
   private final ObjectStores objectStore = new ObjectStores();
   private final ConnectorRegistry connectors =
       new ConnectorRegistry(new ConnectorContext(objectStore, "", Map.of()));
@@ -144,7 +149,15 @@ public final class LocalStreamRunner implements AutoCloseable {
   }
 
   public LocalStreamRunner(JobPlan plan, Path directory, Random random, StoreSizes storeSizes) {
-    this.storeSizes = storeSizes;
+    this(
+        plan,
+        directory,
+        random,
+        new Resources(storeSizes, STATE_MEMORY_BYTES, Runnable::run, InlineLimits.NONE));
+  }
+
+  public LocalStreamRunner(JobPlan plan, Path directory, Random random, Resources resources) {
+    this.resources = resources;
     this.directory = directory;
     this.random = random;
     for (int index = 0; index < plan.getSinksCount(); index++) {
@@ -233,8 +246,10 @@ public final class LocalStreamRunner implements AutoCloseable {
             reader.addToSnapshot(snapshot);
           });
       for (PartitionProgress partition : snapshot.getEventTime().getPartitionsList()) {
-        next.setEffectiveWatermarkMicros(
-            Math.max(next.getEffectiveWatermarkMicros(), partition.getWatermarkMicros()));
+        if (!next.hasEffectiveWatermarkMicros()
+            || partition.getWatermarkMicros() > next.getEffectiveWatermarkMicros()) {
+          next.setEffectiveWatermarkMicros(partition.getWatermarkMicros());
+        }
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());

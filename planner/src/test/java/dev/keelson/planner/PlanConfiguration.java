@@ -3,6 +3,7 @@ package dev.keelson.planner;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /** Settings under which the same query gets different stages. */
 public enum PlanConfiguration {
@@ -34,10 +35,6 @@ public enum PlanConfiguration {
     this.taskMemoryBytes = taskMemoryBytes;
   }
 
-  Map<String, String> getOptions() {
-    return options;
-  }
-
   /** Returns whether each task fails once, and map outputs are recomputed while they are read. */
   public boolean injectsFailures() {
     return this == BROADCAST_JOINS
@@ -50,12 +47,13 @@ public enum PlanConfiguration {
     return this == DISTORTED_SIZES || this == SUB_PARTITIONS;
   }
 
-  /** Returns the logarithm to base 10 of the least row count that a distortion gives. */
-  double getMinDistortedMagnitude() {
-    return this == SUB_PARTITIONS ? 6 : 3.5;
-  }
-
-  ClusterShape getCluster() {
-    return new ClusterShape(4, 8, taskMemoryBytes);
+  PlanSettings getSettings() {
+    return new PlanSettings(
+        options,
+        new ClusterShape(4, 8, taskMemoryBytes),
+        injectsFailures(),
+        distortsSizes()
+            ? OptionalDouble.of(this == SUB_PARTITIONS ? 6 : 3.5)
+            : OptionalDouble.empty());
   }
 }
