@@ -3,13 +3,17 @@ package dev.keelson.systemtests.upgrade;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.storage.ObjectMetadata;
+import dev.keelson.storage.ObjectStores;
 import dev.keelson.testservices.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
@@ -33,6 +37,7 @@ record UpgradeFixture(Map<String, byte[]> files) {
       SELECT k, COUNT(DISTINCT id) AS id_count, SUM(NULLIF(weight, 3) * rate * fee) AS amount
       FROM events JOIN surcharges USING (lane) WHERE t < TIMESTAMP '2020-01-01 00:03:00' GROUP BY k""";
 
+  private static final String OBJECT_PREFIX = "objects/";
   private static final String JOB_ID_PREFIX = "job-ids/";
 
   static UpgradeFixture readArchive(Path archive) throws IOException {
@@ -69,6 +74,34 @@ record UpgradeFixture(Map<String, byte[]> files) {
 
   void putJobId(String requestId, String jobId) {
     files.put(JOB_ID_PREFIX + requestId, jobId.getBytes(UTF_8));
+  }
+
+  void putObjects(ObjectStores store) {
+    for (ObjectMetadata object : store.listObjects(UpgradeJob.ROOT_URI)) {
+      files.put(
+          OBJECT_PREFIX + object.uri().substring(UpgradeJob.ROOT_URI.length() + 1),
+          store.readObject(object.uri()).orElseThrow());
+    }
+  }
+
+  void extractObjects(ObjectStores store) {
+    files.forEach(
+        (name, content) -> {
+          if (name.startsWith(OBJECT_PREFIX)) {
+            store.writeObject(
+                UpgradeJob.ROOT_URI + "/" + name.substring(OBJECT_PREFIX.length()), content);
+          }
+        });
+  }
+
+  void putCluster(Path directory) throws IOException {
+    for (String name : List.of("cluster.json", "credentials", "nodes/master-1")) {
+      try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          files.put(CLUSTER_PREFIX + directory.relativize(file), Files.readAllBytes(file));
+        }
+      }
+    }
   }
 
   void extractFiles(String prefix, Path directory) throws IOException {

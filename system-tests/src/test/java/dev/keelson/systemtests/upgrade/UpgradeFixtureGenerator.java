@@ -10,20 +10,19 @@ import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeProcess;
 import dev.keelson.examples.JobRunner;
+import dev.keelson.storage.ObjectStores;
 import dev.keelson.systemtests.harness.Conditions;
+import dev.keelson.testservices.MinioServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,7 +41,7 @@ final class UpgradeFixtureGenerator {
         Connection connection = services.openConnection();
         Statement locks = connection.createStatement()) {
       services.writeEvents(0);
-      startRelease(directory, services);
+      startRelease(directory, services.getNodeEnvironment());
       LocalCluster cluster = LocalCluster.open(directory);
       try (KeelsonClient client = cluster.createClient(Duration.ofMinutes(1))) {
         runJobs(cluster, client, services, locks);
@@ -51,17 +50,7 @@ final class UpgradeFixtureGenerator {
       }
       UpgradeFixture fixture = new UpgradeFixture(services.exportFiles());
       jobIdsByRequestId.forEach(fixture::putJobId);
-      for (String name : List.of("cluster.json", "credentials", "nodes/master-1")) {
-        try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
-          for (Path file : paths.filter(Files::isRegularFile).toList()) {
-            fixture
-                .files()
-                .put(
-                    UpgradeFixture.CLUSTER_PREFIX + directory.relativize(file),
-                    Files.readAllBytes(file));
-          }
-        }
-      }
+      fixture.putCluster(directory);
       assertThat(fixture.files().keySet())
           .anyMatch(name -> name.contains("/snapshot."))
           .anyMatch(name -> name.contains("/log_inprogress"))
@@ -71,7 +60,35 @@ final class UpgradeFixtureGenerator {
     }
   }
 
-  private static void startRelease(Path directory, UpgradeServices services)
+  @Test
+  void generateRetractionFixture(@TempDir Path directory) throws Exception {
+    try (MinioServer minio = MinioServer.start();
+        ObjectStores store = new ObjectStores(minio.getClientEnvironment())) {
+      UpgradeFixture fixture = new UpgradeFixture(new TreeMap<>());
+      RetractionUpgradeTest.writeScans(store, 1, 2.5);
+      startRelease(directory, minio.getClientEnvironment());
+      LocalCluster cluster = LocalCluster.open(directory);
+      try (KeelsonClient client = cluster.createClient(Duration.ofMinutes(1))) {
+        for (JobState state : UpgradeServices.FIXTURE_STATES) {
+          String jobId = submitJob(client, state.name(), RetractionUpgradeTest.formatScript(state));
+          fixture.putJobId(state.name(), jobId);
+          waitForFiles(client, Set.of(jobId), 1);
+          if (state == JobState.STOPPED) {
+            client.stopJob(jobId);
+            client.waitForJob(jobId, _ -> {});
+          }
+        }
+      } finally {
+        cluster.kill();
+      }
+      fixture.putObjects(store);
+      fixture.putCluster(directory);
+      fixture.writeArchive(
+          UpgradeFixture.getArchivePath(System.getProperty("release.name") + "-retraction"));
+    }
+  }
+
+  private static void startRelease(Path directory, Map<String, String> environment)
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -85,7 +102,7 @@ final class UpgradeFixtureGenerator {
             "--memory=1g",
             "--storage=%s/cluster".formatted(UpgradeJob.ROOT_URI),
             "-Dlog.snapshot-interval-entries=" + SNAPSHOT_INTERVAL_ENTRIES);
-    builder.environment().putAll(services.getNodeEnvironment());
+    builder.environment().putAll(environment);
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

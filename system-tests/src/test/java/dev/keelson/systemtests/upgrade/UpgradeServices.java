@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.api.client.JobState;
-import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.systemtests.harness.Conditions;
 import dev.keelson.systemtests.harness.TcpProxy;
@@ -48,7 +47,6 @@ final class UpgradeServices implements AutoCloseable {
   private static final Duration PORT_TIMEOUT = Duration.ofMinutes(20);
 
   private static final LocalDateTime START_TIME = LocalDateTime.of(2020, 1, 1, 0, 0);
-  private static final String OBJECT_PREFIX = "objects/";
   private static final String POSTGRES_FILE = "postgres.sql";
   private static final String KAFKA_FILE = "kafka-offsets.tsv";
 
@@ -141,11 +139,7 @@ final class UpgradeServices implements AutoCloseable {
   Map<String, byte[]> exportFiles()
       throws IOException, SQLException, ExecutionException, InterruptedException {
     Map<String, byte[]> files = new TreeMap<>(sourceTopic.exportBrokerFiles());
-    for (ObjectMetadata object : store.listObjects(UpgradeJob.ROOT_URI)) {
-      files.put(
-          OBJECT_PREFIX + object.uri().substring(UpgradeJob.ROOT_URI.length() + 1),
-          store.readObject(object.uri()).orElseThrow());
-    }
+    new UpgradeFixture(files).putObjects(store);
     files.put(POSTGRES_FILE, exportPostgresRows().getBytes(UTF_8));
     files.put(KAFKA_FILE, exportKafkaOffsets().getBytes(UTF_8));
     return files;
@@ -200,13 +194,7 @@ final class UpgradeServices implements AutoCloseable {
   /** Restores the result of {@link #exportFiles}. The Kafka topics get no records. */
   void importFiles(Map<String, byte[]> files)
       throws SQLException, ExecutionException, InterruptedException {
-    files.forEach(
-        (name, content) -> {
-          if (name.startsWith(OBJECT_PREFIX)) {
-            store.writeObject(
-                UpgradeJob.ROOT_URI + "/" + name.substring(OBJECT_PREFIX.length()), content);
-          }
-        });
+    new UpgradeFixture(files).extractObjects(store);
     executeSql(new String(requireNonNull(files.get(POSTGRES_FILE)), UTF_8));
     try (Admin admin = kafka.createAdmin()) {
       for (String line :
