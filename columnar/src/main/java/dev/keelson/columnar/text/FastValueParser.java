@@ -184,7 +184,8 @@ public final class FastValueParser {
     return digits < 0 ? FAILED : digits * POWERS_OF_TEN[MICROSECOND_DIGIT_COUNT - digitCount];
   }
 
-  private static long parseDigits(byte[] bytes, int start, int end) {
+  /** Parses 1 to 18 digits without a sign. */
+  public static long parseDigits(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length < 1 || length > MAX_DIGIT_COUNT) {
       return FAILED;

@@ -125,6 +125,12 @@ final class ParsedNode extends ScalarNode {
       nullSlots.set(slot);
       return;
     }
+    long commonValue =
+        parser.parseCommonText(records.getBytes(), Tokens.getStart(token), Tokens.getEnd(token));
+    if (commonValue != FastValueParser.FAILED) {
+      tokens[slot] = commonValue;
+      return;
+    }
     try {
       Column value = parseToken(records.getBytes(), token);
       if (value instanceof LongColumn longs) {

@@ -8,14 +8,16 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
-import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.RoundingWarnings;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Converts the texts of one column, or of one component of it, to stored values. */
 public final class ValueParser {
+  private static final int MAX_OFFSET_HOURS = 17;
+
   private final String columnName;
   private final DataType type;
   private final int integerBitWidth;
@@ -37,9 +39,37 @@ public final class ValueParser {
       return IntegerTypes.fitsBitWidth(value, integerBitWidth) ? value : FastValueParser.FAILED;
     }
     long value = FastValueParser.parseValue(type, bytes, start, end);
-    return value == FastValueParser.FAILED && type.kind() == TypeKind.DOUBLE && start < end
-        ? parseLongDouble(bytes, start, end)
-        : value;
+    if (value != FastValueParser.FAILED || start == end) {
+      return value;
+    }
+    return switch (type.kind()) {
+      case DOUBLE -> parseLongDouble(bytes, start, end);
+      case REAL -> parseFloatingPoint(bytes, start, end, true);
+      case TIMESTAMP, TIMESTAMP_TZ -> parseOffsetTimestamp(bytes, start, end);
+      default -> FastValueParser.FAILED;
+    };
+  }
+
+  /** Parses a timestamp that ends with an offset such as {@code +01:00}, and converts it to UTC. */
+  private static long parseOffsetTimestamp(byte[] bytes, int start, int end) {
+    int sign = end - "+01:00".length();
+    if (sign <= start
+        || (bytes[sign] != '+' && bytes[sign] != '-')
+        || bytes[sign - 1] == 'Z'
+        || bytes[sign + 3] != ':') {
+      return FastValueParser.FAILED;
+    }
+    long micros = FastValueParser.parseTimestamp(bytes, start, sign);
+    long hours = FastValueParser.parseDigits(bytes, sign + 1, sign + 3);
+    long minutes = FastValueParser.parseDigits(bytes, sign + 4, end);
+    if (micros == FastValueParser.FAILED
+        || (hours | minutes) < 0
+        || hours > MAX_OFFSET_HOURS
+        || minutes > 59) {
+      return FastValueParser.FAILED;
+    }
+    long offsetMicros = TimeUnit.MINUTES.toMicros(60 * hours + minutes);
+    return bytes[sign] == '+' ? micros - offsetMicros : micros + offsetMicros;
   }
 
   /**
@@ -61,13 +91,19 @@ public final class ValueParser {
 
   /** Parses plain or scientific notation with any digit count. This allocates a string. */
   static long parseLongDouble(byte[] bytes, int start, int end) {
+    return parseFloatingPoint(bytes, start, end, false);
+  }
+
+  private static long parseFloatingPoint(byte[] bytes, int start, int end, boolean isReal) {
     for (int offset = start; offset < end; offset++) {
       if ((bytes[offset] < '+' || bytes[offset] > '9') && (bytes[offset] | 0x20) != 'e') {
         return FastValueParser.FAILED;
       }
     }
     try {
-      double value = NumberInput.parseDouble(new String(bytes, start, end - start, US_ASCII), true);
+      String text = new String(bytes, start, end - start, US_ASCII);
+      double value =
+          isReal ? NumberInput.parseFloat(text, true) : NumberInput.parseDouble(text, true);
       return Double.isInfinite(value) ? FastValueParser.FAILED : LongColumn.encodeDouble(value);
     } catch (NumberFormatException e) {
       return FastValueParser.FAILED;
