@@ -7,6 +7,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.ColumnChanges;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
 import dev.keelson.planner.metadata.InformationTable;
@@ -20,6 +21,7 @@ import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.DroppedTable;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.StoredTable;
@@ -53,6 +55,7 @@ final class CatalogRelations {
   private final Map<Long, Table> tablesById = new HashMap<>();
   private final Map<Long, Replacement> replacementsById = new HashMap<>();
   private final Map<Long, View> createdRowsById = new HashMap<>();
+  private final Map<Long, TableDefinition> alteredSchemasById = new HashMap<>();
   private final Set<Long> newTableIds = new HashSet<>();
   private final List<Table> replacedManagedTables = new ArrayList<>();
   private final SetMultimap<Map<String, String>, CatalogEntry> entriesByLocation =
@@ -174,7 +177,7 @@ final class CatalogRelations {
   void putTable(CatalogEntry entry, CatalogDefinition definition, boolean isNew) {
     editor.putDefinition(entry, definition);
     views.invalidateReaders(TableName.ofEntry(entry));
-    Stream.of(tablesById, replacementsById, createdRowsById)
+    Stream.of(tablesById, replacementsById, createdRowsById, alteredSchemasById)
         .forEach(map -> map.remove(entry.getTableId()));
     if (isNew || entry.getNeedsCreation()) {
       newTableIds.add(entry.getTableId());
@@ -208,7 +211,19 @@ final class CatalogRelations {
   Optional<TableDefinition> findPendingSchema(CatalogEntry entry) {
     return Optional.ofNullable(tablesById.get(entry.getTableId()))
         .filter(table -> table.isNew() || replacedManagedTables.contains(table))
-        .map(Table::getSinkDefinition);
+        .map(Table::getSinkDefinition)
+        .or(() -> Optional.ofNullable(alteredSchemasById.get(entry.getTableId())));
+  }
+
+  /** Lets {@code entry} follow a {@code command} that the job applies to its storage. */
+  void alterEntry(CatalogEntry entry, TableCommand command) {
+    alteredSchemasById.put(
+        entry.getTableId(), ColumnChanges.applyCommand(analysis.describeEntry(entry), command));
+    CatalogDefinition definition = editor.readDefinition(entry);
+    CatalogDefinition altered = ColumnChanges.applyCommand(definition, command);
+    if (!altered.equals(definition)) {
+      editor.putDefinition(entry, altered);
+    }
   }
 
   /** Deletes the name of {@code entry}, but not its table. */

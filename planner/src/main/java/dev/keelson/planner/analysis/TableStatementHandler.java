@@ -34,6 +34,16 @@ record TableStatementHandler(HandlerContext context) {
         TableCommands.getGroup(statement.commands().getFirst()) != TableCommands.Group.MAINTENANCE;
     if (changesContent && writes.equals(context.analysis().getWrites())) {
       context.queries().getStaleReads().addWrite(name, table.getStoredDefinition());
+      statement.commands().forEach(command -> alterCatalogEntry(name, command));
+    }
+  }
+
+  private void alterCatalogEntry(Token name, TableCommand command) {
+    ScriptAnalysis analysis = context.analysis();
+    if (TableCommands.getGroup(command) == TableCommands.Group.ALTER
+        && !analysis.getScope().isLocal(name.getTableName())) {
+      name.runAction(
+          () -> analysis.getCatalog().alterEntry(analysis.getCatalogEntry(name), command));
     }
   }
 
