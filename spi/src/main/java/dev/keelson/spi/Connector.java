@@ -84,4 +84,13 @@ public interface Connector {
   default List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
     return resolveWrittenIdentities(table, context);
   }
+
+  /**
+   * Returns whether a read of {@code table} omits {@code identity}, although that is a part of a
+   * read identity.
+   */
+  default boolean excludesIdentity(
+      TableDefinition table, ConnectorContext context, String identity) {
+    return false;
+  }
 }

@@ -31,6 +31,11 @@ public final class ConnectorRegistry {
     return Connectors.getConnector(table).resolveReadIdentities(table, context);
   }
 
+  /** See {@link Connector#excludesIdentity}. */
+  public boolean excludesIdentity(TableDefinition table, String identity) {
+    return Connectors.getConnector(table).excludesIdentity(table, context, identity);
+  }
+
   /** See {@link Connector#findStoredTable}. */
   public Optional<StoredTable> findStoredTable(TableDefinition table) {
     return Connectors.getConnector(table).findStoredTable(table, context);

@@ -38,6 +38,18 @@ public enum TableCapability {
   /** The sink computes the defaults of {@code SinkDefinition.defaulted_columns} when it commits. */
   APPLIES_DEFAULTS_AT_COMMIT,
 
+  /** The source supplies the columns that are declared with METADATA FROM. */
+  HAS_METADATA_COLUMNS,
+
+  /**
+   * A bounded scan can omit malformed records, and another can read them as {@link
+   * MalformedRecords}.
+   */
+  REPORTS_MALFORMED_RECORDS,
+
+  /** One task must write all rows of the sink. */
+  NEEDS_SINGLE_WRITER,
+
   /** Earlier releases inferred other column types, which a resumed stream job must keep. */
   HAS_CHANGED_TYPE_INFERENCE
 }

@@ -39,13 +39,16 @@ record DirectorySink(OutputDirectory target, String storageUri) implements Table
 
   @Override
   public SinkWriter createWriter(String jobId, String writerName) {
-    return new PartitionedWriter(
-        target.store(),
-        target.format(),
-        target.layout(),
-        target.getAttemptsUri(jobId),
-        writerName,
-        PartitionPaths::formatDirectories);
+    PartitionedWriter writer =
+        new PartitionedWriter(
+            target.store(),
+            target.format(),
+            target.layout(),
+            target.getAttemptsUri(jobId),
+            writerName,
+            PartitionPaths::formatDirectories);
+    target.singleFileName().ifPresent(_ -> writer.removeFileSizeLimit());
+    return writer;
   }
 
   @Override

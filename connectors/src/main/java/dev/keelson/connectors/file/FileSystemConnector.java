@@ -6,7 +6,9 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.manifest.ManifestStore;
 import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
+import dev.keelson.connectors.file.metadata.MetadataColumns;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.metadata.PathPattern;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.monitor.MonitoredDirectory;
 import dev.keelson.connectors.file.monitor.MonitoredPath;
@@ -14,19 +16,25 @@ import dev.keelson.formats.FileFormat;
 import dev.keelson.formats.csv.CsvFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.formats.parquet.ParquetFormat;
+import dev.keelson.formats.text.TextFiles;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.MalformedRecords;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.TableIdentities;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.LinkTargets;
+import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -35,6 +43,8 @@ import java.util.Set;
 
 /** Plain files: one file, or a directory tree with Hive-style partitions. */
 public final class FileSystemConnector implements Connector {
+  private static final String FILE_NAME_OPTION = "sink.file-name";
+
   @Override
   public String getName() {
     return "filesystem";
@@ -46,9 +56,14 @@ public final class FileSystemConnector implements Connector {
         EnumSet.of(
             TableCapability.INFERS_COLUMNS,
             TableCapability.HAS_FILE_SPLITS,
+            TableCapability.HAS_METADATA_COLUMNS,
             TableCapability.HAS_UNVERSIONED_FILES);
+    if (table.containsOptions(FILE_NAME_OPTION)) {
+      capabilities.add(TableCapability.NEEDS_SINGLE_WRITER);
+    }
     if (Set.of("csv", "json").contains(table.getOptionsOrDefault("format", ""))) {
       capabilities.add(TableCapability.HAS_TEXT_VALUES);
+      capabilities.add(TableCapability.REPORTS_MALFORMED_RECORDS);
     } else if (table.getPartitionColumnsCount() == 0) {
       // Partition directories store neither the types nor the positions of their columns.
       capabilities.add(TableCapability.STORES_SCHEMA);
@@ -74,11 +89,18 @@ public final class FileSystemConnector implements Connector {
 
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
+    if (table.getMalformedRecordColumnsCount() > 0) {
+      return new MalformedRecordSource(
+          (FileTableSource) createSource(MalformedRecords.getParsedTable(table), context));
+    }
+    MetadataColumns metadataColumns = MetadataColumns.parseColumns(table);
     TableOptions options = new TableOptions(table, context);
     ObjectStore store = context.objectStore();
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, store);
+    var _ = findFileName(table, options, format);
     if (options.findPositiveDuration(MonitoredPath.INTERVAL_OPTION).isPresent()) {
+      MetadataColumns.rejectColumns(table, "monitored");
       if (!(format instanceof JsonLinesFormat json)) {
         throw options.createValueError("format", "json, because 'source.monitor-interval' is set");
       }
@@ -87,12 +109,18 @@ public final class FileSystemConnector implements Connector {
       return new MonitoredDirectory(path, TableColumns.getDeclaredColumns(table));
     }
     options.rejectUnknownOptions();
-    return new FileTableSource(
-        TypeCodec.decodeFields(table.getColumnsList()),
-        format,
-        () -> new DirectoryListing(store, context.inputVersions(), uri, format),
-        Optional.of(
-            new ManifestStore(context, files -> Lists.transform(files, DataFile::ofSplit))));
+    FileTableSource source =
+        new FileTableSource(
+            TypeCodec.decodeFields(table.getColumnsList()),
+            format,
+            () ->
+                new DirectoryListing(store, context.inputVersions(), uri, format, metadataColumns),
+            Optional.of(
+                new ManifestStore(context, files -> Lists.transform(files, DataFile::ofSplit))));
+    if (table.getSkipsMalformedRecords()) {
+      source.skipMalformedRecords(table.getName());
+    }
+    return source;
   }
 
   @Override
@@ -101,7 +129,9 @@ public final class FileSystemConnector implements Connector {
     TableOptions options = new TableOptions(table, context);
     String uri = options.getPathUri();
     FileFormat format = createFormat(table, options, context.objectStore());
+    Optional<String> fileName = findFileName(table, options, format);
     options.rejectUnknownOptions();
+    MetadataColumns.rejectColumns(table, "written");
     if (!ObjectUris.isFileUri(uri) || sink.getMode() == SinkDefinition.Mode.UPSERT) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED,
@@ -111,23 +141,74 @@ public final class FileSystemConnector implements Connector {
     TableLayout layout = TableLayout.createLayout(table);
     format.validateWritableColumns(layout.getStoredColumns());
     return new DirectorySink(
-        new OutputDirectory(context.objectStore(), uri, format, layout), context.storageUri());
+        new OutputDirectory(context.objectStore(), uri, format, layout, fileName),
+        context.storageUri());
   }
 
   @Override
   public void validateSubmittedSink(SinkDefinition sink) {
     JsonLinesFormat.validateWrittenOptions(sink.getTable());
+    // The new directory would hide the files that the pattern has matched.
+    if (Connectors.getPath(sink.getTable()).contains("*")) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "The 'path' of the written table %s has the wildcard *"
+              .formatted(sink.getTable().getName()));
+    }
   }
 
   @Override
   public List<String> resolveReadIdentities(TableDefinition table, ConnectorContext context) {
-    List<String> identities = new ArrayList<>(resolveWrittenIdentities(table, context));
-    identities.addAll(LinkTargets.listTargetUris(new TableOptions(table, context).getPathUri()));
+    String uri = new TableOptions(table, context).getPathUri();
+    String directoryUri =
+        PathPattern.findPattern(context.objectStore(), uri)
+            .map(PathPattern::getDirectoryUri)
+            .orElse(uri);
+    List<String> identities =
+        new ArrayList<>(List.of(ObjectUris.resolveCanonicalUri(directoryUri)));
+    identities.addAll(LinkTargets.listTargetUris(directoryUri));
     return identities;
   }
 
+  @Override
+  public boolean excludesIdentity(
+      TableDefinition table, ConnectorContext context, String identity) {
+    return PathPattern.findPattern(
+            context.objectStore(), new TableOptions(table, context).getPathUri())
+        .filter(
+            pattern ->
+                pattern.excludesDirectory(identity)
+                    && !TableIdentities.haveOverlap(
+                        LinkTargets.listTargetUris(pattern.getDirectoryUri()), List.of(identity)))
+        .isPresent();
+  }
+
+  /** A reader of the directory must neither skip the file nor misjudge its compression. */
+  private static Optional<String> findFileName(
+      TableDefinition table, TableOptions options, FileFormat format) {
+    String name = options.findString(FILE_NAME_OPTION).orElse(null);
+    if (name == null) {
+      return Optional.empty();
+    }
+    if (table.getPartitionColumnsCount() > 0) {
+      throw options.createValueError(FILE_NAME_OPTION, "no such option with PARTITIONED BY");
+    }
+    if (!name.matches("[^/\\p{Cntrl}]+")
+        || name.getBytes(StandardCharsets.UTF_8).length > 200
+        || !DirectoryListing.isDataFile("", new ObjectMetadata("/" + name, 0, ""))) {
+      throw options.createValueError(
+          FILE_NAME_OPTION, "a file name of at most 200 bytes that is not hidden or temporary");
+    }
+    if (!TextFiles.haveSameCompression(name, format.getFileSuffix())) {
+      throw options.createValueError(
+          FILE_NAME_OPTION, "a name that ends with " + format.getFileSuffix());
+    }
+    return Optional.of(name);
+  }
+
   private static FileFormat createFormat(
-      TableDefinition table, TableOptions options, ObjectStore store) {
+      TableDefinition declaration, TableOptions options, ObjectStore store) {
+    TableDefinition table = MetadataColumns.removeColumns(declaration);
     options.getString("format");
     return switch (options.getChoice("format", "parquet", "csv", "json")) {
       case "csv" ->

@@ -38,6 +38,7 @@ import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.Split;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
@@ -56,6 +57,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded table of files in one format. Partition columns come from the files' locations. */
 public final class FileTableSource implements TableSource.Bounded {
@@ -73,6 +75,7 @@ public final class FileTableSource implements TableSource.Bounded {
   private boolean requiresCompleteSchema;
   private boolean isSelectedByStar;
   private boolean allowsParts;
+  private @Nullable MalformedRecordHandler skippedRecordHandler;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
   public FileTableSource(
@@ -119,6 +122,13 @@ public final class FileTableSource implements TableSource.Bounded {
   @Override
   public void recordStar() {
     isSelectedByStar = true;
+  }
+
+  /** Makes every read omit the records in which any column is malformed. */
+  void skipMalformedRecords(String tableName) {
+    String warning =
+        "Table %s has malformed records, which go to the dead-letter table".formatted(tableName);
+    skippedRecordHandler = (_, _, _, _) -> ReaderWarnings.reportWarning(warning);
   }
 
   @Override
@@ -237,10 +247,42 @@ public final class FileTableSource implements TableSource.Bounded {
   @Override
   public SplitReader openSplits(
       List<ByteString> descriptors, int[] columns, MemoryReservation memory) {
+    if (skippedRecordHandler == null) {
+      return openReader(descriptors, columns, memory, Optional.empty());
+    }
+    SplitReader reader = openAllColumns(descriptors, memory, skippedRecordHandler);
+    return new SplitReader() {
+      @Override
+      public void readNextSplit(BatchConsumer output) {
+        reader.readNextSplit(batch -> output.addBatch(batch.selectColumns(columns)));
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  /** Parses all columns, so that all scans of a job agree on which records are malformed. */
+  SplitReader openAllColumns(
+      List<ByteString> descriptors, MemoryReservation memory, MalformedRecordHandler handler) {
+    return openReader(
+        descriptors,
+        IntStream.range(0, getColumns().size()).toArray(),
+        memory,
+        Optional.of(handler));
+  }
+
+  private SplitReader openReader(
+      List<ByteString> descriptors,
+      int[] columns,
+      MemoryReservation memory,
+      Optional<MalformedRecordHandler> handler) {
     List<FileSplit> splits = Messages.parseMessages(FileSplit.parser(), descriptors);
     SplitReader storedRows =
         format.openReader(
-            splits.stream().map(split -> createRead(split, columns)).toList(), memory);
+            splits.stream().map(split -> createRead(split, columns, handler)).toList(), memory);
     Iterator<FileSplit> remainingSplits = splits.iterator();
     return new SplitReader() {
       @Override
@@ -338,7 +380,8 @@ public final class FileTableSource implements TableSource.Bounded {
         });
   }
 
-  private FileRead createRead(FileSplit split, int[] columns) {
+  private FileRead createRead(
+      FileSplit split, int[] columns, Optional<MalformedRecordHandler> handler) {
     DataFile file = DataFile.ofSplit(split);
     return new FileRead(
         file.object(),
@@ -347,7 +390,8 @@ public final class FileTableSource implements TableSource.Bounded {
         selectStoredColumns(columns, file),
         file.deletionVector(),
         split.getIsSchemaInferred(),
-        split.getSelectsAllColumns());
+        split.getSelectsAllColumns(),
+        handler);
   }
 
   @Override

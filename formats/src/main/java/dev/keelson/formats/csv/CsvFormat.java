@@ -206,6 +206,7 @@ public final class CsvFormat implements FileFormat {
     try (TextInput input = boundaries.openAtRecord(read.start())) {
       CsvTokenizer tokenizer = new CsvTokenizer(preamble.dialect(), input);
 
+      Runnable parser = () -> parseRecord(tokenizer, preamble, fieldIndexes, batch);
       files.readRecords(
           file,
           input::getPosition,
@@ -213,7 +214,7 @@ public final class CsvFormat implements FileFormat {
           output,
           () ->
               input.getPosition() < read.end()
-                  && parseRecord(tokenizer, preamble, fieldIndexes, paddingIndexes, batch));
+                  && readRecord(read, tokenizer, preamble, paddingIndexes, parser));
     }
   }
 
@@ -247,15 +248,34 @@ public final class CsvFormat implements FileFormat {
   }
 
   /** Returns false at the end of the file. */
-  private boolean parseRecord(
+  private static boolean readRecord(
+      FileRead read,
       CsvTokenizer tokenizer,
       CsvPreamble preamble,
-      int[] fieldIndexes,
       int[] paddingIndexes,
-      BatchParser batch) {
+      Runnable parser) {
     if (!tokenizer.peekRecord()) {
       return false;
     }
+    for (int index : paddingIndexes) {
+      if (tokenizer.getFieldCount() == preamble.fieldNames().size() && tokenizer.hasValue(index)) {
+        throw TextValues.createRecordError(
+            "field %d has a value, but the header and the first records have none there; name it in the header, or declare the columns, where its name is %s"
+                .formatted(index + 1, preamble.columnNames().get(index)));
+      }
+    }
+
+    try {
+      parser.run();
+    } catch (KeelsonException e) {
+      read.reportRecord(tokenizer.getPosition(), tokenizer.copyRecord(), e);
+    }
+    tokenizer.consumeRecord();
+    return true;
+  }
+
+  private void parseRecord(
+      CsvTokenizer tokenizer, CsvPreamble preamble, int[] fieldIndexes, BatchParser batch) {
     int fieldCount = preamble.fieldNames().size();
     boolean mayHavePadding = preamble.dialect().mayHavePadding();
     if (mayHavePadding
@@ -273,13 +293,6 @@ public final class CsvFormat implements FileFormat {
             "csv.skip-empty-records");
       }
     } else if (tokenizer.getFieldCount() == fieldCount) {
-      for (int index : paddingIndexes) {
-        if (tokenizer.hasValue(index)) {
-          throw TextValues.createRecordError(
-              "field %d has a value, but the header and the first records have none there; name it in the header, or declare the columns, where its name is %s"
-                  .formatted(index + 1, preamble.columnNames().get(index)));
-        }
-      }
       for (int index = 0; index < fieldIndexes.length; index++) {
         if (fieldIndexes[index] == MISSING_FIELD) {
           batch.getColumn(index).setNull(batch.getRowIndex());
@@ -303,7 +316,5 @@ public final class CsvFormat implements FileFormat {
                       ? ". If a title precedes the header, set 'csv.skip-lines'"
                       : ""));
     }
-    tokenizer.consumeRecord();
-    return true;
   }
 }

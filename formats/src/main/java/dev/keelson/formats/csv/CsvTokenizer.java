@@ -81,6 +81,15 @@ final class CsvTokenizer {
     return fieldCount;
   }
 
+  long getPosition() {
+    return input.getPosition();
+  }
+
+  /** Returns the record without its line break. */
+  byte[] copyRecord() {
+    return Arrays.copyOfRange(input.getBuffer(), fieldStarts[0], fieldStarts[fieldCount] - 1);
+  }
+
   int getRecordLength() {
     return nextRecordOffset - input.getOffset();
   }

@@ -11,6 +11,7 @@ import dev.keelson.formats.text.TextValues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a file that is one array of objects, or a sequence of indented objects. */
@@ -38,7 +39,7 @@ final class JsonDocumentReader {
   }
 
   /** Passes the next record to {@code decoder}. Returns false at the end of the file. */
-  boolean decodeRecord(JsonDecoder decoder) {
+  boolean readRecord(Consumer<byte[]> decoder) {
     try {
       if (parser == null) {
         parser = FACTORY.createParser(text);
@@ -47,8 +48,7 @@ final class JsonDocumentReader {
         return false;
       }
       recordPosition = parser.currentTokenLocation().getByteOffset();
-      byte[] bytes = copyValue(parser);
-      decoder.decodeRecord(bytes, 0, bytes.length);
+      decoder.accept(copyValue(parser));
       return true;
     } catch (IOException e) {
       throw TextValues.createRecordError(

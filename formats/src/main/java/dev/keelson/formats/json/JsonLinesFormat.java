@@ -126,7 +126,7 @@ public final class JsonLinesFormat implements FileFormat {
     }
     try (TextInput input = files.openFile(file, Math.max(0, start - 1), read.end())) {
       if (start == 0 && startsDocument(file, input)) {
-        readDocument(file, input, decoder, output);
+        readDocument(read, input, decoder, output);
         return;
       }
       try {
@@ -141,9 +141,12 @@ public final class JsonLinesFormat implements FileFormat {
       EventDecoder lines =
           new EventDecoder(
               decoder,
-              (_, position, _, reason) -> {
-                throw files.addLocation(file, position, TextValues.createRecordError(reason));
-              });
+              read.malformedRecordHandler()
+                  .orElse(
+                      (_, position, _, reason) -> {
+                        throw files.addLocation(
+                            file, position, TextValues.createRecordError(reason));
+                      }));
       while (input.getPosition() < limit && bufferLine(file, input)) {
         decodeBufferedLines(input, limit, lines.startChunk(input.getBuffer(), file.uri(), output));
       }
@@ -165,14 +168,22 @@ public final class JsonLinesFormat implements FileFormat {
   }
 
   private void readDocument(
-      ObjectMetadata file, TextInput input, JsonDecoder decoder, BatchConsumer output) {
+      FileRead read, TextInput input, JsonDecoder decoder, BatchConsumer output) {
     JsonDocumentReader reader = new JsonDocumentReader(input.openRemainingText(), MAX_RECORD_BYTES);
     files.readRecords(
-        file,
+        read.file(),
         () -> input.getPosition() + reader.getRecordPosition(),
         decoder.getBatch(),
         output,
-        () -> reader.decodeRecord(decoder));
+        () ->
+            reader.readRecord(
+                record -> {
+                  try {
+                    decoder.decodeRecord(record, 0, record.length);
+                  } catch (KeelsonException e) {
+                    read.reportRecord(input.getPosition() + reader.getRecordPosition(), record, e);
+                  }
+                }));
   }
 
   @Override

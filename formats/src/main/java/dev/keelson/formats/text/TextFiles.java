@@ -65,6 +65,10 @@ public final class TextFiles {
         : name.substring(0, name.lastIndexOf('.'));
   }
 
+  public static boolean haveSameCompression(String name, String otherName) {
+    return TextCompression.ofFile(name) == TextCompression.ofFile(otherName);
+  }
+
   /** Returns byte ranges. A range has the records that start in it. */
   public List<FileRange> listRanges(ObjectMetadata file) {
     if (file.length() > 0 && !isSplittable(file)) {

@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,7 @@ public final class ScriptAnalysis {
   Optional<TableName> findDeadLetterName() {
     return StreamOptions.DEAD_LETTER_TABLE
         .getValue(options.getValues())
+        .or(() -> BatchOptions.DEAD_LETTER_TABLE.getValue(options.getValues()))
         .map(
             name ->
                 scope.findLocalRelation(name).isPresent()

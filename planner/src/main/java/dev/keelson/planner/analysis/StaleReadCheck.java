@@ -84,9 +84,16 @@ final class StaleReadCheck {
     Map<String, String> otherLocation = Connectors.getLocation(otherTable);
     return location.equals(otherLocation)
         || (!Collections.disjoint(location.keySet(), otherLocation.keySet())
-            && TableIdentities.haveOverlap(
-                readIdentitiesByTable.computeIfAbsent(table, connectors::resolveReadIdentities),
-                writtenIdentitiesByTable.computeIfAbsent(
-                    otherTable, connectors::resolveWrittenIdentities)));
+            && writtenIdentitiesByTable
+                .computeIfAbsent(otherTable, connectors::resolveWrittenIdentities)
+                .stream()
+                .anyMatch(identity -> readsIdentity(table, identity)));
+  }
+
+  private boolean readsIdentity(TableDefinition table, String identity) {
+    return TableIdentities.haveOverlap(
+            readIdentitiesByTable.computeIfAbsent(table, connectors::resolveReadIdentities),
+            List.of(identity))
+        && !connectors.excludesIdentity(table, identity);
   }
 }

@@ -38,6 +38,7 @@ public final class ScriptPlanner {
   }
 
   private static JobPlan planJob(ScriptAnalysis analysis) {
+    new DeadLetterSinks(analysis).addBatchSink();
     WritePlanner writes = analysis.getWrites();
     OptimizedPlan optimized = OptimizedPlan.optimizePlan(analysis, writes.getPlan());
     boolean isStream = analysis.getScans().readsUnboundedTable(optimized.plan());

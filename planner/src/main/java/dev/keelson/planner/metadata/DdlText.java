@@ -51,6 +51,7 @@ public final class DdlText {
               + " "
               + column.typeName()
               + (column.isNullable() ? "" : " NOT NULL")
+              + formatMetadataKey(description.getMetadataKeysOrDefault(column.name(), ""))
               + formatComment(" ", column.comment()));
     }
     if (description.getPrimaryKeyCount() > 0) {
@@ -93,6 +94,10 @@ public final class DdlText {
         + formatComment(" ", definition.getComment())
         + " AS\n"
         + view.getSql();
+  }
+
+  private static String formatMetadataKey(String key) {
+    return key.isEmpty() ? "" : " METADATA FROM " + quoteString(key);
   }
 
   private static String formatInterval(long micros) {

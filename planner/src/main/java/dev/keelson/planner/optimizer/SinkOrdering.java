@@ -10,6 +10,8 @@ import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +47,10 @@ public final class SinkOrdering {
         .ifPresent(
             ordered -> {
               TableDefinition table = sink.getSink().getTable();
-              SortNode.Builder sort = SortNode.newBuilder();
+              SortNode.Builder sort =
+                  SortNode.newBuilder()
+                      .setIsSingleTask(
+                          Connectors.hasCapability(table, TableCapability.NEEDS_SINGLE_WRITER));
               for (int column : TableColumns.findIndexes(table, table.getPartitionColumnsList())) {
                 sort.addKeys(Nodes.createSortKey(column));
               }

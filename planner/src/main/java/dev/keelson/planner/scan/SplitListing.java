@@ -38,6 +38,10 @@ public final class SplitListing {
       if (!(scans.getSource(node) instanceof TableSource.Bounded source)) {
         continue;
       }
+      if (scans.findParsedSource(source).orElse(null) instanceof TableSource.Bounded parsed) {
+        splits.put(node, listParsedSplits(parsed, plan, scans, consumers));
+        continue;
+      }
       ScanNode scan = node.getOperator().getScan();
       List<Expression> conditions =
           listConditions(node, consumers).stream()
@@ -106,6 +110,24 @@ public final class SplitListing {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns the splits of {@code source} that any of its scans may read, each once. */
+  private static List<PinnedSplit> listParsedSplits(
+      TableSource.Bounded source,
+      LogicalPlan plan,
+      TableScans scans,
+      LogicalPlan.Consumers consumers) {
+    List<Expression> conditions =
+        plan.listNodes().stream()
+            .filter(node -> source.equals(scans.getSource(node)))
+            .map(node -> Expressions.combineConjuncts(listConditions(node, consumers))).distinct().toList();
+    source.allowParts();
+    return conditions.isEmpty()
+        ? List.of()
+        : source.listSplits(new int[0], Expressions.splitConjuncts(Expressions.combineDisjuncts(conditions))).stream()
+            .map(SplitListing::pinSplit)
+            .toList();
   }
 
   private static TableCopy createCopy(

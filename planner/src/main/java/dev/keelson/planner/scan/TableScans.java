@@ -7,11 +7,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The source of each scan node that a script has created. */
 public final class TableScans {
   private final Map<LogicalNode, TableSource> sourcesByScan = new HashMap<>();
+
+  private final Map<TableSource, TableSource.Bounded> parsedSourcesByReport = new HashMap<>();
+
+  /** Adds a scan of {@code report}, which has the malformed records of {@code parsedSource}. */
+  public void addMalformedRecordScan(
+      LogicalNode scan, TableSource report, TableSource.Bounded parsedSource) {
+    addScan(scan, report);
+    parsedSourcesByReport.put(report, parsedSource);
+  }
+
+  Optional<TableSource.Bounded> findParsedSource(TableSource report) {
+    return Optional.ofNullable(parsedSourcesByReport.get(report));
+  }
 
   public void addScan(LogicalNode scan, TableSource source) {
     sourcesByScan.put(scan, source);

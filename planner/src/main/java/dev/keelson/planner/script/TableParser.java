@@ -7,6 +7,8 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Connectors;
+import dev.keelson.spi.TableCapability;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +63,24 @@ final class TableParser {
         .setName(name.value())
         .addAllColumns(TypeCodec.encodeFields(columns))
         .addAllPrimaryKey(resolveColumns(primaryKey));
+    if (table.getMetadataKeysCount() > 0) {
+      validateMetadataColumns(name, table.build());
+    }
     return new Statement.CreateTable(
         name, policy, isTemporary, table.build(), decimalWithoutPrecision);
+  }
+
+  private static void validateMetadataColumns(Token name, TableDefinition table) {
+    if (!Connectors.hasConnector(table)
+        || !name.reportErrors(
+            () -> Connectors.hasCapability(table, TableCapability.HAS_METADATA_COLUMNS))) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "The connector of table %s has no METADATA columns".formatted(name.value()));
+    }
+    if (table.getPartitionColumnsList().stream().anyMatch(table::containsMetadataKeys)) {
+      throw name.createError(ErrorCode.INVALID_SQL, "PARTITIONED BY cannot name a METADATA column");
+    }
   }
 
   /** Parses the column of {@code ALTER TABLE ... ADD COLUMN}. */
@@ -120,6 +138,11 @@ final class TableParser {
       declaredLength = OptionalInt.empty();
       if (parseNotNull()) {
         table.addNotNullColumns(name.value());
+      }
+      if (cursor.accept("METADATA")) {
+        table.putMetadataKeys(
+            name.value(), cursor.accept("FROM") ? cursor.readString().value() : name.value());
+        cursor.accept("VIRTUAL");
       }
       if (cursor.accept("PRIMARY", "KEY")) {
         setPrimaryKey(List.of(name));

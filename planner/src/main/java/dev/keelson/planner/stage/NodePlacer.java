@@ -217,7 +217,10 @@ final class NodePlacer {
     LogicalNode originalInput = node.getInput(0);
     double rowCount = estimateRows(originalInput);
     SortNode sort = node.getOperator().getSort();
-    if (node.getOperator().hasSort() && !sort.hasLimit() && sort.getOffset() == 0) {
+    if (node.getOperator().hasSort()
+        && !sort.hasLimit()
+        && sort.getOffset() == 0
+        && !sort.getIsSingleTask()) {
       int rangeCount = chooseRangeCount(originalInput);
       LogicalNode indexed =
           RangePartitioning.addRangeIndex(originalInput, sort.getKeysList(), rowCount, rangeCount);

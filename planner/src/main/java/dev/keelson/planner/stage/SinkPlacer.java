@@ -9,7 +9,9 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.planner.ExchangeLayout;
+import dev.keelson.spi.Connectors;
 import dev.keelson.spi.RowIds;
+import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,13 @@ record SinkPlacer(
     // The rows of a command are units of work, not rows of its table.
     if (sink.getOperator().getSink().getSink().getMode() == SinkDefinition.Mode.COMMAND) {
       return placement.map(units -> units.mapThrough(sink, 0));
+    }
+    TableDefinition table = sink.getOperator().getSink().getSink().getTable();
+    if (placement.isPresent()
+        && Connectors.hasCapability(table, TableCapability.NEEDS_SINGLE_WRITER)
+        && !placer.mergeIntoSingleTask(sink.getInputs())) {
+      sink.setInput(0, Exchanges.addExchange(input, List.of(), 0));
+      return Optional.empty();
     }
     List<Integer> keyColumns = listVaryingPartitionColumns(sink);
     if (placement.isPresent()

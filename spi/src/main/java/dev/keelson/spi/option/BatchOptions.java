@@ -63,5 +63,19 @@ public final class BatchOptions {
           createEnumParser(UnwrittenPartitionPolicy.class),
           UnwrittenPartitionPolicy.FAIL);
 
+  public static final JobOption<Optional<String>> DEAD_LETTER_TABLE =
+      declareOption(
+          "batch.dead-letter-table", BATCH, OptionParser.createTextParser("the name of a table"));
+
+  public static final JobOption<Optional<String>> LOAD_KEY =
+      declareOption(
+          "batch.load-key",
+          BATCH,
+          new OptionParser<>(
+              "1 to 200 printable characters",
+              text ->
+                  Optional.of(text)
+                      .filter(key -> !key.isBlank() && key.matches("[^\\p{Cc}\\p{Cs}]{1,200}"))));
+
   private BatchOptions() {}
 }

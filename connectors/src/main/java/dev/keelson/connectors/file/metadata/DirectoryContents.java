@@ -4,7 +4,9 @@ import com.google.common.collect.Lists;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -39,27 +41,74 @@ final class DirectoryContents {
             .orElse(allFiles);
   }
 
+  /** Has only the files that {@code pattern} selects. */
+  DirectoryContents(ObjectStore store, PathPattern pattern) {
+    directoryUri = pattern.getDirectoryUri();
+    Map<String, TableFormats.TableRoot> rootsByUri = new HashMap<>();
+    CompressedObjectList.Builder dataFiles = new CompressedObjectList.Builder(directoryUri);
+    pattern.visitCandidates(
+        store,
+        object -> {
+          TableFormats.findTableRoot(directoryUri, object)
+              .or(() -> findSparkOutput(object))
+              .ifPresent(root -> rootsByUri.put(root.uri(), root));
+          if (pattern.selectsObject(object)
+              && !DirectoryListing.isHiddenPath(
+                  DirectoryListing.getRelativePath(directoryUri, object))) {
+            addObject(store, object, _ -> true, dataFiles);
+          }
+        });
+    files = dataFiles.buildList();
+    if (!rootsByUri.isEmpty()) {
+      files.forEach(file -> rejectTableFile(file.uri(), rootsByUri));
+    }
+    TableFormats.rejectEnclosingTable(store, directoryUri);
+  }
+
+  private Optional<TableFormats.TableRoot> findSparkOutput(ObjectMetadata object) {
+    int index =
+        object.uri().indexOf("/" + SparkCommitLog.DIRECTORY_NAME + "/", directoryUri.length());
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(
+            new TableFormats.TableRoot(
+                object.uri().substring(0, index),
+                "the output of a Spark stream, which may have uncommitted files; read it without a wildcard"));
+  }
+
+  private void rejectTableFile(String fileUri, Map<String, TableFormats.TableRoot> rootsByUri) {
+    for (int end = directoryUri.length(); end >= 0; end = fileUri.indexOf('/', end + 1)) {
+      if (rootsByUri.get(fileUri.substring(0, end)) instanceof TableFormats.TableRoot root) {
+        throw root.createError();
+      }
+    }
+  }
+
   private List<ObjectMetadata> listDataFiles(ObjectStore store, Predicate<ObjectMetadata> filter) {
     CompressedObjectList.Builder dataFiles = new CompressedObjectList.Builder(directoryUri);
     store.visitObjectsInParallel(
-        directoryUri,
-        object -> {
-          hasObjects = true;
-          TableFormats.rejectContainedTables(directoryUri, List.of(object));
-          if (DirectoryListing.isUnfinishedCopy(object)
-              && unfinishedCopyUri.filter(first -> first.compareTo(object.uri()) < 0).isEmpty()
-              && !DirectoryListing.isHiddenPath(
-                  DirectoryListing.getRelativePath(directoryUri, object))) {
-            unfinishedCopyUri = Optional.of(object.uri());
-          }
-          // Hadoop tools leave empty objects for buckets without rows and for directories.
-          if (filter.test(object)
-              && object.length() > 0
-              && DirectoryListing.isDataFile(directoryUri, object)) {
-            dataFiles.addObject(DirectoryListing.checkFileName(store, object));
-          }
-        });
+        directoryUri, object -> addObject(store, object, filter, dataFiles));
     return dataFiles.buildList();
+  }
+
+  private void addObject(
+      ObjectStore store,
+      ObjectMetadata object,
+      Predicate<ObjectMetadata> filter,
+      CompressedObjectList.Builder dataFiles) {
+    hasObjects = true;
+    TableFormats.rejectContainedTables(directoryUri, List.of(object));
+    if (DirectoryListing.isUnfinishedCopy(object)
+        && unfinishedCopyUri.filter(first -> first.compareTo(object.uri()) < 0).isEmpty()
+        && !DirectoryListing.isHiddenPath(DirectoryListing.getRelativePath(directoryUri, object))) {
+      unfinishedCopyUri = Optional.of(object.uri());
+    }
+    // Hadoop tools leave empty objects for buckets without rows and for directories.
+    if (filter.test(object)
+        && object.length() > 0
+        && DirectoryListing.isDataFile(directoryUri, object)) {
+      dataFiles.addObject(DirectoryListing.checkFileName(store, object));
+    }
   }
 
   /** Returns whether the directory has any object, also one that is no data file. */

@@ -50,23 +50,44 @@ public final class DirectoryListing implements FileListing {
       Suppliers.memoize(this::inferPartitionTypes);
 
   public DirectoryListing(
-      ObjectStore store, InputVersions versions, String uri, FileFormat format) {
+      ObjectStore store,
+      InputVersions versions,
+      String uri,
+      FileFormat format,
+      MetadataColumns metadataColumns) {
     this.uri = uri;
     this.format = format;
+    PathPattern pattern = PathPattern.findPattern(store, uri).orElse(null);
     DirectoryContents contents =
-        versions.resolveOnce(
-            DirectoryContents.class,
-            ObjectUris.resolveCanonicalUri(uri),
-            () -> new DirectoryContents(store, uri));
+        pattern == null
+            ? versions.resolveOnce(
+                DirectoryContents.class,
+                ObjectUris.resolveCanonicalUri(uri),
+                () -> new DirectoryContents(store, uri))
+            : versions.resolveOnce(
+                DirectoryContents.class,
+                pattern.resolveCanonicalKey(),
+                () -> new DirectoryContents(store, pattern));
+    if (pattern != null && !contents.hasObjects()) {
+      throw new KeelsonException(
+          ErrorCode.PATH_NOT_FOUND,
+          "Path %s does not exist, and no file matches it".formatted(uri));
+    }
+    String directoryUri = pattern == null ? uri : pattern.getDirectoryUri();
     warnings = contents.listWarnings();
     files =
-        contents.hasObjects()
-            ? Lists.transform(
-                contents.resolveFiles(uri),
-                object ->
-                    new DataFile(
-                        object, PartitionPaths.parseDirectories(getRelativePath(uri, object))))
-            : listSingleFile(store, uri);
+        Lists.transform(
+            contents.hasObjects()
+                ? listPartitionedFiles(contents, directoryUri)
+                : listSingleFile(store, uri),
+            metadataColumns::addValues);
+  }
+
+  private static List<DataFile> listPartitionedFiles(DirectoryContents contents, String uri) {
+    return Lists.transform(
+        contents.resolveFiles(uri),
+        object ->
+            new DataFile(object, PartitionPaths.parseDirectories(getRelativePath(uri, object))));
   }
 
   public static boolean isDataFile(String directoryUri, ObjectMetadata object) {

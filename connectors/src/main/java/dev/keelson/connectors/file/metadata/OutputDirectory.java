@@ -3,10 +3,15 @@ package dev.keelson.connectors.file.metadata;
 import dev.keelson.formats.FileFormat;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
+import java.util.Optional;
 
 /** A directory of plain files that a job writes, and the hidden directories that stage it. */
 public record OutputDirectory(
-    ObjectStore store, String uri, FileFormat format, TableLayout layout) {
+    ObjectStore store,
+    String uri,
+    FileFormat format,
+    TableLayout layout,
+    Optional<String> singleFileName) {
   /** Returns a hidden sibling of the output directory, which is on the same file system. */
   public String getStagingUri(String jobId) {
     return getSiblingUri("job-" + jobId);

@@ -26,6 +26,8 @@ import java.util.regex.Pattern;
  * hold files of failed attempts, whose rows are repeated in committed files. Not thread-safe.
  */
 public final class SparkCommitLog {
+  static final String DIRECTORY_NAME = "_spark_metadata";
+
   private static final Pattern LOG_NAME = Pattern.compile("(\\d{1,18})(\\.compact)?");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -36,7 +38,7 @@ public final class SparkCommitLog {
 
   public SparkCommitLog(ObjectStore store, String directoryUri) {
     this.store = store;
-    logPrefix = directoryUri + "/_spark_metadata/";
+    logPrefix = directoryUri + "/" + DIRECTORY_NAME + "/";
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,12 @@ import java.util.regex.Pattern;
  * table's metadata tells its current files from the superseded and the uncommitted ones.
  */
 public final class TableFormats {
+  record TableRoot(String uri, String description) {
+    KeelsonException createError() {
+      return new KeelsonException(ErrorCode.INVALID_OPTION, "%s is %s".formatted(uri, description));
+    }
+  }
+
   private enum TableFormat {
     DELTA("_delta_log/", "", "a Delta table; read it with 'connector' = 'delta'"),
     HUDI(".hoodie", "(/|_partition_metadata)", "a Hudi table" + EXPORT_ADVICE),
@@ -51,21 +58,27 @@ public final class TableFormats {
 
   /** Throws if the {@code objects} below {@code uri} include the metadata of a table. */
   public static void rejectContainedTables(String uri, List<ObjectMetadata> objects) {
-    for (TableFormat format : TableFormat.values()) {
-      for (ObjectMetadata object : objects) {
-        if (object.uri().indexOf(format.markerPrefix, uri.length()) < 0) {
-          continue;
-        }
-        Matcher marker = format.marker.matcher(object.uri());
-        if (marker.find(uri.length())
-            && !DirectoryListing.isHiddenPath(
-                object.uri().substring(uri.length(), marker.start()))) {
-          throw new KeelsonException(
-              ErrorCode.INVALID_OPTION,
-              "%s is %s".formatted(object.uri().substring(0, marker.start()), format.description));
-        }
+    for (ObjectMetadata object : objects) {
+      if (findTableRoot(uri, object).orElse(null) instanceof TableRoot root) {
+        throw root.createError();
       }
     }
+  }
+
+  /** Returns the table at or below {@code uri} whose metadata includes {@code object}. */
+  static Optional<TableRoot> findTableRoot(String uri, ObjectMetadata object) {
+    for (TableFormat format : TableFormat.values()) {
+      if (object.uri().indexOf(format.markerPrefix, uri.length()) < 0) {
+        continue;
+      }
+      Matcher marker = format.marker.matcher(object.uri());
+      if (marker.find(uri.length())
+          && !DirectoryListing.isHiddenPath(object.uri().substring(uri.length(), marker.start()))) {
+        return Optional.of(
+            new TableRoot(object.uri().substring(0, marker.start()), format.description));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Throws if the directory {@code uri} is a partition of a table, or Iceberg's {@code data}. */

@@ -3,6 +3,7 @@ package dev.keelson.connectors.file.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
@@ -93,6 +94,10 @@ public final class DirectoryCommitter implements SinkCommitter {
           "A stream job cannot add files to %s atomically; use 'connector' = 'delta'"
               .formatted(target.uri()));
     }
+    Preconditions.checkState(
+        target.singleFileName().isEmpty() || Iterables.size(commit.pendingWrites()) <= 1,
+        "Several tasks have written the only file of %s",
+        target.uri());
     if (!isPublished(commit.ownerId())) {
       checkOutputIsAbsent();
       StagedFiles.verifyWriteAccess(store, ObjectUris.getParentUri(target.uri()));
@@ -241,7 +246,9 @@ public final class DirectoryCommitter implements SinkCommitter {
         Iterables.partition(StagedFiles.parseFiles(commit.pendingWrites()), LINKS_PER_SYNC)) {
       Set<Path> directories = new HashSet<>();
       for (StagedFile file : files) {
-        Path link = ObjectUris.toPath(directoryUri + file.getUri().substring(prefixLength));
+        String relativePath =
+            target.singleFileName().orElse(file.getUri().substring(prefixLength + 1));
+        Path link = ObjectUris.toPath(directoryUri + "/" + relativePath);
         Path directory = requireNonNull(link.getParent());
         LocalFiles.createDirectories(directory);
         Files.createLink(link, ObjectUris.toPath(file.getUri()));
@@ -253,7 +260,10 @@ public final class DirectoryCommitter implements SinkCommitter {
     }
     if (Iterables.isEmpty(commit.pendingWrites())) {
       // A file without rows tells readers the columns.
-      String emptyFileUri = directoryUri + "/part-empty" + target.format().getFileSuffix();
+      String emptyFileUri =
+          directoryUri
+              + "/"
+              + target.singleFileName().orElse("part-empty" + target.format().getFileSuffix());
       new DataFileWriter(store, target.format(), target.layout().columns(), emptyFileUri, List.of())
           .completeFile();
     }

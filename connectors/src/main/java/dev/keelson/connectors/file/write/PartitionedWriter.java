@@ -56,6 +56,7 @@ public final class PartitionedWriter implements SinkWriter {
   private long bufferedBytes;
   private long fileCount;
   private UnaryOperator<List<PartitionValue>> valueFormatter = UnaryOperator.identity();
+  private long targetFileBytes = TARGET_FILE_BYTES;
   private long targetFileRowCount = Long.MAX_VALUE;
   private boolean hasSinglePartition;
 
@@ -101,6 +102,10 @@ public final class PartitionedWriter implements SinkWriter {
    */
   public void assumeSinglePartition() {
     hasSinglePartition = true;
+  }
+
+  public void removeFileSizeLimit() {
+    targetFileBytes = Long.MAX_VALUE;
   }
 
   /** Ends each file at about {@code rowCount} rows, even if it is small. */
@@ -204,7 +209,7 @@ public final class PartitionedWriter implements SinkWriter {
       openFile = new DataFileWriter(store, format, layout.getStoredColumns(), uri, partitionValues);
     }
     openFile.addBatch(rows);
-    if (openFile.getWrittenBytes() >= TARGET_FILE_BYTES
+    if (openFile.getWrittenBytes() >= targetFileBytes
         || openFile.getRowCount() >= targetFileRowCount) {
       completeOpenFile();
     }
