@@ -72,6 +72,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [JVM settings of the nodes](jvm-settings.md)
 - [The first job of a cluster](cold-start.md)
 - [The HTTP server: Netty in place of the JDK's](http-server.md)
+- [The catalog in the replicated log](catalog.md)
 
 ## Connectors and commits
 
@@ -82,6 +83,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Request ids and refusals](request-ids.md)
 - [What INSERT OVERWRITE does with partitions that it does not write](overwrite-contract.md)
 - [DELETE, UPDATE and REPLACE WHERE on Delta tables](row-changes.md)
+- [MERGE as one join](merge.md)
+- [Patterns, malformed records, load keys and single files](file-loading.md)
 - [Delta: concurrent writers](delta-conflicts.md)
 - [Delta: deleting log files without losing the fence](delta-cleanup.md)
 - [Delta: a million files in bounded memory](delta-large-tables.md)

@@ -1,6 +1,9 @@
 package dev.keelson.master.leader;
 
+import com.google.common.collect.Maps;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.admission.SubmissionLimiter;
 import dev.keelson.master.catalog.CatalogAdmission;
@@ -8,23 +11,31 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.LoadKeys;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.DecisionLog;
+import dev.keelson.planner.analysis.ScriptOptions;
 import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
 import dev.keelson.protocol.log.JobEvent;
+import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.spi.option.BatchOptions;
+import dev.keelson.spi.option.CommonOptions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +49,7 @@ public final class JobSubmitter {
   private final SubmissionLimiter limiter;
   private final RequestDigests digests;
   private final RequestGate gate;
+  private final LoadKeys loadKeys;
   private final StreamAdmission streamAdmission;
   private final CatalogAdmission catalogAdmission;
   private final SubmissionPlanner planner;
@@ -53,6 +65,7 @@ public final class JobSubmitter {
     this.digests = new RequestDigests(context.blobs().getKey());
     this.context = context;
     this.gate = new RequestGate(context);
+    this.loadKeys = new LoadKeys(context);
     this.loop = loop;
     this.jobs = jobs;
     this.catalogAdmission = new CatalogAdmission(context);
@@ -107,8 +120,8 @@ public final class JobSubmitter {
             .equals(TablePaths.resolveTables(request.script(), request.options(), jobDirectory));
   }
 
-  private void createJob(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
-      throws InterruptedException {
+  private Optional<JobRecord> createJob(
+      SubmitJobRequest request, BooleanSupplier isClientDisconnected) throws InterruptedException {
     try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options())) {
       SubmissionRequester requester =
           new SubmissionRequester(
@@ -118,18 +131,102 @@ public final class JobSubmitter {
               permit.getGroup().name(),
               isClientDisconnected);
       requester.refuseRetryAfterLeaderFailure();
-      catalogAdmission.runAttempts(() -> tryCreateJob(request, requester, permit));
+      String loadKey =
+          ScriptOptions.findValue(BatchOptions.LOAD_KEY, request.script(), request.options())
+              .orElse(null);
+      if (loadKey == null) {
+        logJob(request, requester, permit, _ -> {});
+        return Optional.empty();
+      }
+      Lock lock = loadKeys.getLock(loadKey);
+      lock.lockInterruptibly();
+      try {
+        return createLoad(request, requester, permit, loadKey);
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
+  /** Does not plan a load that has committed, because its input may be gone. */
+  private Optional<JobRecord> createLoad(
+      SubmitJobRequest request,
+      SubmissionRequester requester,
+      SubmissionLimiter.Permit permit,
+      String loadKey)
+      throws InterruptedException {
+    LoadKeys.Holder holder = loadKeys.findHolder(loadKey).orElse(null);
+    if (holder == null) {
+      logJob(
+          request,
+          requester,
+          permit,
+          submission -> submission.setLoadKey(submission.getSinksCount() > 0 ? loadKey : ""));
+      return Optional.empty();
+    }
+    String description = "Load key '%s' belongs to job %s".formatted(loadKey, holder.jobId());
+    if (holder.outcome() == JobOutcome.SUCCEEDED) {
+      SubmitJobRequest emptyRequest =
+          new SubmitJobRequest(
+              request.requestId(),
+              "SET '%s' = 'committed'".formatted(BatchOptions.LOAD_KEY),
+              Maps.filterKeys(request.options(), CommonOptions.GROUP.key()::equals),
+              request.baseDirectory(),
+              null);
+      logJob(
+          emptyRequest,
+          requester,
+          permit,
+          submission ->
+              submission
+                  .setRequestDigest(requester.requestDigest())
+                  .addWarnings(description + ", which has committed, so this script is not run"));
+      return Optional.empty();
+    }
+    if (holder.outcome() != JobOutcome.UNDECIDED) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          description
+              + ", which is %s and may have changed tables; check them, and use another key"
+                  .formatted(holder.outcome()));
+    }
+    return Optional.of(
+        context
+            .state()
+            .getJobs()
+            .findJob(holder.jobId())
+            .filter(
+                job ->
+                    digests.isSameRequest(request, job.getSubmission())
+                        && hasSameTables(request, job.getSubmission().getBaseDirectory()))
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.SINK_CONFLICT,
+                        description + ", which is running with another script or other options")));
+  }
+
+  private void logJob(
+      SubmitJobRequest request,
+      SubmissionRequester requester,
+      SubmissionLimiter.Permit permit,
+      Consumer<Submission.Builder> editor)
+      throws InterruptedException {
+    catalogAdmission.runAttempts(() -> tryCreateJob(request, requester, permit, editor));
+  }
+
   private Optional<CatalogConflict> tryCreateJob(
-      SubmitJobRequest request, SubmissionRequester requester, SubmissionLimiter.Permit permit)
+      SubmitJobRequest request,
+      SubmissionRequester requester,
+      SubmissionLimiter.Permit permit,
+      Consumer<Submission.Builder> editor)
       throws InterruptedException {
     Instant now = Instant.now();
     try (PlannedSubmission planned = planner.planSubmission(request, now, requester)) {
       permit.updateGroup(planned.plan().getSettings().getOptionsMap());
       CatalogTransaction transaction = planned.catalogTransaction();
-      if (catalogAdmission.findConflict(transaction).isPresent() || !tryLogSubmission(planned)) {
+      if (catalogAdmission.findConflict(transaction).isPresent()
+          || !tryLogSubmission(planned, editor)) {
         // The conflicting job may have finished since.
         return catalogAdmission
             .findConflict(transaction)
@@ -151,13 +248,15 @@ public final class JobSubmitter {
   /**
    * Returns false if the record has no effect, because the catalog or the resumed job has changed.
    */
-  private boolean tryLogSubmission(PlannedSubmission planned) {
+  private boolean tryLogSubmission(PlannedSubmission planned, Consumer<Submission.Builder> editor) {
+    Submission.Builder submission = planned.submission().toBuilder();
+    editor.accept(submission);
     LogRecord.Builder record =
         LogRecord.newBuilder()
             .setJobId(planned.jobId())
             .setSubmission(
                 catalogAdmission.attachTransaction(
-                    planned.jobId(), planned.submission(), planned.catalogTransaction()));
+                    planned.jobId(), submission.build(), planned.catalogTransaction()));
     if (planned.plan().hasStream()) {
       streamAdmission.appendSubmission(record);
     } else {

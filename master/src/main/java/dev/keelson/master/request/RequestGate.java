@@ -25,9 +25,12 @@ import java.util.concurrent.CountDownLatch;
  * creates a job. The refusal is in the log before the client learns of it.
  */
 public final class RequestGate {
-  /** Plans a job and appends its submission to the log, or throws. */
+  /**
+   * Appends a submission to the log and returns nothing, returns an earlier job that does the same
+   * work, or throws.
+   */
   public interface JobCreator {
-    void createJob() throws InterruptedException;
+    Optional<JobRecord> createJob() throws InterruptedException;
   }
 
   private final LeaderContext context;
@@ -91,8 +94,9 @@ public final class RequestGate {
   }
 
   private JobRecord createJob(String requestId, JobCreator creator) throws InterruptedException {
+    Optional<JobRecord> earlierJob;
     try {
-      creator.createJob();
+      earlierJob = creator.createJob();
     } catch (LeadershipLostException e) {
       throw e;
     } catch (RuntimeException | Error e) {
@@ -106,7 +110,7 @@ public final class RequestGate {
       }
       throw e;
     }
-    return findJob(requestId).orElseThrow();
+    return earlierJob.or(() -> findJob(requestId)).orElseThrow();
   }
 
   private void logRefusal(String requestId) {

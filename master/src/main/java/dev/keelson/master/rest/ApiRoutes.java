@@ -14,6 +14,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
+import dev.keelson.master.state.RequestStore;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import java.util.OptionalLong;
 /** The operations under {@code /api/v1}, all of which the leader serves; see openapi.yaml. */
 final class ApiRoutes {
   private static final long MAX_WAIT_MILLIS = 30_000;
-  private static final int MAX_REQUEST_ID_LENGTH = 200;
 
   private final MasterGroup masters;
 
@@ -85,9 +85,9 @@ final class ApiRoutes {
     String requestId = Objects.requireNonNullElse(body.requestId(), "");
     Map<String, String> options = Objects.requireNonNullElse(body.options(), Map.of());
     checkRequest(
-        !requestId.isBlank() && requestId.length() <= MAX_REQUEST_ID_LENGTH,
+        !requestId.isBlank() && requestId.length() <= RequestStore.MAX_REQUEST_ID_LENGTH,
         "requestId has %d characters; expected 1 to %d"
-            .formatted(requestId.length(), MAX_REQUEST_ID_LENGTH));
+            .formatted(requestId.length(), RequestStore.MAX_REQUEST_ID_LENGTH));
     // The log would store another id than the one that the client's retry has.
     checkRequest(
         UTF_8.newEncoder().canEncode(requestId),

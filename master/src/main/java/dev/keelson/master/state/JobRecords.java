@@ -54,6 +54,14 @@ public final class JobRecords {
         && !job.getSubmission().getHasDdl();
   }
 
+  /** Returns whether the job has a load key, and has committed or may still do so. */
+  public static boolean holdsLoadKey(JobRecord job) {
+    boolean hasNoEffect =
+        isFinished(job)
+            && (job.getOutcome() == JobOutcome.FAILED || job.getOutcome() == JobOutcome.CANCELLED);
+    return !job.getSubmission().getLoadKey().isEmpty() && !hasNoEffect;
+  }
+
   public static boolean isStream(JobRecord job) {
     return job.getSubmission().getIsStream();
   }

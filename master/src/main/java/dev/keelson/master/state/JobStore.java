@@ -63,6 +63,21 @@ public final class JobStore implements StateComponent {
     return Optional.ofNullable(jobIdsByRequestId.get(requestId)).map(jobs::get);
   }
 
+  /**
+   * Returns the job in the history for which {@link JobRecords#holdsLoadKey} is true with {@code
+   * loadKey}.
+   */
+  public synchronized Optional<JobRecord> findJobByLoadKey(String loadKey) {
+    return loadKey.isEmpty()
+        ? Optional.empty()
+        : writingJobs.values().stream()
+            .filter(
+                job ->
+                    job.getSubmission().getLoadKey().equals(loadKey)
+                        && JobRecords.holdsLoadKey(job))
+            .findFirst();
+  }
+
   public boolean isJobLive(String jobId) {
     return findJob(jobId).filter(JobRecords::isLive).isPresent();
   }
@@ -141,7 +156,8 @@ public final class JobStore implements StateComponent {
   }
 
   private void addJob(LogRecord record) {
-    if (jobIdsByRequestId.containsKey(record.getSubmission().getRequestId())) {
+    if (jobIdsByRequestId.containsKey(record.getSubmission().getRequestId())
+        || findJobByLoadKey(record.getSubmission().getLoadKey()).isPresent()) {
       return;
     }
     JobRecord job = JobTransitions.createJob(record, sequence.getLastNumber());

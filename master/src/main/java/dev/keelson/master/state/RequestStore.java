@@ -1,5 +1,6 @@
 package dev.keelson.master.state;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.log.ExpiredRequest;
@@ -20,6 +21,7 @@ import java.util.Queue;
  * one, and from here to the storage, and each holds it before the previous one drops it.
  */
 public final class RequestStore implements StateComponent {
+  public static final int MAX_REQUEST_ID_LENGTH = 200;
   static final int MAX_QUERY_COUNT = 100_000;
 
   private static final int MAX_LARGE_PLANNING_COUNT = 100;
@@ -61,14 +63,29 @@ public final class RequestStore implements StateComponent {
     return List.copyOf(largePlannings);
   }
 
+  /**
+   * Returns the id under which {@code loadKey} outlives its job. It is longer than the id of any
+   * client.
+   */
+  public static String getLoadRequestId(String loadKey) {
+    return Strings.padStart("load-key:", MAX_REQUEST_ID_LENGTH, '-') + loadKey;
+  }
+
   synchronized void addExpiredJob(JobRecord job) {
-    addExpiredRequest(
+    ExpiredRequest request =
         ExpiredRequest.newBuilder()
             .setRequestId(job.getSubmission().getRequestId())
             .setJobId(job.getJobId())
             .setOutcome(job.getOutcome())
             .setIsQuery(JobRecords.isQuery(job))
-            .build());
+            .build();
+    addExpiredRequest(request);
+    if (JobRecords.holdsLoadKey(job)) {
+      addExpiredRequest(
+          request.toBuilder()
+              .setRequestId(getLoadRequestId(job.getSubmission().getLoadKey()))
+              .build());
+    }
   }
 
   private void addExpiredRequest(ExpiredRequest request) {

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -106,7 +107,8 @@ class GarbageCollectorTest {
     assertThat(fixture.context.state().getRequests().findExpiredRequest("old")).isEmpty();
     assertThatThrownBy(
             () ->
-                new RequestGate(fixture.context).runAttempt("old", OptionalLong.empty(), () -> {}))
+                new RequestGate(fixture.context)
+                    .runAttempt("old", OptionalLong.empty(), Optional::empty))
         .hasMessageContaining("belongs to job old, which ended as SUCCEEDED");
     assertThat(fixture.context.state().getGarbage().listGarbage()).isEmpty();
   }

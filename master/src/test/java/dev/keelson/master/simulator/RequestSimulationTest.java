@@ -6,6 +6,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.CommitFixture;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.LoadKeys;
 import dev.keelson.master.request.RequestArchive;
 import dev.keelson.master.request.RequestGate;
 import dev.keelson.master.request.RequestRefusedException;
@@ -15,9 +16,11 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Sweep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -82,7 +85,12 @@ class RequestSimulationTest {
       try {
         new RequestGate(leader.context)
             .runAttempt(
-                requestId, OptionalLong.of(sentGeneration), () -> createJob(leader, attemptNumber));
+                requestId,
+                OptionalLong.of(sentGeneration),
+                () -> {
+                  createJob(leader, attemptNumber);
+                  return Optional.empty();
+                });
         return Result.ACCEPTED;
       } catch (KeelsonException _) {
         return Result.REFUSED;
@@ -172,6 +180,33 @@ class RequestSimulationTest {
     }
     assertThat(clients)
         .anyMatch(client -> client.refusedAttemptNumber > 0 && !client.createdJobIds.isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUCCEEDED", "ABANDONED", "FAILED", "CANCELLED"})
+  void loadKeyOutlivesItsJobUnlessThatHasChangedNoTable(JobOutcome outcome) {
+    cluster = new SimulatedCluster(0, 1, 1, 1);
+    for (String jobId : List.of("first", "second")) {
+      cluster
+          .leader
+          .context
+          .log()
+          .appendRecord(
+              LogRecord.newBuilder()
+                  .setJobId(jobId)
+                  .setSubmission(
+                      CommitFixture.createSubmission(jobId, false, "table").setLoadKey("key")));
+    }
+    assertThat(cluster.leader.state.getJobs().findJob("second")).isEmpty();
+    cluster.leader.context.log().appendJobEnd("first", JobEnd.newBuilder().setOutcome(outcome));
+
+    expireAndArchiveJobs();
+    cluster.electLeader();
+
+    assertThat(new LoadKeys(cluster.leader.context).findHolder("key"))
+        .isEqualTo(
+            Optional.of(new LoadKeys.Holder("first", outcome))
+                .filter(_ -> outcome == JobOutcome.SUCCEEDED || outcome == JobOutcome.ABANDONED));
   }
 
   private void injectFault() {

@@ -4,19 +4,44 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Token;
+import dev.keelson.spi.option.JobOption;
 import dev.keelson.spi.option.JobOptions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The options of one job: those that its SET statements give, and the definitions that override
  * them.
  */
 public final class ScriptOptions {
+  private static final Pattern SET_WITH_VARIABLE = Pattern.compile("(?i)\\bSET\\s*'[^']*\\$\\{");
+
   private final Map<String, String> overrides = new HashMap<>();
   private final Map<String, Statement.SetOption> statementsByKey = new LinkedHashMap<>();
+
+  /**
+   * Returns the value that {@code script} and {@code overrides} give to {@code option}, without
+   * I/O.
+   */
+  public static <T> Optional<T> findValue(
+      JobOption<Optional<T>> option, String script, Map<String, String> overrides) {
+    Map<String, String> values = new HashMap<>(overrides);
+    // A variable can be a part of the key.
+    if (script.contains(option.key()) || SET_WITH_VARIABLE.matcher(script).find()) {
+      for (Statement statement :
+          StatementRegistry.parseScript(
+              script, name -> Optional.ofNullable(overrides.get(name)), false)) {
+        if (statement instanceof Statement.SetOption assignment) {
+          values.putIfAbsent(assignment.subject().value(), assignment.value());
+        }
+      }
+    }
+    return option.getValue(values);
+  }
 
   void addOverride(String key, String value) {
     overrides.put(key, JobOptions.validateOption(key, value));

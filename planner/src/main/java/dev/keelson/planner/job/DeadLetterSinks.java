@@ -10,6 +10,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.scan.TableScans;
+import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.TypeCodec;
@@ -56,10 +57,28 @@ record DeadLetterSinks(ScriptAnalysis analysis) {
     Table table = getTable(BatchOptions.DEAD_LETTER_TABLE);
     List<LogicalNode> reports = List.copyOf(reportsBySource.values());
     if (!reports.isEmpty()) {
+      rejectRead(plan, table);
       addSink(
           BatchOptions.DEAD_LETTER_TABLE,
           table,
           reports.size() == 1 ? reports.getFirst() : Nodes.createUnion(reports));
+    }
+  }
+
+  private static void rejectRead(LogicalPlan plan, Table table) {
+    Map<String, String> location = Connectors.getLocation(table.getSinkDefinition());
+    if (plan.listNodes().stream()
+        .map(node -> node.getOperator().getScan().getTable())
+        .anyMatch(
+            scanned ->
+                Connectors.hasConnector(scanned)
+                    && Connectors.getLocation(scanned).equals(location))) {
+      throw table
+          .getName()
+          .createError(
+              ErrorCode.UNSUPPORTED,
+              "The script reads its dead-letter table %s, but would not see its own malformed records, because it commits at its end; use two scripts"
+                  .formatted(table.getName().value()));
     }
   }
 

@@ -121,11 +121,16 @@ public final class SplitListing {
     List<Expression> conditions =
         plan.listNodes().stream()
             .filter(node -> source.equals(scans.getSource(node)))
-            .map(node -> Expressions.combineConjuncts(listConditions(node, consumers))).distinct().toList();
+            .map(node -> Expressions.combineConjuncts(listConditions(node, consumers)))
+            .distinct()
+            .toList();
     source.allowParts();
     return conditions.isEmpty()
         ? List.of()
-        : source.listSplits(new int[0], Expressions.splitConjuncts(Expressions.combineDisjuncts(conditions))).stream()
+        : source
+            .listSplits(
+                new int[0], Expressions.splitConjuncts(Expressions.combineDisjuncts(conditions)))
+            .stream()
             .map(SplitListing::pinSplit)
             .toList();
   }

@@ -101,6 +101,43 @@ class CatalogClusterTest {
   }
 
   @Test
+  void commitsLoadOnceDespiteFailedAttemptAndLeaderKill() throws Exception {
+    Path file = Files.createDirectory(directory.resolve("landing")).resolve("a.csv");
+    String script =
+        """
+      SET 'batch.load-key' = 'day-1'; SET 'batch.dead-letter-table' = 's.malformed';
+      CREATE TABLE landing (n INT, f STRING METADATA FROM 'file.name') WITH ('connector' = 'filesystem', 'format' = 'csv', 'path' = '%s/*.csv');
+      CREATE TABLE IF NOT EXISTS s.loaded (n INT, f STRING); CREATE TABLE IF NOT EXISTS s.malformed;
+      INSERT INTO s.loaded SELECT 6 / n, f FROM landing"""
+            .formatted(file.getParent());
+    Files.writeString(file, "0\nx\n");
+    assertThatThrownBy(() -> runJob(script)).hasMessageContaining("zero");
+
+    Files.writeString(file, "2\nx\n");
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> loads = new ArrayList<>();
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        loads.add(clients.submit(() -> runJob(script)));
+        Thread.sleep(30);
+      }
+      cluster.restartNode(cluster.getLeaderId());
+      for (Future<?> load : loads) {
+        load.get();
+      }
+    }
+    Files.delete(file);
+    String jobId = cluster.getClient().submitJob(SubmitJobRequest.forScript(script));
+
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).warnings())
+        .singleElement()
+        .asString()
+        .contains("has committed");
+    assertThat(runQuery("TABLE s.loaded")).containsExactly(List.of("3", "a.csv"));
+    assertThat(runQuery("SELECT source_table, source_offset FROM s.malformed"))
+        .containsExactly(List.of("landing", "2"));
+  }
+
+  @Test
   void leavesNeitherNameNorFilesOfFailedOrDroppedTable() throws Exception {
     runJob("CREATE TABLE s.brief WITH ('vacuum.retention' = '1 s') AS SELECT 0 AS n");
     Path warehouse = findDirectory("s.brief").getParent();

@@ -1,0 +1,51 @@
+package dev.keelson.master.request;
+
+import com.google.common.util.concurrent.Striped;
+import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.RequestStore;
+import dev.keelson.protocol.log.JobOutcome;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+
+/**
+ * Finds the job that holds a {@code batch.load-key}. Thread-safe; blocks on storage.
+ *
+ * <p>Invariant: of the jobs with one key, all but the last have finished without changing a table.
+ */
+public final class LoadKeys {
+  private static final int LOCK_COUNT = 1 << 20;
+
+  /** {@code outcome} is UNDECIDED until the job has finished. */
+  public record Holder(String jobId, JobOutcome outcome) {}
+
+  private final LeaderContext context;
+  private final Striped<Lock> locks = Striped.lazyWeakLock(LOCK_COUNT);
+
+  public LoadKeys(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Returns the lock that a submission holds from {@link #findHolder} until it is in the log. */
+  public Lock getLock(String loadKey) {
+    return locks.get(loadKey);
+  }
+
+  public Optional<Holder> findHolder(String loadKey) {
+    // Expiry moves a key in the order of these checks, so they cannot both miss it.
+    return context
+        .state()
+        .getJobs()
+        .findJobByLoadKey(loadKey)
+        .map(
+            job ->
+                new Holder(
+                    job.getJobId(),
+                    JobRecords.isFinished(job) ? job.getOutcome() : JobOutcome.UNDECIDED))
+        .or(
+            () ->
+                new RequestArchive(context)
+                    .findRequest(RequestStore.getLoadRequestId(loadKey))
+                    .map(request -> new Holder(request.getJobId(), request.getOutcome())));
+  }
+}

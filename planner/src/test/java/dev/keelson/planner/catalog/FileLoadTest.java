@@ -1,0 +1,227 @@
+package dev.keelson.planner.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Strings;
+import dev.keelson.columnar.KeelsonException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileLoadTest {
+  private static final String DEAD_LETTERS =
+      "SET 'batch.dead-letter-table' = 'bad'; CREATE TABLE bad WITH ('connector' = 'delta', 'path' = 'bad');";
+
+  @TempDir Path directory;
+
+  private void writeFile(String name, String content) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.writeString(directory.resolve(name), content);
+  }
+
+  private List<String> runScript(String script) {
+    return new LocalCatalog(directory).runScript(script);
+  }
+
+  private static String declareTable(String nameAndColumns, String path, String format) {
+    return "CREATE TABLE %s WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = %s);"
+        .formatted(nameAndColumns, path, format);
+  }
+
+  private List<String> readDeadLetters(String columns) {
+    return runScript(
+        DEAD_LETTERS
+            + "SELECT %s FROM bad ORDER BY source_partition, source_offset".formatted(columns));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      in/*.csv | 1 2 6
+      in/?1.csv | 1
+      in/[!a]?.csv | 2
+      in/[a-b][0-9].* | 1 2 3
+      in/{a1.txt,day=2} | 3 5
+      in/*/*.csv | 4
+      in/**/a1.csv | 1 4 5
+      in/day=* | 4 5
+      i?/day=1 | 4
+      in/a[1].csv | 6
+      x[1]/*.csv | 7
+      in/empty* |
+      """)
+  void readsFilesThatMatchPattern(String pattern, @Nullable String expected) throws IOException {
+    List<String> names =
+        List.of(
+            "in/a1.csv",
+            "in/b2.csv",
+            "in/a1.txt",
+            "in/day=1/a1.csv",
+            "in/day=2/h/a1.csv",
+            "in/a[1].csv",
+            "x[1]/a.csv",
+            "in/_a.csv",
+            "in/.h/a1.csv",
+            "in/a1.csv.tmp");
+    for (String name : names) {
+      writeFile(name, names.indexOf(name) + 1 + "\n");
+    }
+    writeFile("in/empty.csv", "");
+    assertThat(
+            String.join(
+                " ", runScript(declareTable("t (n INT)", pattern, "'csv'") + "TABLE t ORDER BY n")))
+        .isEqualTo(Strings.nullToEmpty(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      in/*.json | no file matches
+      absent/*.csv | no file matches
+      in/{a | no valid pattern
+      in/t/**.parquet | a Delta table
+      in/**/part-* | a Delta table
+      in/spark/*.csv | a Spark stream
+      """)
+  void refusesPattern(String pattern, String message) throws IOException {
+    runScript("CREATE TABLE d WITH ('connector' = 'delta', 'path' = 'in/t') AS SELECT 1 AS n");
+    writeFile("in/spark/a.csv", "1");
+    writeFile("in/spark/_spark_metadata/0", "v1");
+    assertThatThrownBy(() -> runScript(declareTable("t (n INT)", pattern, "'csv'") + "TABLE t"))
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void refusesStaleReadOnlyIfPatternCanMatchTheOutput() throws IOException {
+    writeFile("day1/a.csv", "1");
+    String script =
+        declareTable("t (n INT)", "day*/*.csv", "'csv'")
+            + declareTable("o", "%s", "'csv'")
+            + "INSERT INTO o TABLE t; TABLE t";
+    assertThatThrownBy(() -> runScript(script.formatted("day2")))
+        .hasMessageContaining("would not see");
+    assertThatThrownBy(() -> runScript(script.formatted("copy*"))).hasMessageContaining("wildcard");
+    assertThat(runScript(script.formatted("copy"))).containsExactly("1");
+    Files.createSymbolicLink(directory.resolve("day3"), directory.resolve("target"));
+    assertThatThrownBy(() -> runScript(script.formatted("target")))
+        .hasMessageContaining("would not see");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void readsAndPrunesByMetadataColumns(String format) throws IOException {
+    runScript(
+        declareTable("o", "in/day=3", "'%s', 'sink.file-name' = 'a b'".formatted(format))
+            + "INSERT INTO o SELECT 7 AS n");
+    writeFile("in/day=2/corrupt", "corrupt");
+    Path file = directory.resolve("in/day=3/a b");
+    String table =
+        declareTable(
+            "s.t (p STRING METADATA FROM 'file.path' VIRTUAL, n INT, \"file.name\" STRING NOT NULL METADATA, size BIGINT METADATA FROM 'file.size', day INT) PARTITIONED BY (day)",
+            "in/day=*",
+            "'" + format + "'");
+    LocalCatalog catalog = new LocalCatalog(directory);
+    catalog.runScript("CREATE SCHEMA s;" + table);
+    catalog.runScript("DROP TABLE s.t;" + catalog.runScript("SHOW CREATE TABLE s.t").getFirst());
+    assertThat(catalog.runScript("SELECT * FROM s.t WHERE \"file.name\" <> 'corrupt'"))
+        .containsExactly("file://%s,7,a b,%d,3".formatted(file, Files.size(file)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      'csv' | 1,5~2,x~3~4,5,6~7,8 | 4,2,x 8,3 10,4,5,6
+      'csv' | 2,x~1,5~7,8~3 | 0,2,x 12,3
+      'csv' | 3~1,5~7,8~ | 0,3
+      'csv', 'csv.header' = 'true' | a,b~2,x~1,5~7,8 | 4,2,x
+      'csv', 'csv.header' = 'true' | a,b~x,y,z~1,5~7,8~total | 4,x,y,z 18,total
+      'csv', 'csv.header' = 'true' | a,b~x,y~1,5~a,b~7,8 | 4,x,y 12,a,b
+      'json' | oops~{"a":1}~{"a":2,"b":"x"}~{"a":~{"a":7} | 0,oops 13,{"a":2,"b":"x"} 29,{"a":
+      'json' | [{"a":1},~{"a":2,"b":"x"},{"a":7}] | 10,{"a":2,"b":"x"}
+      """)
+  void writesEachMalformedRecordOnce(String format, String content, String expected)
+      throws IOException {
+    writeFile("in", content.replace('~', '\n'));
+    String script =
+        declareTable("t (a INT, b INT)", "in", format)
+            + "SELECT (SELECT COUNT(*) FROM t), (SELECT SUM(a) FROM t), (SELECT COUNT(*) FROM t WHERE b < 0)";
+    assertThatThrownBy(() -> runScript(script)).isInstanceOf(KeelsonException.class);
+
+    assertThat(runScript(DEAD_LETTERS + script)).containsExactly("2,8,0");
+    assertThatThrownBy(() -> runScript(DEAD_LETTERS + script + "; TABLE bad"))
+        .hasMessageContaining("would not see");
+    assertThat(String.join(" ", readDeadLetters("source_offset, CAST(record AS VARCHAR)")))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void reportsOnlyThePartitionsThatTheJobReads() throws IOException {
+    for (int day = 1; day <= 3; day++) {
+      writeFile("in/day=%d/a.csv".formatted(day), "1\nx\n");
+    }
+    runScript(
+        DEAD_LETTERS
+            + declareTable(
+                "t (a INT, day INT, f STRING METADATA FROM 'file.name') PARTITIONED BY (day)",
+                "in",
+                "'csv'")
+            + "SELECT a FROM t WHERE day = 1; SELECT f FROM t WHERE day = 3");
+    assertThat(readDeadLetters("source_table, source_partition, reason LIKE 'column a%'"))
+        .containsExactly(
+            "t,file://%s/in/day=1/a.csv,true".formatted(directory),
+            "t,file://%s/in/day=3/a.csv,true".formatted(directory));
+  }
+
+  @Test
+  void failsIfTheEndOfMalformedRecordIsUncertain() throws IOException {
+    writeFile("in", "1,2\n3,\"4\n5,6\n");
+    assertThatThrownBy(
+            () ->
+                runScript(
+                    DEAD_LETTERS + declareTable("t (a INT, b INT)", "in", "'csv'") + "TABLE t"))
+        .hasMessageContaining("no closing quote");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, ORDER BY n", "600000, ORDER BY n", "600000, ''"})
+  void exportsOneFile(int rowCount, String order) throws IOException {
+    String script =
+        "SET 'batch.scan.max-task-rows' = '100000'; SET 'batch.shuffle.partitions' = '4'; CREATE TABLE r WITH ('connector' = 'range', 'end' = '%d');"
+            .formatted(rowCount);
+    for (String name : List.of("a", "b")) {
+      script +=
+          declareTable(name, name, "'csv', 'sink.file-name' = 'all.csv'")
+              + "INSERT INTO %s SELECT MOD(id * 7, 600000) AS n FROM r %s;".formatted(name, order);
+    }
+    runScript(script);
+    for (String name : List.of("a", "b")) {
+      assertThat(directory.resolve(name).toFile().list())
+          .containsExactlyInAnyOrder("_SUCCESS", "all.csv");
+      IntStream values =
+          Files.readAllLines(directory.resolve(name + "/all.csv")).stream()
+              .mapToInt(Integer::parseInt);
+      assertThat(
+              Arrays.mismatch(
+                  (order.isEmpty() ? values.sorted() : values).toArray(),
+                  IntStream.range(0, rowCount).toArray()))
+          .isEqualTo(-1);
+    }
+  }
+}
