@@ -86,7 +86,7 @@ public final class BytesColumn extends Column {
     int length = maxLength;
     if (length < 0) {
       length = 0;
-      if (entryIndexes == null || entryCount <= getRowCount()) {
+      if (entryIndexes == null || entryCount - 1 <= getRowCount()) {
         for (int entry = 0; entry < entryCount; entry++) {
           length = Math.max(length, offsets[entry + 1] - offsets[entry]);
         }

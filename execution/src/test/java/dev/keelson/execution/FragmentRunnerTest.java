@@ -47,6 +47,7 @@ class FragmentRunnerTest {
       createFragment(SCAN, SCAN, createJoin(0, 1, true), createResult(2));
 
   private final MemoryManager memoryManager = new MemoryManager(1 << 20, 1);
+  private long taskMemoryBytes = UNLIMITED_BYTES;
   private final SharedJoinBuilds sharedBuilds = new SharedJoinBuilds(memoryManager);
   private final List<Integer> readLeaves = new CopyOnWriteArrayList<>();
   private final LeafReader leafReader =
@@ -80,7 +81,7 @@ class FragmentRunnerTest {
 
   private List<Object> runTask(Fragment fragment, LeafReader reader) {
     List<Object> values = new ArrayList<>();
-    try (TaskContext context = createContext(UNLIMITED_BYTES);
+    try (TaskContext context = createContext(taskMemoryBytes);
         FragmentRunner runner =
             new FragmentRunner(fragment, 0, context, collectValues(values), sharedBuilds)) {
       runner.runToCompletion(reader);
@@ -99,8 +100,10 @@ class FragmentRunnerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, true", "200000, false"})
-  void rereadsBroadcastWhetherOrNotItsTableCanBeShared(int keyCount, boolean isShared) {
+  @CsvSource({"1000, 64, true, 1", "1000, 512, true, 0", "200000, 512, false, 1"})
+  void rereadsBroadcastWhetherOrNotItsTableCanBeShared(
+      int keyCount, long taskMebibytes, boolean isShared, int secondLeaf) {
+    taskMemoryBytes = taskMebibytes << 20;
     PlanNode broadcast =
         createNode(TYPES)
             .setExchangeRead(ExchangeReadNode.newBuilder().setIsBroadcast(true))
@@ -115,7 +118,7 @@ class FragmentRunnerTest {
         };
 
     assertThat(runTask(fragment, reader)).containsExactly(2L, 2L, 2L, 2L);
-    assertThat(readLeaves).startsWith(1, 1);
+    assertThat(readLeaves).startsWith(1, secondLeaf);
     readLeaves.clear();
     assertThat(runTask(fragment, reader)).containsExactly(2L, 2L, 2L, 2L);
     assertThat(readLeaves.contains(1)).isEqualTo(!isShared);

@@ -1,6 +1,7 @@
 package dev.keelson.execution.hash;
 
 import dev.keelson.columnar.RowBatch;
+import java.util.function.Consumer;
 
 /**
  * A bitmap of packed keys, in which a key's group index is its rank. It takes two bits per possible
@@ -26,8 +27,6 @@ public final class DenseKeySet implements KeyLookup {
 
   private final KeySchema schema;
   private final KeyLayout layout;
-  private final KeySchema.Encoder encoder;
-  private final KeyBatch keyBatch = new KeyBatch();
 
   /** One bit per key in the low half, and the count of keys in earlier blocks in the high half. */
   private final long[] blocks;
@@ -38,7 +37,6 @@ public final class DenseKeySet implements KeyLookup {
   public DenseKeySet(RowBounds bounds) {
     schema = new KeySchema(bounds.getTypes());
     layout = bounds.createLayout();
-    encoder = schema.createEncoder();
     blocks = new long[1 << (layout.getBitCount() - BLOCK_SHIFT)];
   }
 
@@ -58,15 +56,22 @@ public final class DenseKeySet implements KeyLookup {
     return (long) Long.BYTES << (bounds.createLayout().getBitCount() - BLOCK_SHIFT);
   }
 
-  public void addKeys(RowBatch keys) {
-    keyBatch.packKeys(layout, encoder.encodeKeys(keys, false), keys.getRowCount());
-    long[] words = keyBatch.getWords()[0];
-    // Loaded only to bring the blocks into the cache.
-    loadBlocks(blocks, words, keys.getRowCount(), keyBatch.getProbe().getLoadedWords());
-    for (int row = 0; row < keys.getRowCount(); row++) {
-      int key = (int) words[row];
-      blocks[key >>> BLOCK_SHIFT] |= 1L << (key & (Integer.SIZE - 1));
-    }
+  /** Returns one thread's function that adds keys. Others may add keys too if {@code isShared}. */
+  public Consumer<RowBatch> createKeyAdder(boolean isShared) {
+    KeySchema.Encoder encoder = schema.createEncoder();
+    KeyBatch batch = new KeyBatch();
+    return keys -> {
+      int rowCount = keys.getRowCount();
+      batch.packKeys(layout, encoder.encodeKeys(keys, false), rowCount);
+      long[] words = batch.getWords()[0];
+      // Loaded only to bring the blocks into the cache.
+      loadBlocks(blocks, words, rowCount, batch.getProbe().getLoadedWords());
+      int[] bitIndexes = batch.getProbe().getPendingRows();
+      for (int row = 0; row < rowCount; row++) {
+        bitIndexes[row] = (int) words[row];
+      }
+      ConcurrentBits.setBits(blocks, BLOCK_SHIFT, bitIndexes, rowCount, isShared);
+    };
   }
 
   /** Completes the set. */

@@ -14,26 +14,20 @@ import java.util.Arrays;
 public final class PackedRows {
   private final KeySchema schema;
   private final KeyLayout layout;
-  private final KeySchema.Encoder encoder;
-  private final long[][] batchWords;
 
   /** The offset of each word in a row, followed by the length of a row. */
   private final int[] wordOffsets;
 
   private final int rowBytes;
 
-  /** A word is accessed as 8 bytes, of which the unused ones belong to the following words. */
+  /** A word is read as 8 bytes, of which the unused ones belong to the following words. */
   private final byte[] bytes;
-
-  /** Receives loads that only bring rows into the cache. */
-  private long[] prefetchedWords = new long[0];
 
   /** Creates space for the rows that {@code bounds} has seen, and for one more of any value. */
   public PackedRows(RowBounds bounds) {
     schema = new KeySchema(bounds.getTypes());
     layout = bounds.createLayout();
-    encoder = schema.createEncoder();
-    batchWords = new long[layout.getWordCount()][0];
+
     wordOffsets = computeWordOffsets(layout);
     rowBytes = wordOffsets[layout.getWordCount()];
     bytes = new byte[Math.toIntExact(computeRetainedBytes(bounds))];
@@ -53,28 +47,61 @@ public final class PackedRows {
         + Long.BYTES;
   }
 
-  /**
-   * Stores row {@code r} of {@code batch}, which the bounds have seen, at {@code rowIndexes[r]}.
-   * Each index may be set only once.
-   */
-  public void setRows(RowBatch batch, int[] rowIndexes) {
-    if (rowBytes == 0) {
-      return;
-    }
-    int count = batch.getRowCount();
-    Arrays.setAll(batchWords, index -> ArrayGrowth.ensureLength(batchWords[index], count));
-    layout.packKeys(encoder.encodeKeys(batch, false), count, batchWords);
-    prefetchedWords = ArrayGrowth.ensureLength(prefetchedWords, count);
-    loadWords(rowIndexes, count, 0, prefetchedWords);
-    for (int wordIndex = 0; wordIndex < batchWords.length; wordIndex++) {
-      storeWords(batchWords[wordIndex], rowIndexes, count, wordOffsets[wordIndex]);
+  public Writer createWriter() {
+    return new Writer();
+  }
+
+  /** One thread's access for setting rows. Several threads may set different rows. */
+  public final class Writer {
+    private final KeySchema.Encoder encoder = schema.createEncoder();
+    private final long[][] batchWords = new long[layout.getWordCount()][0];
+
+    /** Receives loads that only bring rows into the cache. */
+    private long[] prefetchedWords = {};
+
+    private Writer() {}
+
+    /**
+     * Stores row {@code r} of {@code batch}, which the bounds have seen, at {@code rowIndexes[r]}.
+     */
+    public void setRows(RowBatch batch, int[] rowIndexes) {
+      if (rowBytes == 0) {
+        return;
+      }
+      int count = batch.getRowCount();
+      Arrays.setAll(batchWords, index -> ArrayGrowth.ensureLength(batchWords[index], count));
+      layout.packKeys(encoder.encodeKeys(batch, false), count, batchWords);
+      prefetchedWords = ArrayGrowth.ensureLength(prefetchedWords, count);
+      loadWords(rowIndexes, count, 0, prefetchedWords);
+      for (int wordIndex = 0; wordIndex < batchWords.length; wordIndex++) {
+        storeWords(
+            batchWords[wordIndex],
+            rowIndexes,
+            count,
+            wordOffsets[wordIndex],
+            layout.getUsedByteCount(wordIndex));
+      }
     }
   }
 
-  private void storeWords(long[] words, int[] rowIndexes, int count, int wordOffset) {
-    for (int row = 0; row < count; row++) {
-      int offset = rowIndexes[row] * rowBytes + wordOffset;
-      LittleEndian.setLong(bytes, offset, LittleEndian.getLong(bytes, offset) | words[row]);
+  /** Writes no byte of another row, which another thread may be setting. */
+  private void storeWords(
+      long[] words, int[] rowIndexes, int count, int wordOffset, int byteCount) {
+    if (byteCount >= Integer.BYTES) {
+      int lastOffset = byteCount - Integer.BYTES;
+      for (int row = 0; row < count; row++) {
+        int offset = rowIndexes[row] * rowBytes + wordOffset;
+        LittleEndian.setInt(bytes, offset, (int) words[row]);
+        LittleEndian.setInt(
+            bytes, offset + lastOffset, (int) (words[row] >>> (Byte.SIZE * lastOffset)));
+      }
+      return;
+    }
+    for (int byteIndex = 0; byteIndex < byteCount; byteIndex++) {
+      for (int row = 0; row < count; row++) {
+        bytes[rowIndexes[row] * rowBytes + wordOffset + byteIndex] =
+            (byte) (words[row] >>> (Byte.SIZE * byteIndex));
+      }
     }
   }
 

@@ -31,6 +31,12 @@ final class BuildBuffer {
   /** The slots of a dictionary. */
   private static final int BYTES_PER_KEY_STRING = 32;
 
+  /** With fewer rows, waking other threads takes longer than building the table. */
+  private static final int MIN_PARALLEL_ROW_COUNT = 1 << 15;
+
+  /** A task with less memory keeps no decoded copy of a broadcast. */
+  private static final long MIN_RETAINING_SHARE_BYTES = 128 << 20;
+
   private final JoinSchema schema;
   private final OperatorContext context;
   private final int[] bytesKeyColumns;
@@ -45,6 +51,9 @@ final class BuildBuffer {
   private RowBounds fixedWidthBounds;
 
   private long bufferedBytes;
+
+  /** Whether {@link #batches} lacks some of the measured batches. */
+  private boolean hasDroppedBatches;
 
   /** The table's copies of the byte strings. */
   private long stringBytes;
@@ -70,7 +79,7 @@ final class BuildBuffer {
    * batch is never too large.
    */
   boolean addBatch(RowBatch batch) {
-    measureBatch(batch);
+    addBounds(batch);
     if (spillFile != null) {
       spillFile.addBatch(batch);
     } else if (bufferedBytes + batch.getRetainedBytes() <= MAX_UNENCODED_BYTES) {
@@ -88,8 +97,28 @@ final class BuildBuffer {
     return tryReserve();
   }
 
-  /** Adds {@code batch} only to the bounds and sizes. See {@link #tryBuildTable}. */
-  void measureBatch(RowBatch batch) {
+  /**
+   * Adds a batch that can be read again, for {@link #tryBuildTable}. It keeps a copy if memory is
+   * plentiful and {@code isShared}, so that several threads can build the table.
+   */
+  void measureBatch(RowBatch batch, boolean isShared) {
+    addBounds(batch);
+    long byteCount =
+        bufferedBytes + batch.getRetainedBytes() + (long) Integer.BYTES * batch.getRowCount();
+    long shareBytes = context.getMemoryShareBytes();
+    hasDroppedBatches |=
+        !isShared || shareBytes < Math.max(MIN_RETAINING_SHARE_BYTES, 2 * byteCount);
+    if (!hasDroppedBatches && reservation.tryResize(computeTableBytes() + byteCount)) {
+      batches.add(batch.copyReusableArrays());
+      bufferedBytes = byteCount;
+    } else {
+      hasDroppedBatches = true;
+      clearBatches();
+      reservation.resize(0);
+    }
+  }
+
+  private void addBounds(RowBatch batch) {
     keyBounds.addBatch(batch.selectColumns(schema.build.keyColumns));
     fixedWidthBounds.addBatch(batch.selectColumns(schema.fixedWidthBuildColumns));
     // Growing arrays of strings may be half empty.
@@ -135,12 +164,12 @@ final class BuildBuffer {
 
   /** Empties the buffer into a table. The reservation covers the table until the next batch. */
   JoinTable buildTable() {
-    return buildTable(this::emitBatches);
+    return buildTable(BuildBatches.forOneThread(this::emitBatches, context));
   }
 
-  private JoinTable buildTable(BatchSource source) {
+  private JoinTable buildTable(BuildBatches source) {
     JoinTable table =
-        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, source, context).buildTable();
+        new JoinTableBuilder(schema, keyBounds, fixedWidthBounds, source).buildTable();
     clear();
     long intervalBytes = (long) IntervalIndex.BUILD_BYTES_PER_ROW * table.getRowCount();
     if (IntervalIndex.isUseful(schema, table)
@@ -155,9 +184,14 @@ final class BuildBuffer {
    * Builds the table of the measured batches, which {@code source} emits again. Returns null if it
    * does not fit. Either way the buffer is then empty.
    */
-  @Nullable JoinTable tryBuildTable(BatchSource source) {
+  @Nullable JoinTable tryBuildTable(BatchSource source, ParallelLoop.Runner runner) {
     if (tryReserve()) {
-      return buildTable(source);
+      if (hasDroppedBatches) {
+        return buildTable(BuildBatches.forOneThread(source, context));
+      }
+      return keyBounds.getRowCount() < MIN_PARALLEL_ROW_COUNT
+          ? buildTable()
+          : buildTable(BuildBatches.forSeveralThreads(batches, runner, context));
     }
     clear();
     return null;
@@ -197,5 +231,6 @@ final class BuildBuffer {
     keyBounds = createBounds(schema.build.keyColumns);
     fixedWidthBounds = createBounds(schema.fixedWidthBuildColumns);
     stringBytes = 0;
+    hasDroppedBatches = false;
   }
 }

@@ -192,7 +192,7 @@ public final class JoinOperator implements Operator {
 
   private void addBuildBatch(RowBatch batch) {
     if (buildSource != null) {
-      buildBuffer.measureBatch(batch);
+      buildBuffer.measureBatch(batch, claimedBuilds != null);
     } else if (spilledJoin != null) {
       spilledJoin.addBuildBatch(batch);
     } else if (!buildBuffer.addBatch(batch) && !tryKeepUnshared()) {
@@ -272,7 +272,9 @@ public final class JoinOperator implements Operator {
     BatchSource source = buildSource;
     buildSource = null;
     if (source != null) {
-      JoinTable table = buildBuffer.tryBuildTable(source);
+      JoinTable table =
+          buildBuffer.tryBuildTable(
+              source, claimedBuilds == null ? ParallelLoop.Runner.SERIAL : claimedBuilds::runLoop);
       if (table != null) {
         return table;
       }

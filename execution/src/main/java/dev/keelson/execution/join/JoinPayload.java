@@ -8,7 +8,6 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.hash.PackedRows;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The payload columns of a join's build rows. Immutable. Index {@code rowCount} is the padding row,
@@ -43,8 +42,10 @@ final class JoinPayload {
   /** Returns {@code column} itself if a build row is NULL. */
   private static BytesColumn removePadding(BytesColumn column) {
     int count = column.getRowCount() - 1;
-    if (IntStream.range(0, count).anyMatch(column::isNull)) {
-      return column;
+    for (int row = 0; row < count; row++) {
+      if (column.isNull(row)) {
+        return column;
+      }
     }
     BytesColumn unpadded =
         new BytesColumn(

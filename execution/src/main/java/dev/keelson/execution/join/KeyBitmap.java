@@ -4,13 +4,14 @@ import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.KeyFilter;
-import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.ConcurrentBits;
 import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.spi.read.RowFilter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -64,7 +65,6 @@ final class KeyBitmap {
   private final int probeColumn;
   private final int buildColumn;
   private final long[] words;
-  private int[] addedBitIndexes = new int[0];
 
   KeyBitmap(JoinSchema schema, Layout layout) {
     this.layout = layout;
@@ -108,17 +108,20 @@ final class KeyBitmap {
         : Optional.empty();
   }
 
-  /** Adds the keys of a reduced build batch. */
-  void addKeys(RowBatch build) {
-    LongColumn keys = build.getLongColumn(buildColumn);
-    addedBitIndexes = ArrayGrowth.ensureLength(addedBitIndexes, keys.getRowCount());
-    int[] bitIndexes = addedBitIndexes;
-    computeBitIndexes(keys, bitIndexes);
-    for (int row = 0; row < keys.getRowCount(); row++) {
-      if (!keys.isNull(row)) {
-        words[bitIndexes[row] >>> 6] |= 1L << bitIndexes[row];
+  /** Returns one thread's function that adds the keys of reduced build batches. */
+  Consumer<RowBatch> createKeyAdder(boolean isShared) {
+    return build -> {
+      LongColumn keys = build.getLongColumn(buildColumn);
+      int[] bitIndexes = new int[keys.getRowCount()];
+      computeBitIndexes(keys, bitIndexes);
+      int count = keys.getNulls() == null ? bitIndexes.length : 0;
+      for (int row = count; row < bitIndexes.length; row++) {
+        bitIndexes[count] = bitIndexes[row];
+        count += keys.isNull(row) ? 0 : 1;
       }
-    }
+      ConcurrentBits.setBits(
+          words, Integer.numberOfTrailingZeros(Long.SIZE), bitIndexes, count, isShared);
+    };
   }
 
   /** These loops are vectorized only while they are separate from those that access the bits. */

@@ -11,14 +11,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The join tables that the tasks of one stage share on one worker. Thread-safe. The worker creates
  * one per stage and closes it once the stage has no more tasks there.
  *
- * <p>The first task builds a table while the others wait. Tasks claim tables in descending node
- * order and build only after their last claim, so their waits form no cycle.
+ * <p>The first task builds a table, and the others run parts of its loops while they wait. Tasks
+ * claim tables in descending node order and build only after their last claim, so their waits form
+ * no cycle.
  */
 public final class SharedJoinBuilds implements AutoCloseable {
   private static final long CANCELLATION_POLL_MILLIS = 50;
@@ -38,6 +40,7 @@ public final class SharedJoinBuilds implements AutoCloseable {
   private final MemoryManager memoryManager;
   private final List<MemoryReservation> tableReservations = new ArrayList<>();
   private final Map<Integer, Claim> states = new HashMap<>();
+  private final List<ParallelLoop> runningLoops = new ArrayList<>();
   private boolean isClosed;
 
   public SharedJoinBuilds(MemoryManager memoryManager) {
@@ -49,14 +52,36 @@ public final class SharedJoinBuilds implements AutoCloseable {
     Claim claim;
     while ((claim = tryClaimTable(nodeIndex)) == null) {
       context.checkCancellation();
+      findUnfinishedLoop().ifPresent(ParallelLoop::runIterations);
     }
     return claim;
+  }
+
+  private synchronized Optional<ParallelLoop> findUnfinishedLoop() {
+    return runningLoops.stream().filter(ParallelLoop::hasUnstartedIterations).findFirst();
+  }
+
+  /** Runs {@code loop} together with the tasks that wait for a table. */
+  void runLoop(ParallelLoop loop) {
+    synchronized (this) {
+      runningLoops.add(loop);
+      notifyAll();
+    }
+    try {
+      ParallelLoop.Runner.SERIAL.runLoop(loop);
+    } finally {
+      synchronized (this) {
+        runningLoops.remove(loop);
+      }
+    }
   }
 
   private synchronized @Nullable Claim tryClaimTable(int nodeIndex) {
     if (states.get(nodeIndex) instanceof Claimed) {
       try {
-        wait(CANCELLATION_POLL_MILLIS);
+        if (findUnfinishedLoop().isEmpty()) {
+          wait(CANCELLATION_POLL_MILLIS);
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new KeelsonException(
