@@ -3,7 +3,6 @@ package dev.keelson.master.state;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,12 +13,17 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.Connectors;
 import dev.keelson.storage.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentMap;
 import java.util.zip.CRC32C;
+import java.util.zip.Deflater;
+import java.util.zip.InflaterInputStream;
 import javax.crypto.AEADBadTagException;
 
 /** Keeps the messages that are too large for the log in durable storage. Thread-safe; blocks. */
@@ -29,6 +33,12 @@ public final class BlobStore {
 
   /** The largest inline size of a message that stays in the job history. */
   public static final int MAX_RETAINED_INLINE_BYTES = 32 << 10;
+
+  // Every step repeats the splits of the remaining scans, whose paths compress to a tenth. The
+  // upper
+  // bound limits the size of a plan that is restored from a small log record.
+  private static final int MIN_COMPRESSED_BYTES = 16 << 10;
+  private static final int MAX_COMPRESSED_BYTES = 4 << 20;
 
   private final ObjectStore objectStore;
   private final String storageUri;
@@ -61,7 +71,16 @@ public final class BlobStore {
   }
 
   public Blob writeEncryptedBlob(String jobId, MessageLite message, int maxInlineBytes) {
-    return writeContent(jobId, key.encryptBytes(message.toByteArray()), maxInlineBytes)
+    byte[] content = message.toByteArray();
+    boolean isCompressed =
+        maxInlineBytes == MAX_TRANSIENT_INLINE_BYTES
+            && content.length >= MIN_COMPRESSED_BYTES
+            && content.length <= MAX_COMPRESSED_BYTES;
+    return writeContent(
+            jobId,
+            key.encryptBytes(isCompressed ? compressBytes(content) : content),
+            maxInlineBytes)
+        .setIsCompressed(isCompressed)
         .setIsEncrypted(true)
         .build();
   }
@@ -164,10 +183,16 @@ public final class BlobStore {
   public <M> M readBlob(Blob blob, Parser<M> parser) {
     ByteString content = blob.getUri().isEmpty() ? blob.getContent() : readStoredContent(blob);
     try {
-      return blob.getIsEncrypted()
-          ? parser.parseFrom(key.decryptBytes(content.toByteArray()))
-          : parser.parseFrom(content);
-    } catch (InvalidProtocolBufferException e) {
+      if (blob.getIsEncrypted()) {
+        content = UnsafeByteOperations.unsafeWrap(key.decryptBytes(content.toByteArray()));
+      }
+      if (!blob.getIsCompressed()) {
+        return parser.parseFrom(content);
+      }
+      try (InputStream input = new InflaterInputStream(content.newInput())) {
+        return parser.parseFrom(input);
+      }
+    } catch (IOException e) {
       throw new KeelsonException(
           ErrorCode.CORRUPT_DATA, "A message in the master log is malformed", e);
     }
@@ -196,6 +221,19 @@ public final class BlobStore {
                     ErrorCode.CORRUPT_DATA,
                     "The master log refers to %s, which is missing or does not match its checksum"
                         .formatted(blob.getUri())));
+  }
+
+  private static byte[] compressBytes(byte[] content) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+      deflater.setInput(content);
+      deflater.finish();
+      byte[] buffer = new byte[MIN_COMPRESSED_BYTES];
+      while (!deflater.finished()) {
+        output.write(buffer, 0, deflater.deflate(buffer));
+      }
+    }
+    return output.toByteArray();
   }
 
   private static int computeChecksum(byte[] content) {

@@ -25,6 +25,10 @@ import javax.crypto.spec.SecretKeySpec;
 public final class EncryptionKey implements SecretCipher {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
+
+  /** The JVM uses the processor's AES instructions only after thousands of calls. */
+  private static final int CHUNK_BYTES = 256;
+
   private static final SecureRandom random = new SecureRandom();
 
   private final HashFunction hmac;
@@ -72,7 +76,17 @@ public final class EncryptionKey implements SecretCipher {
       Cipher cipher = createCipher(Cipher.ENCRYPT_MODE, nonce);
       byte[] ciphertext =
           Arrays.copyOf(nonce, NONCE_BYTES + cipher.getOutputSize(plaintext.length));
-      cipher.doFinal(plaintext, 0, plaintext.length, ciphertext, NONCE_BYTES);
+      int position = NONCE_BYTES;
+      for (int start = 0; start < plaintext.length; start += CHUNK_BYTES) {
+        position +=
+            cipher.update(
+                plaintext,
+                start,
+                Math.min(CHUNK_BYTES, plaintext.length - start),
+                ciphertext,
+                position);
+      }
+      cipher.doFinal(ciphertext, position);
       return ciphertext;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK does not provide AES-GCM", e);

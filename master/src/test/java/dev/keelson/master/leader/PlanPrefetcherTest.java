@@ -19,16 +19,23 @@ import dev.keelson.storage.ObjectUris;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanPrefetcherTest {
   private static final JobPlan PLAN =
       JobPlan.newBuilder()
-          .setBatchPlannerState(ByteString.copyFrom(new byte[BlobStore.MAX_TRANSIENT_INLINE_BYTES]))
+          .setBatchPlannerState(createRandomBytes(BlobStore.MAX_TRANSIENT_INLINE_BYTES))
           .build();
 
   private final ReplicatedState state = new ReplicatedState();
+
+  private static ByteString createRandomBytes(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    new Random(1).nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
 
   @Test
   void holdsThePlansOfLiveJobsOnly(@TempDir Path directory) throws IOException {

@@ -8,6 +8,7 @@ import com.google.protobuf.StringValue;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
+import dev.keelson.storage.FileObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
@@ -17,6 +18,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoredFormatTest {
+  @Test
+  void compressesARepetitivePlanIntoTheLog() {
+    BlobStore blobs =
+        new BlobStore(new FileObjectStore(), "file:///unused", new EncryptionKey("secret"));
+    StringValue message = StringValue.of("/data/part-1.parquet".repeat(100_000));
+
+    Blob blob = blobs.writeEncryptedBlob("job", message);
+
+    assertThat(blob.getContent().size()).isBetween(1, 100_000);
+    assertThat(blobs.readBlob(blob, StringValue.parser())).isEqualTo(message);
+  }
+
   @Test
   void refusesRecordsAndSnapshotsOfALaterVersion() {
     ReplicatedState state = new ReplicatedState();
