@@ -129,7 +129,8 @@ public final class JvmOptions {
     List<String> options = createMemoryOptions(totalMebibytes, directMebibytes, RUNTIME_MEBIBYTES);
     options.addAll(
         List.of(
-            "-Xms64m",
+            // A heap that barely holds the planner starts a marking cycle after every few jobs.
+            "-Xms" + Math.min(totalMebibytes / 8, 512) + "m",
             "-XX:+UseG1GC",
             "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:+ExitOnOutOfMemoryError",
