@@ -41,6 +41,8 @@ public final class BatchScheduler {
   private static final double MAX_EARLY_JOB_SECONDS = 5;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long REBALANCE_INTERVAL_MILLIS = 5;
+  // A pass visits every worker, so a large cluster has fewer passes.
+  private static final int REBALANCED_WORKERS_PER_MILLI = 150;
 
   private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
   private final WorkerPool workers;
@@ -275,7 +277,11 @@ public final class BatchScheduler {
     }
     dispatcher.dispatchTasks(jobs.values(), nowMillis);
     if (nowMillis >= nextRebalanceMillis && !jobs.isEmpty()) {
-      nextRebalanceMillis = nowMillis + REBALANCE_INTERVAL_MILLIS;
+      nextRebalanceMillis =
+          nowMillis
+              + Math.max(
+                  REBALANCE_INTERVAL_MILLIS,
+                  workers.getWorkers().size() / REBALANCED_WORKERS_PER_MILLI);
       dispatcher.rebalanceQueues(networkCosts, nowMillis);
     }
     if (isMaintenanceDue) {

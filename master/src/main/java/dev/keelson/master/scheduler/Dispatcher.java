@@ -127,14 +127,20 @@ final class Dispatcher {
   /** Moves attempts that wait in a long queue to workers with idle slots. */
   void rebalanceQueues(NetworkCosts costs, long nowMillis) {
     this.nowMillis = nowMillis;
-    Deque<ScheduledWorker> idleWorkers =
-        workers.listShortQueueWorkers().stream()
-            .filter(worker -> worker.hasIdleSlot() && worker.acceptsTasks())
-            .sorted(ScheduledWorker.PREFERENCE_ORDER)
-            .collect(Collectors.toCollection(ArrayDeque::new));
-    if (idleWorkers.isEmpty()) {
+    List<ScheduledWorker> sources = new ArrayList<>();
+    List<ScheduledWorker> targets = new ArrayList<>();
+    for (ScheduledWorker worker : workers.getUsableWorkers()) {
+      if (worker.slotAttempts.size() > worker.getSlotCount()) {
+        sources.add(worker);
+      } else if (worker.hasIdleSlot() && worker.acceptsTasks()) {
+        targets.add(worker);
+      }
+    }
+    if (sources.isEmpty() || targets.isEmpty()) {
       return;
     }
+    targets.sort(ScheduledWorker.PREFERENCE_ORDER);
+    Deque<ScheduledWorker> idleWorkers = new ArrayDeque<>(targets);
     PriorityQueue<ScheduledWorker> busyWorkers =
         new PriorityQueue<>(
             Comparator.comparingDouble(
@@ -142,11 +148,7 @@ final class Dispatcher {
                     -worker.speed.getSlowdown()
                         * worker.slotAttempts.size()
                         / worker.getSlotCount()));
-    for (ScheduledWorker worker : workers.getUsableWorkers()) {
-      if (worker.slotAttempts.size() > worker.getSlotCount()) {
-        busyWorkers.add(worker);
-      }
-    }
+    busyWorkers.addAll(sources);
     MovePolicy policy = new MovePolicy(costs, workers.getSlotCount(), nowMillis);
     while (!idleWorkers.isEmpty() && !busyWorkers.isEmpty()) {
       ScheduledWorker source = busyWorkers.remove();

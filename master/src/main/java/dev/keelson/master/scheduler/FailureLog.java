@@ -15,11 +15,15 @@ import java.util.Set;
 /** Keeps the failure counts of one job's tasks in the log, so that a failover resets no limit. */
 final class FailureLog {
   private static final int MAX_EXTRA_CRASH_COUNT = 12;
+  private static final int MIN_OTHER_BURST_COUNT = 3;
+  private static final int PROVISIONAL_EXTRA_CRASH_COUNT = 2;
 
   private final Set<ScheduledTask> changedTasks = new LinkedHashSet<>();
   // The workers of an earlier leader's isolated attempts, until they report them.
   private final Map<ScheduledTask, String> unreportedWorkerIds = new LinkedHashMap<>();
   private final Set<Long> unrelatedBurstIndexes = new HashSet<>();
+  // The bursts of all crashes that the job has seen, as far as their number matters.
+  private final Set<Long> burstIndexes = new HashSet<>();
   private boolean isDecisionDue;
   private int crashRestartCount;
   private boolean hasCrashSinceRestart;
@@ -44,6 +48,12 @@ final class FailureLog {
     return ++task.getOrCreateFailures().crashCount;
   }
 
+  void recordWorkerCrash(FailureHistory.Crash crash) {
+    if (burstIndexes.size() < MAX_EXTRA_CRASH_COUNT) {
+      burstIndexes.add(crash.timeMillis() / WorkerLossRate.BURST_MILLIS);
+    }
+  }
+
   /** Counts a crash that no task has caused. The crashes of one burst count once. */
   void recordUnrelatedCrash(FailureHistory.Crash crash) {
     if (countExtraCrashes() < MAX_EXTRA_CRASH_COUNT
@@ -60,6 +70,17 @@ final class FailureLog {
   int countExtraCrashes() {
     int doublingCount = IntMath.log2(unrelatedCrashCount + 1, RoundingMode.FLOOR) - 1;
     return Math.clamp(2L * doublingCount, 0, MAX_EXTRA_CRASH_COUNT);
+  }
+
+  /**
+   * Returns how many more crashes {@code task} may have before it fails its job. A crash proves
+   * unrelated only when its tasks have finished, so until then those of other tasks' workers count
+   * a little too.
+   */
+  int countExtraCrashes(ScheduledTask task) {
+    boolean hasOtherCrashes =
+        burstIndexes.size() - task.getOrCreateFailures().crashes.size() >= MIN_OTHER_BURST_COUNT;
+    return Math.max(countExtraCrashes(), hasOtherCrashes ? PROVISIONAL_EXTRA_CRASH_COUNT : 0);
   }
 
   /** Records that stages are discarded, and returns how often that has followed a crash. */

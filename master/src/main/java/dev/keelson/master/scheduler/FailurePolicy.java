@@ -176,6 +176,9 @@ final class FailurePolicy {
     for (ScheduledJob job : jobs) {
       FailureHistory.Crash crash =
           new FailureHistory.Crash(worker.status.lastContactMillis(), new HashSet<>());
+      if (!worker.status.isLeaving()) {
+        job.failureLog.recordWorkerCrash(crash);
+      }
       attempts.stream()
           .filter(attempt -> attempt.task.stage.job.equals(job))
           .forEach(attempt -> recordCrash(attempt, crash));
@@ -204,7 +207,7 @@ final class FailurePolicy {
     task.getOrCreateFailures().crashedWorkerIds.add(attempt.worker.status.getWorkerId());
 
     int crashCount = task.countCrashes();
-    if (crashCount >= MAX_CRASH_COUNT + task.stage.job.failureLog.countExtraCrashes()
+    if (crashCount >= MAX_CRASH_COUNT + task.stage.job.failureLog.countExtraCrashes(task)
         && attempt.isIsolated) {
       WorkerStatus status = attempt.worker.status;
       boolean isSilent = status.liveness() == Liveness.LOST_AFTER_SILENCE;

@@ -72,14 +72,17 @@ public final class ChurnBenchmark {
 
   private static void measureAgedLeader() {
     SimulatedCluster cluster = new SimulatedCluster(1, 5, 20, 1);
-    measureJobs(cluster);
     for (int round = 0; round < 2_000; round++) {
       List<SimulatedHost> hosts = Stream.generate(() -> cluster.addHost("spot")).limit(50).toList();
       cluster.advanceTime(500);
       hosts.forEach(host -> host.worker.terminateProcess(WorkerChurn.DRAIN_TIMEOUT_MILLIS));
     }
     cluster.advanceTime(100_000);
-    measureJobs(cluster);
+    SimulatedCluster newCluster = new SimulatedCluster(1, 5, 20, 1);
+    for (int round = 0; round < 3; round++) {
+      measureJobs(newCluster);
+      measureJobs(cluster);
+    }
   }
 
   private static void measureJobs(SimulatedCluster cluster) {

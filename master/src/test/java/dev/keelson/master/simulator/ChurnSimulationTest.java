@@ -42,6 +42,19 @@ class ChurnSimulationTest {
     assertThat(job.rerunMillis).isLessThan(job.firstRunMillis / 10);
   }
 
+  /** The first tasks have crashes before any crash has proved unrelated to them. */
+  @Test
+  void failsNoJobByChanceInItsFirstMinute() {
+    for (int seed = 0; seed < 30; seed++) {
+      SimulatedCluster seededCluster = new SimulatedCluster(seed, 3, 20, 1);
+      SimulatedJob job = seededCluster.submitJob(JobShape.createChain(1, 180, 30_000));
+
+      var _ = WorkerChurn.runJob(seededCluster, job, WorkerChurn.Departure.CRASH, 4_000, 100_000);
+
+      assertThat(job.failure).as("failure with seed %d", seed).isNull();
+    }
+  }
+
   @Test
   void finishesAlthoughSomeInputIsMissingAtEveryMoment() {
     SimulatedJob job =

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,10 @@ class RandomFaultSimulationTest {
   static LongStream generateSeeds() {
     long firstSeed = Long.getLong("simulation.first-seed", 0);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 300));
+  }
+
+  static LongStream generateStreamSeeds() {
+    return generateSeeds().filter(seed -> seed % 30 == 0);
   }
 
   static LongStream generateFewerSeeds() {
@@ -56,6 +62,28 @@ class RandomFaultSimulationTest {
     runJobs(new SimulatedCluster(seed, 25, 40, 1), 2_000);
   }
 
+  @ParameterizedTest
+  @MethodSource("generateStreamSeeds")
+  void completesJobsAndAStreamWhileWorkersAreAlsoReclaimedOrSlow(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            seed, random.nextInt(1, 5), random.nextInt(2, 6), random.nextInt(1, 4));
+    SimulatedStream stream = new SimulatedStream(cluster, 2);
+
+    runJobs(cluster, 60, RandomFaultSimulationTest::injectSharedClusterFault);
+
+    cluster.waitUntil(
+        () ->
+            stream.computeLagMillis() < 1_000
+                || stream.getJob().getFailure().getCode().equals("WORKER_CRASHED"));
+    cluster.waitUntil(
+        () ->
+            cluster.hosts.stream()
+                .allMatch(
+                    host -> cluster.leader.findWorkerState(host).equals(Optional.of("ALIVE"))));
+  }
+
   @Test
   void reproducesRunFromSeed() {
     assertThat(runJobs(new SimulatedCluster(7, 3, 4, 2), 60))
@@ -64,6 +92,11 @@ class RandomFaultSimulationTest {
 
   /** Returns the duration of each job. */
   private static List<Long> runJobs(SimulatedCluster cluster, int maxTaskCount) {
+    return runJobs(cluster, maxTaskCount, RandomFaultSimulationTest::injectFault);
+  }
+
+  private static List<Long> runJobs(
+      SimulatedCluster cluster, int maxTaskCount, Consumer<SimulatedCluster> nemesis) {
     SplittableRandom random = cluster.random;
     List<SimulatedJob> jobs = new ArrayList<>();
     for (int round = 0; round < 40; round++) {
@@ -77,7 +110,7 @@ class RandomFaultSimulationTest {
         jobs.add(cluster.submitJob(JobShape.createRandom(random, maxTaskCount), options));
       }
       cluster.advanceTime(random.nextInt(3_000));
-      injectFault(cluster);
+      nemesis.accept(cluster);
     }
     for (SimulatedJob job : jobs) {
       cluster.waitUntil(job::hasEnded);
@@ -124,6 +157,30 @@ class RandomFaultSimulationTest {
       }
       case 11 -> host.worker.postAction(0, host.worker::loseOutput);
       default -> cluster.listLiveJobs().forEach(SimulatedJob::deleteUploads);
+    }
+  }
+
+  private static void injectSharedClusterFault(SimulatedCluster cluster) {
+    SplittableRandom random = cluster.random;
+    long durationMillis = random.nextLong(100, 40_000);
+    int kind = random.nextInt(6);
+    if (kind >= 3) {
+      injectFault(cluster);
+      return;
+    }
+    for (SimulatedHost host : cluster.chooseLiveHosts(random.nextInt(1, 3))) {
+      SimulatedWorker worker = host.worker;
+      if (kind == 0) {
+        worker.terminateProcess(
+            durationMillis / 8,
+            () -> cluster.events.addEvent(durationMillis, () -> cluster.startWorker(host)));
+      } else if (kind == 1) {
+        host.cpuSlowdownFactor = 8;
+        cluster.events.addEvent(durationMillis, () -> host.cpuSlowdownFactor = 1);
+      } else {
+        host.networkBytesPerMilli = 5_000;
+        cluster.events.addEvent(durationMillis, host::restoreNetwork);
+      }
     }
   }
 }

@@ -72,6 +72,11 @@ final class SimulatedHost {
     return networkIdleMillis - nowMillis + 5;
   }
 
+  void restoreNetwork() {
+    networkBytesPerMilli = NETWORK_BYTES_PER_MILLI;
+    networkIdleMillis = 0;
+  }
+
   DiskUsage measureDiskUsage() {
     long outputBytes =
         outputs.values().stream()

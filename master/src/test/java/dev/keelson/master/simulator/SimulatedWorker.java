@@ -86,6 +86,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private AttemptResult lastUpload = AttemptResult.getDefaultInstance();
   private Connection connection;
   private int knownWorkerCount;
+  private Runnable exitListener;
   // The task time of each resource group, divided by its percentage. No task is suspended.
   private final Map<String, Double> groupUsages = new HashMap<>();
   private double minGroupUsage;
@@ -105,13 +106,23 @@ final class SimulatedWorker extends SimulatedProcess {
 
   /** Models SIGTERM on a machine that is reclaimed with its disk once the process has stopped. */
   void terminateProcess(long timeoutMillis) {
+    terminateProcess(timeoutMillis, () -> {});
+  }
+
+  void terminateProcess(long timeoutMillis, Runnable listener) {
+    exitListener = listener;
     postAction(
         0,
         () -> {
           drainDeadlineMillis = cluster.events.getNowMillis() + timeoutMillis;
           sendMessage(WorkerMessage.newBuilder().setDrainRequest(createDrainRequest()));
-          postAction(timeoutMillis, () -> cluster.destroyWorker(host, false));
+          postAction(timeoutMillis, this::exitProcess);
         });
+  }
+
+  private void exitProcess() {
+    cluster.destroyWorker(host, false);
+    exitListener.run();
   }
 
   private DrainRequest.Builder createDrainRequest() {
@@ -184,7 +195,7 @@ final class SimulatedWorker extends SimulatedProcess {
       case STREAM_COMMAND -> streamTasks.handleCommand(message.getStreamCommand());
       case PUBLISH_COMMAND ->
           publishers.handleCommand(message.getEpoch(), message.getPublishCommand());
-      case IS_DRAINED -> cluster.destroyWorker(host, false);
+      case IS_DRAINED -> exitProcess();
       case HEALTH_PROBE -> answerProbe(message.getHealthProbe());
       case JOB_RETENTION -> message.getJobRetention().getEndedJobIdsList().forEach(this::removeJob);
       default -> throw new AssertionError("unexpected message of kind " + message.getKindCase());

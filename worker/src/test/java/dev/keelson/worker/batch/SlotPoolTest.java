@@ -97,7 +97,7 @@ class SlotPoolTest {
     runs.values().forEach(run -> run.tickCount = 0);
 
     for (int tick = 0; tick < 1_000; tick++) {
-      while (tasks.stream().filter(queue::contains).count() < 2 * SLOT_COUNT) {
+      while (queue.size() - 150 < 2 * SLOT_COUNT) {
         tasks.add(addTask(assignment));
       }
       advanceTicks(1);
