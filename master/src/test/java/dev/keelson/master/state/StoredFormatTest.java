@@ -8,7 +8,6 @@ import com.google.protobuf.StringValue;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
-import dev.keelson.storage.FileObjectStore;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
@@ -19,9 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StoredFormatTest {
   @Test
-  void compressesARepetitivePlanIntoTheLog() {
-    BlobStore blobs =
-        new BlobStore(new FileObjectStore(), "file:///unused", new EncryptionKey("secret"));
+  void compressesARepetitivePlanIntoTheLog(@TempDir Path directory) {
+    BlobStore blobs = createBlobStore(directory, "key");
     StringValue message = StringValue.of("/data/part-1.parquet".repeat(100_000));
 
     Blob blob = blobs.writeEncryptedBlob("job", message);
