@@ -146,7 +146,11 @@ final class SubPartitionLayout {
 
   /** Returns the number of tasks that share {@code partition}, which has {@code partitionRows}. */
   int chooseRangeCount(int partition, double partitionRows) {
-    int count = sizing.chooseRangeCount(partitionRows, rowCount, countSources());
+    // The excess of a large partition is a hot key. More ranges would not divide it, but would hide
+    // it from the leader, which starts the tasks with large estimates first.
+    int count =
+        sizing.chooseRangeCount(
+            Math.min(partitionRows, rowCount / partitionCount), rowCount, countSources());
     // A task that reads one stored output runs where that is, which outweighs a factor of two.
     return Math.min(
         subPartitionCount,

@@ -47,6 +47,9 @@ final class Attempt {
   /** Whether its run may exceed the slot count; see {@link SlotPool}. */
   boolean isTiny;
 
+  /** Whether it is a scan that should start before it has a slot; see {@link SlotPool}. */
+  boolean benefitsFromReadAhead;
+
   /** Whether its run only has to complete uploads, for which it needs no slot. */
   boolean awaitsStorage;
 

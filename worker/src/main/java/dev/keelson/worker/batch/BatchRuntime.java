@@ -401,6 +401,8 @@ public final class BatchRuntime implements AutoCloseable {
     for (Attempt attempt : queue) {
       if (attempt.run == null) {
         attempt.isTiny = attempt.assignment.getPriority() == 0;
+        attempt.benefitsFromReadAhead =
+            attempt.stage != null && attempt.stage.benefitsFromReadAhead();
       }
     }
     slots.assignSlots(queue, System.nanoTime());

@@ -1,5 +1,6 @@
 package dev.keelson.worker.batch;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ final class SlotPool {
 
   /** Whatever its weight, a task runs this often, so that its open connections do not time out. */
   private static final Duration MAX_SUSPENSION = Duration.ofSeconds(5);
+
+  /** The limit instead of that for a task that has only started to read ahead. */
+  private static final Duration MAX_READ_AHEAD_WAIT = Duration.ofSeconds(20);
 
   /** Suspended tasks may outnumber the slots by this much. Each has a thread and buffers. */
   private static final int EXTRA_SUSPENDED_TASK_COUNT = 16;
@@ -56,6 +60,8 @@ final class SlotPool {
   private final Map<Attempt, Long> runningTasks = new LinkedHashMap<>();
   private final Map<Attempt, Long> suspendedTasks = new LinkedHashMap<>();
   private final Set<Attempt> yieldedTasks = new HashSet<>();
+  // Those of `suspendedTasks` that have not had a slot yet.
+  private final Set<Attempt> readAheadTasks = new HashSet<>();
   private List<JobShare> runnableJobs = List.of();
   private int copyCount;
   private long nowNanos;
@@ -70,7 +76,7 @@ final class SlotPool {
   }
 
   int getSuspendedTaskCount() {
-    return suspendedTasks.size();
+    return suspendedTasks.size() - readAheadTasks.size();
   }
 
   /** Returns whether the passing of time alone can change the assignment of slots. */
@@ -89,6 +95,28 @@ final class SlotPool {
         job -> runningTasks.size() < slotCount && (isResuming(job) || allowsFurtherTask(job)));
     startTinyTasks(queue);
     serveJobs(this::trySuspendTaskFor);
+    if (jobs.size() == 1 && getSuspendedTaskCount() == 0) {
+      jobs.values().forEach(this::startReadAhead);
+    }
+  }
+
+  /**
+   * Starts the next scan of each slot as a suspended task. It requests its first data and stops at
+   * its first batch, so the storage is busy while the slot's current task ends.
+   */
+  private void startReadAhead(JobShare job) {
+    for (Attempt task : Iterables.limit(job.waitingTasks, slotCount)) {
+      if (task.run == null && !task.benefitsFromReadAhead) {
+        return;
+      }
+      if (task.run == null) {
+        job.startedTaskCount++;
+        suspendedTasks.put(task, nowNanos);
+        readAheadTasks.add(task);
+        task.run = runStarter.apply(task);
+        task.run.setSuspended(true);
+      }
+    }
   }
 
   private void yieldSlots() {
@@ -147,6 +175,7 @@ final class SlotPool {
     chargeJobs(timeNanos);
     runningTasks.remove(attempt);
     suspendedTasks.remove(attempt);
+    readAheadTasks.remove(attempt);
     yieldedTasks.remove(attempt);
     attempt.awaitsStorage = false;
     getJob(attempt).startedTaskCount--;
@@ -236,8 +265,9 @@ final class SlotPool {
   }
 
   private boolean isOverdue(JobShare waitingJob) {
-    return nowNanos - suspendedTasks.getOrDefault(waitingJob.waitingTasks.getFirst(), nowNanos)
-        > MAX_SUSPENSION.toNanos();
+    Attempt task = waitingJob.waitingTasks.getFirst();
+    return nowNanos - suspendedTasks.getOrDefault(task, nowNanos)
+        > (readAheadTasks.contains(task) ? MAX_READ_AHEAD_WAIT : MAX_SUSPENSION).toNanos();
   }
 
   private boolean canPreempt(JobShare waitingJob, JobShare runningJob, long runNanos) {
@@ -250,6 +280,8 @@ final class SlotPool {
     // A job's own tasks take turns too, because one may wait for a join table that another builds.
     return waitingJob.equals(runningJob)
         ? isResuming(waitingJob)
+            && (!readAheadTasks.contains(waitingJob.waitingTasks.getFirst())
+                || isOverdue(waitingJob))
         : isOverdue(waitingJob)
             || runningJob.getRelativeDebt() >= Math.max(0, waitingJob.getRelativeDebt());
   }
@@ -290,6 +322,7 @@ final class SlotPool {
   private void runTask(Attempt task) {
     runningTasks.put(task, nowNanos);
     if (suspendedTasks.remove(task) != null) {
+      readAheadTasks.remove(task);
       Objects.requireNonNull(task.run).setSuspended(false);
     } else {
       getJob(task).startedTaskCount++;

@@ -24,6 +24,13 @@ final class StageRuntime {
   private static final long INITIAL_RUN_MICROS = 4_000;
   private static final int MANY_TASKS_PER_WORKER = 8;
 
+  // A scan starts ahead if the wait for its first rows takes this time and share of its run time.
+  private static final long MIN_READ_AHEAD_WAIT_MICROS = 40_000;
+  private static final double MIN_READ_AHEAD_WAIT_SHARE = 0.03;
+
+  /** A task that starts ahead takes up to half of its slot's memory. */
+  private static final long MIN_READ_AHEAD_SLOT_BYTES = 256 << 20;
+
   private final StageDefinition definition;
   private final MemoryManager memoryManager;
   private final Map<Integer, long[]> histograms = new HashMap<>();
@@ -34,6 +41,9 @@ final class StageRuntime {
 
   /** The input size of the last task that started, to estimate that of the next. */
   long lastInputBytes;
+
+  /** How long the latest task waited for the first rows of a table. Task threads write it. */
+  volatile long firstRowsWaitMicros;
 
   int assignedTaskCount;
   int unfinishedTaskCount;
@@ -62,6 +72,13 @@ final class StageRuntime {
   boolean hasManyTasks(int workerCount) {
     return Math.max(assignedTaskCount, definition.getTaskCount() / Math.max(1, workerCount))
         >= MANY_TASKS_PER_WORKER;
+  }
+
+  /** Is false until a task has finished, by when the stage's shared join tables exist. */
+  boolean benefitsFromReadAhead() {
+    return Math.min(firstRowsWaitMicros, meanRunMicros) >= MIN_READ_AHEAD_WAIT_MICROS
+        && firstRowsWaitMicros >= MIN_READ_AHEAD_WAIT_SHARE * meanRunMicros
+        && memoryManager.getSlotShareBytes() >= MIN_READ_AHEAD_SLOT_BYTES;
   }
 
   long getMeanRunMicros() {

@@ -2,6 +2,7 @@ package dev.keelson.worker.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
@@ -58,6 +59,7 @@ final class TaskExecution implements AttemptBody {
   private final WorkerServices services;
   private final OutputStore outputs;
   private final StageDefinition stage;
+  private final StageRuntime stageRuntime;
   private final SharedJoinBuilds sharedBuilds;
   private final Assignment assignment;
   private final Map<Integer, ExchangeInput> inputs;
@@ -72,6 +74,8 @@ final class TaskExecution implements AttemptBody {
   private volatile @Nullable TaskContext context;
   private volatile @Nullable ScanPosition scanPosition;
   private long suspendedNanos;
+  // Runs from the opening of a table until its first rows.
+  private final Stopwatch firstRowsWait = Stopwatch.createUnstarted();
 
   // Requests that may precede the context. This object's monitor guards them.
   private boolean isCancelled;
@@ -98,6 +102,7 @@ final class TaskExecution implements AttemptBody {
     this.assignment = attempt.assignment;
     this.inputs = attempt.getInputs();
     this.sliceReads = attempt.sliceReads;
+    this.stageRuntime = requireNonNull(attempt.stage);
     this.hasManyTasks = hasManyTasks;
     this.runIndex = attempt.runCount;
     FetchCounters fetchCost = requireNonNull(attempt.fetchCost);
@@ -289,6 +294,7 @@ final class TaskExecution implements AttemptBody {
         TaskSplits.listSplits(assignment.getTask(), nodeIndex, scan, source).stream()
             .filter(split -> conditions.isEmpty() || canMatch.test(split.getSplit()))
             .toList();
+    firstRowsWait.reset().start();
     try (SplitReader reader =
         source.openSplits(
             splits.stream().map(ScanSplit::getSplit).toList(),
@@ -312,6 +318,7 @@ final class TaskExecution implements AttemptBody {
     reader.readNextSplit(
         new ScanConsumer(
             batch -> {
+              recordFirstRows();
               endRow[0] += batch.getRowCount();
               scanPosition = new ScanPosition(description, firstRow[0], endRow[0]);
               firstRow[0] = endRow[0];
@@ -321,11 +328,18 @@ final class TaskExecution implements AttemptBody {
             consumer.retainsBatches(),
             consumer.filters(),
             droppedRowCount -> {
+              recordFirstRows();
               firstRow[0] = endRow[0];
               endRow[0] += droppedRowCount;
               consumer.droppedRowListener().accept(droppedRowCount);
             },
             consumer.unreadFields()));
+  }
+
+  private void recordFirstRows() {
+    if (firstRowsWait.isRunning()) {
+      stageRuntime.firstRowsWaitMicros = firstRowsWait.stop().elapsed(TimeUnit.MICROSECONDS);
+    }
   }
 
   private String getJobId() {

@@ -171,6 +171,49 @@ class SlotPoolTest {
     assertThat(runs.keySet()).containsExactly(isolatedTask);
   }
 
+  @Test
+  void startsTheNextScanOfEachSlotWithoutRunningIt() {
+    addTasks("job", 1, 6).forEach(task -> task.benefitsFromReadAhead = true);
+    List<Attempt> nextTasks = List.copyOf(queue.subList(SLOT_COUNT, 2 * SLOT_COUNT));
+    advanceTicks(200);
+    assertThat(runs).hasSize(2 * SLOT_COUNT);
+    assertThat(countTicks(nextTasks)).isZero();
+    assertThat(pool.getSuspendedTaskCount()).isZero();
+
+    finishTask(queue.getFirst());
+    advanceTicks(1);
+
+    assertThat(runs).hasSize(2 * SLOT_COUNT + 1);
+    assertThat(countTicks(nextTasks.subList(0, 1))).isOne();
+    assertThat(pool.getRunningTaskCount()).isEqualTo(SLOT_COUNT);
+  }
+
+  /** The running tasks may wait for a join table that such a scan has claimed. */
+  @Test
+  void runsAScanThatStartedAheadIfNoTaskEnds() {
+    addTasks("job", 1, 3).forEach(task -> task.benefitsFromReadAhead = true);
+    advanceTicks(500);
+
+    assertThat(countTicks(queue.subList(2, 3))).isPositive();
+  }
+
+  @Test
+  void startsAnIsolatedTaskOnlyAfterTheScansThatStartedAhead() {
+    addTasks("job", 1, 3).forEach(task -> task.benefitsFromReadAhead = true);
+    advanceTicks(1);
+    Assignment.Builder assignment = queue.getFirst().assignment.toBuilder();
+    Attempt isolatedTask = addTask(assignment.setIsIsolated(true));
+    addTasks("job", 1, 1).forEach(task -> task.benefitsFromReadAhead = true);
+    for (int count = 0; count < 3; count++) {
+      advanceTicks(1);
+      assertThat(isolatedTask.run).isNull();
+      finishTask(queue.getFirst());
+    }
+    advanceTicks(2);
+
+    assertThat(queue).filteredOn(task -> task.run != null).containsExactly(isolatedTask);
+  }
+
   private RunHandle startRun(Attempt attempt) {
     assertThat(runs.put(attempt, new FakeRun())).as("previous run").isNull();
     return runs.get(attempt);
