@@ -40,7 +40,6 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private volatile boolean isCancelled;
   private volatile boolean isSuspended;
   private volatile @Nullable Thread suspendedThread;
-  private long suspendedNanos;
 
   /**
    * Takes ownership of {@code memory}.
@@ -119,10 +118,8 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   public void checkCancellation() {
     handleRequests();
     while (isSuspended) {
-      long startNanos = System.nanoTime();
       suspendedThread = Thread.currentThread();
       LockSupport.parkNanos(SUSPENSION_POLL_NANOS);
-      suspendedNanos += System.nanoTime() - startNanos;
       handleRequests();
     }
   }
@@ -147,10 +144,6 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   /** Lets other tasks have the share of memory that this one has not reserved yet. */
   public void yieldMemoryShare() {
     memory.yieldShare();
-  }
-
-  public long getSuspendedNanos() {
-    return suspendedNanos;
   }
 
   /** Makes the task's next {@link #checkCancellation} throw. Any thread may call it. */

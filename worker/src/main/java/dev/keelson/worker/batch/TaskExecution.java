@@ -73,13 +73,13 @@ final class TaskExecution implements AttemptBody {
   private final Map<Integer, ExchangeWriter> exchangeWriters = new TreeMap<>();
   private volatile @Nullable TaskContext context;
   private volatile @Nullable ScanPosition scanPosition;
-  private long suspendedNanos;
   // Runs from the opening of a table until its first rows.
   private final Stopwatch firstRowsWait = Stopwatch.createUnstarted();
 
   // Requests that may precede the context. This object's monitor guards them.
   private boolean isCancelled;
-  private boolean isSuspended;
+  // Runs while the task is suspended.
+  private final Stopwatch suspension = Stopwatch.createUnstarted();
 
   /**
    * Prepares the current run of {@code attempt}, on the event loop.
@@ -114,7 +114,7 @@ final class TaskExecution implements AttemptBody {
 
   @Override
   public AttemptOutcome.Succeeded runBody() {
-    long startNanos = System.nanoTime();
+    long startNanos = getSlotNanos();
     boolean hasExchanges =
         stage.getFragment().getNodesList().stream().anyMatch(PlanNode::hasExchangeWrite);
     try (OutputFileWriter file =
@@ -141,7 +141,7 @@ final class TaskExecution implements AttemptBody {
           .setHasRunSinks(!assignment.getSkipsSinks())
           .setDigest(digest.getValue())
           .setRunTimeMicros(
-              TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos - suspendedNanos));
+              Math.max(0, TimeUnit.NANOSECONDS.toMicros(getSlotNanos() - startNanos)));
       MapOutput output =
           file == null ? null : file.finishFile(result.build(), stage.getIsNondeterministic());
       return new AttemptOutcome.Succeeded(result.build(), output, histograms);
@@ -169,7 +169,6 @@ final class TaskExecution implements AttemptBody {
         completeSinks(taskContext);
       }
       result.setSpilledBytes(taskContext.getSpilledBytes());
-      suspendedNanos = taskContext.getSuspendedNanos();
     }
   }
 
@@ -360,8 +359,15 @@ final class TaskExecution implements AttemptBody {
 
   @Override
   public synchronized void setSuspended(boolean shouldSuspend) {
-    isSuspended = shouldSuspend;
+    if (shouldSuspend != suspension.isRunning()) {
+      var _ = shouldSuspend ? suspension.start() : suspension.stop();
+    }
     forwardRequests();
+  }
+
+  /** Returns the time of a clock that stops while the task is suspended. */
+  private synchronized long getSlotNanos() {
+    return System.nanoTime() - suspension.elapsed(TimeUnit.NANOSECONDS);
   }
 
   private synchronized void setContext(TaskContext taskContext) {
@@ -372,7 +378,7 @@ final class TaskExecution implements AttemptBody {
   private void forwardRequests() {
     TaskContext current = context;
     if (current != null) {
-      current.setSuspended(isSuspended);
+      current.setSuspended(suspension.isRunning());
       if (isCancelled) {
         current.cancel();
       }
