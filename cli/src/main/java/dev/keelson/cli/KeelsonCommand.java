@@ -19,6 +19,7 @@ import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MasterCommand;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.cli.node.WorkerCommand;
+import dev.keelson.cli.output.Utf8Output;
 import dev.keelson.cli.security.CredentialsCommand;
 import dev.keelson.protocol.transport.NodeAddress;
 import java.io.PrintWriter;
@@ -66,10 +67,7 @@ public final class KeelsonCommand {
       Thread.ofPlatform().name("client-warmup").daemon().start(KeelsonCommand::prepareClient);
     }
     System.exit(
-        execute(
-            new PrintWriter(System.out, false, UTF_8),
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+        execute(new Utf8Output(System.out), new PrintWriter(System.err, true, UTF_8), arguments));
   }
 
   /** Initializes the JSON codecs and the HTTP client while picocli, which is as slow, starts. */

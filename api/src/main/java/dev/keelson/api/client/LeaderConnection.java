@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * of the API is idempotent, so one whose response is lost can be sent again. Thread-safe.
  */
 final class LeaderConnection implements AutoCloseable {
-  private static final String INVALID_RESPONSE_CODE = "INVALID_RESPONSE";
+  static final String INVALID_RESPONSE_CODE = "INVALID_RESPONSE";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -51,6 +51,10 @@ final class LeaderConnection implements AutoCloseable {
   private static final Duration SEARCH_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(500);
+
+  interface ResponseDecoder<T> {
+    T decodeResponse(HttpResponse<byte[]> response) throws IOException;
+  }
 
   /** A master has answered no probe, and {@code leader} has answered as the leader. */
   private static final class LeaderChangedException extends IOException {
@@ -104,6 +108,13 @@ final class LeaderConnection implements AutoCloseable {
    * @param responseTimeout how long a live master may take before the next one is tried
    */
   <T> T send(String path, @Nullable Object body, Duration responseTimeout, Class<T> responseType) {
+    return sendAndDecode(
+        path, body, responseTimeout, response -> ApiJson.decode(response.body(), responseType));
+  }
+
+  /** Like {@link #send}, for a response of any format. */
+  <T> T sendAndDecode(
+      String path, @Nullable Object body, Duration responseTimeout, ResponseDecoder<T> decoder) {
     long startTimeNanos = System.nanoTime();
     Map<URI, String> failures = new LinkedHashMap<>();
     Map<URI, ClientException> certificateErrors = new LinkedHashMap<>();
@@ -119,7 +130,7 @@ final class LeaderConnection implements AutoCloseable {
         int status = response.statusCode();
         if (status / 100 == 2) {
           lastLeader = server;
-          return ApiJson.decode(response.body(), responseType);
+          return decoder.decodeResponse(response);
         }
         ApiError error = decodeError(server, response);
         boolean isFromMaster = !error.code().equals(INVALID_RESPONSE_CODE);

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResultPage(
     List<ResultColumn> columns, List<List<@Nullable String>> rows, @Nullable String nextPageToken) {
+  /**
+   * The HTTP header with {@code nextPageToken} in every format, or {@link #END_TOKEN} on the last
+   * page.
+   */
+  public static final String NEXT_TOKEN_HEADER = "Keelson-Next-Page-Token";
+
+  public static final String END_TOKEN = "end";
+
   /** A result column; {@code type} is a SQL type name such as {@code DECIMAL(12, 2)}. */
   public record ResultColumn(String name, String type) {}
 }

@@ -18,6 +18,7 @@ import dev.keelson.cli.output.OutputFormat;
 import dev.keelson.cli.output.ProgressLine;
 import dev.keelson.cli.output.ResultPrinter;
 import dev.keelson.cli.output.TextTable;
+import dev.keelson.cli.output.Utf8Output;
 import dev.keelson.spi.option.CommonOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -156,7 +157,14 @@ public final class ClientSession implements AutoCloseable {
         "Job %s succeeded and any writes are committed, but its printed result is incomplete: "
             .formatted(job.jobId());
     try {
-      client.readResult(job.jobId(), new ResultPrinter(format, output));
+      boolean isCsv = format == OutputFormat.CSV || format == OutputFormat.CSV_HEADER;
+      if (!isCsv
+          || !client.tryReadCsvResult(
+              job.jobId(),
+              format == OutputFormat.CSV_HEADER,
+              rows -> Utf8Output.writeText(output, rows))) {
+        client.readResult(job.jobId(), new ResultPrinter(format, output));
+      }
     } catch (CommandException e) {
       throw CommandException.createFailure(prefix + e.getMessage());
     } catch (ClientException e) {

@@ -3,10 +3,12 @@ package dev.keelson.master.rest;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Enums;
 import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.JobList;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
+import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
 import dev.keelson.master.leader.JobSubmitter;
@@ -132,14 +134,34 @@ final class ApiRoutes {
   }
 
   private ServerResponse readResult(Request request) throws IOException {
+    ResultReader.PageFormat format =
+        Enums.getIfPresent(
+                ResultReader.PageFormat.class,
+                request.http().findParameter("format").orElse("JSON"))
+            .toJavaUtil()
+            .orElseThrow(
+                () ->
+                    new RequestRefusedException(
+                        Reason.INVALID_REQUEST,
+                        "format is unknown; expected JSON, CSV or CSV_HEADER"));
     Leader leader = masters.getLeader();
     ResultReader.EncodedPage page =
         leader
             .getResultReader()
             .readPage(
                 leader.getStatusReporter().getJob(request.id()),
-                request.http().findParameter("pageToken").orElse(null));
-    return new ServerResponse(HTTP_OK, "application/json", page.json(), page.memoryReleaser());
+                request.http().findParameter("pageToken").orElse(null),
+                format);
+    request
+        .http()
+        .setResponseHeader(
+            ResultPage.NEXT_TOKEN_HEADER,
+            Objects.requireNonNullElse(page.nextPageToken(), ResultPage.END_TOKEN));
+    return new ServerResponse(
+        HTTP_OK,
+        format == ResultReader.PageFormat.JSON ? "application/json" : "text/csv; charset=utf-8",
+        page.content(),
+        page.memoryReleaser());
   }
 
   private ClusterStatus drainWorker(Request request) {

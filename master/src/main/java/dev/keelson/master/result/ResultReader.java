@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultReader {
   private static final int TARGET_PAGE_BYTES = 1 << 20;
+  private static final int TARGET_CSV_PAGE_BYTES = 4 << 20;
   private static final int READ_AHEAD_BYTES = 1 << 20;
   private static final Pattern PAGE_TOKEN =
       Pattern.compile("(\\d{1,9})-(\\d{1,9})(?:-(\\d{1,9}))?");
@@ -60,11 +61,20 @@ public final class ResultReader {
   private static final int STRING_EXPANSION = 4;
 
   /**
-   * The JSON of a {@link ResultPage}.
+   * One response. {@code nextPageToken} is null after the last row.
    *
-   * @param memoryReleaser must run when the caller no longer holds {@code json}
+   * @param memoryReleaser must run when the caller no longer holds {@code content}
    */
-  public record EncodedPage(ByteString json, Runnable memoryReleaser) {}
+  public record EncodedPage(
+      ByteString content, @Nullable String nextPageToken, Runnable memoryReleaser) {}
+
+  public enum PageFormat {
+    /** A {@link ResultPage}. */
+    JSON,
+    CSV,
+    /** The column names, and then rows as in CSV. */
+    CSV_HEADER
+  }
 
   private final ObjectStore store;
   private final Function<JobRecord, BatchCommit> commitReader;
@@ -92,7 +102,8 @@ public final class ResultReader {
             .build();
   }
 
-  public EncodedPage readPage(JobRecord job, @Nullable String pageToken) throws IOException {
+  public EncodedPage readPage(JobRecord job, @Nullable String pageToken, PageFormat format)
+      throws IOException {
     int resultIndex = job.getSubmission().getResultsCount() - 1;
     JobState state = JobRecords.getState(job);
     if (resultIndex < 0 || state != JobState.SUCCEEDED) {
@@ -104,10 +115,11 @@ public final class ResultReader {
     }
     List<Field> columns =
         TypeCodec.decodeFields(job.getSubmission().getResults(resultIndex).getColumnsList());
-    return readPage(job, resultIndex, columns, pageToken == null ? "0-0" : pageToken);
+    return readPage(job, resultIndex, columns, pageToken == null ? "0-0" : pageToken, format);
   }
 
-  EncodedPage readPage(JobRecord job, int resultIndex, List<Field> columns, String pageToken)
+  EncodedPage readPage(
+      JobRecord job, int resultIndex, List<Field> columns, String pageToken, PageFormat format)
       throws IOException {
     Matcher position = PAGE_TOKEN.matcher(pageToken);
     if (!position.matches()) {
@@ -125,17 +137,42 @@ public final class ResultReader {
                 .toList();
         cursor = new Cursor(files, columns.size(), position);
       }
-      page = encodePage(job.getJobId(), columns, cursor, reservation);
-      return new EncodedPage(page, () -> reservation.reduceCapacity(0));
+      PageBuffer buffer = new PageBuffer(reservation);
+      if (format == PageFormat.JSON) {
+        encodeJson(columns, cursor, buffer);
+      } else {
+        encodeCsv(columns, format == PageFormat.CSV_HEADER, cursor, buffer);
+      }
+      String nextPageToken = cursor.formatToken();
+      if (nextPageToken != null) {
+        cursorsByJobAndToken.put(job.getJobId() + "/" + nextPageToken, cursor);
+      }
+      page = ByteString.copyFrom(buffer.chunks);
+      return new EncodedPage(page, nextPageToken, () -> reservation.reduceCapacity(0));
     } finally {
       reservation.reduceCapacity(page.size());
     }
   }
 
-  private ByteString encodePage(
-      String jobId, List<Field> columns, Cursor cursor, ResultMemory.Reservation reservation)
+  private static void encodeCsv(
+      List<Field> columns, boolean hasHeader, Cursor cursor, PageBuffer page) throws IOException {
+    CsvRowWriter writer = new CsvRowWriter(page);
+    if (hasHeader) {
+      writer.writeHeader(columns);
+    }
+    DataType[] types = columns.stream().map(Field::type).toArray(DataType[]::new);
+    RowBatch batch;
+    while (page.byteCount < TARGET_CSV_PAGE_BYTES
+        && (batch = cursor.findBatch(page.reservation)) != null) {
+      page.setOtherBytes(cursor.blockBytes + estimateTextBytes(batch, cursor.rowIndex));
+      writer.writeRow(types, batch, cursor.rowIndex);
+      cursor.advanceRow();
+    }
+    writer.flushBuffer();
+  }
+
+  private static void encodeJson(List<Field> columns, Cursor cursor, PageBuffer page)
       throws IOException {
-    PageBuffer page = new PageBuffer(reservation);
     JsonGenerator json = JSON.createGenerator(page);
     json.writeStartObject();
     json.writeFieldName("columns");
@@ -148,7 +185,7 @@ public final class ResultReader {
     long headerBytes = page.byteCount;
     RowBatch batch;
     while (page.byteCount < TARGET_PAGE_BYTES + headerBytes
-        && (batch = cursor.findBatch(reservation)) != null) {
+        && (batch = cursor.findBatch(page.reservation)) != null) {
       page.setOtherBytes(cursor.blockBytes + estimateTextBytes(batch, cursor.rowIndex));
       json.writeStartArray();
       for (int index = 0; index < columns.size(); index++) {
@@ -158,14 +195,9 @@ public final class ResultReader {
       cursor.advanceRow();
     }
     json.writeEndArray();
-    String nextPageToken = cursor.formatToken();
-    json.writeStringField("nextPageToken", nextPageToken);
+    json.writeStringField("nextPageToken", cursor.formatToken());
     json.writeEndObject();
     json.close();
-    if (nextPageToken != null) {
-      cursorsByJobAndToken.put(jobId + "/" + nextPageToken, cursor);
-    }
-    return ByteString.copyFrom(page.chunks);
   }
 
   private static void writeValue(JsonGenerator json, DataType type, Column column, int rowIndex)

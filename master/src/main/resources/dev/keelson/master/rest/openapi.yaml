@@ -74,10 +74,18 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - { name: pageToken, in: query, description: The previous page's nextPageToken., schema: { type: string } }
+        - name: format
+          in: query
+          description: CSV is RFC 4180, with an empty field for NULL. CSV_HEADER puts the column names before the page's rows.
+          schema: { type: string, enum: [JSON, CSV, CSV_HEADER], default: JSON }
       responses:
         "200":
           description: The page.
-          content: { application/json: { schema: { $ref: "#/components/schemas/ResultPage" } } }
+          headers:
+            Keelson-Next-Page-Token: { description: 'The next pageToken, or "end" on the last page.', schema: { type: string } }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ResultPage" } }
+            text/csv: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/cancel:
     post:

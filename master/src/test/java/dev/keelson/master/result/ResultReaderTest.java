@@ -19,14 +19,17 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectStores;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,9 +56,10 @@ class ResultReaderTest {
     List<Integer> actualIds = new ArrayList<>();
     for (String token = "0-0"; token != null; ) {
       ResultReader.EncodedPage encoded =
-          (changesLeader ? createReader(256, file, file) : reader).readPage(JOB, 0, columns, token);
-      assertThat(encoded.json().size()).isLessThan(1_100_000);
-      ResultPage page = ApiJson.decode(encoded.json().toByteArray(), ResultPage.class);
+          (changesLeader ? createReader(256, file, file) : reader)
+              .readPage(JOB, 0, columns, token, ResultReader.PageFormat.JSON);
+      assertThat(encoded.content().size()).isLessThan(1_100_000);
+      ResultPage page = ApiJson.decode(encoded.content().toByteArray(), ResultPage.class);
       encoded.memoryReleaser().run();
       page.rows().forEach(row -> actualIds.add(Integer.valueOf(row.getLast())));
       token = page.nextPageToken();
@@ -66,25 +70,94 @@ class ResultReaderTest {
   }
 
   @Test
+  void encodesCsvWithTheTextsOfJsonPagesAcrossLeaders() throws IOException {
+    List<Field> columns =
+        List.of(
+            new Field("a,b", DataType.VARCHAR),
+            new Field("d", DataType.DOUBLE),
+            new Field("f", DataType.BOOLEAN),
+            new Field("n", DataType.ofDecimal(30, 2)),
+            new Field("l", DataType.ofArray(DataType.VARCHAR)));
+    List<@Nullable String> texts =
+        Arrays.asList(
+            null, "", "a", "\"", "x\"\"y\"", ",", "\r", "\n", "\uD83D\uDE00".repeat(70_001));
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      rows.add(
+          Arrays.asList(
+              texts.get(random.nextInt(texts.size())),
+              random.nextInt(5) / (double) random.nextInt(4),
+              random.nextBoolean(),
+              BigDecimal.valueOf(random.nextLong(), 2),
+              Collections.nCopies(random.nextInt(3), texts.get(random.nextInt(texts.size())))));
+    }
+    RowBatch batch = ColumnValues.createBatch(columns.stream().map(Field::type).toList(), rows);
+    StringBuilder expected = new StringBuilder("\"a,b\",d,f,n,l\n");
+    for (int row = 0; row < rows.size(); row++) {
+      for (int index = 0; index < columns.size(); index++) {
+        String text = ColumnValues.getText(columns.get(index).type(), batch.getColumn(index), row);
+        expected
+            .append(
+                text == null
+                    ? ""
+                    : text.matches("[^\",\r\n]++") ? text : '"' + text.replace("\"", "\"\"") + '"')
+            .append(index < 4 ? ',' : '\n');
+      }
+    }
+
+    List<String> pages = new ArrayList<>();
+    for (String token = "0-0"; token != null; ) {
+      ResultReader.EncodedPage page =
+          createReader(512, ResultFile.encode(List.of(batch)))
+              .readPage(
+                  JOB,
+                  0,
+                  columns,
+                  token,
+                  pages.isEmpty()
+                      ? ResultReader.PageFormat.CSV_HEADER
+                      : ResultReader.PageFormat.CSV);
+      pages.add(page.content().toStringUtf8());
+      token = page.nextPageToken();
+    }
+
+    assertThat(pages.size()).isGreaterThan(2);
+    assertThat(
+            Arrays.mismatch(
+                String.join("", pages).toCharArray(), expected.toString().toCharArray()))
+        .isEqualTo(-1);
+  }
+
+  @Test
   void refusesOnlySingleRowsThatExceedTheHeapAndReleasesTheirMemory() throws IOException {
     ResultReader reader = createReader(64, encodeText(1, 10 << 20), encodeText(400, 100 << 10));
 
-    assertThatThrownBy(() -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0"))
+    assertThatThrownBy(
+            () -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
-    assertThat(reader.readPage(JOB, 0, TEXT_COLUMN, "1-0").json().size()).isLessThan(2 << 20);
+    assertThat(
+            reader
+                .readPage(JOB, 0, TEXT_COLUMN, "1-0", ResultReader.PageFormat.JSON)
+                .content()
+                .size())
+        .isLessThan(2 << 20);
   }
 
   @Test
   void delaysReadUntilEarlierPageIsSent() throws Exception {
     ResultReader reader = createReader(64, encodeText(1, 10));
-    ResultReader.EncodedPage firstPage = reader.readPage(JOB, 0, TEXT_COLUMN, "0-0");
+    ResultReader.EncodedPage firstPage =
+        reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON);
     FutureTask<ResultReader.EncodedPage> secondPage =
-        new FutureTask<>(() -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0"));
+        new FutureTask<>(
+            () -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON));
 
     assertThat(Thread.ofPlatform().start(secondPage).join(Duration.ofMillis(200))).isFalse();
     firstPage.memoryReleaser().run();
 
-    assertThat(secondPage.get().json().toStringUtf8()).isEqualTo(firstPage.json().toStringUtf8());
+    assertThat(secondPage.get().content().toStringUtf8())
+        .isEqualTo(firstPage.content().toStringUtf8());
   }
 
   @Test
@@ -110,8 +183,13 @@ class ResultReaderTest {
     Column column = ColumnValues.createConstant(type, value, 1);
     ByteString json =
         createReader(64, ResultFile.encode(List.of(new RowBatch(1, column, column))))
-            .readPage(JOB, 0, List.of(new Field("a", type), new Field("b", type)), "0-0")
-            .json();
+            .readPage(
+                JOB,
+                0,
+                List.of(new Field("a", type), new Field("b", type)),
+                "0-0",
+                ResultReader.PageFormat.JSON)
+            .content();
 
     String expectedText = ColumnValues.getText(type, column, 0);
     assertThat(ApiJson.decode(json.toByteArray(), ResultPage.class).rows().getFirst())
