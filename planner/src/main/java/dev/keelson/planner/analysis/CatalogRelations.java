@@ -57,6 +57,7 @@ final class CatalogRelations {
   private final Map<Long, View> createdRowsById = new HashMap<>();
   private final Map<Long, TableDefinition> alteredSchemasById = new HashMap<>();
   private final Set<Long> newTableIds = new HashSet<>();
+  private final List<Table> replacedInsertTargets = new ArrayList<>();
   private final List<Table> replacedManagedTables = new ArrayList<>();
   private final SetMultimap<Map<String, String>, CatalogEntry> entriesByLocation =
       LinkedHashMultimap.create();
@@ -118,6 +119,7 @@ final class CatalogRelations {
                 return resolveTable(entry);
               }
               replacement.insertListener().accept(entry);
+              replacedInsertTargets.add(replacement.table());
               return replacement.table();
             });
   }
@@ -264,6 +266,16 @@ final class CatalogRelations {
 
   /** Follows the script's last statement. */
   void emptyReplacedTables(WritePlanner writes) {
+    for (Table table : replacedInsertTargets) {
+      if (table.getSinkMode(false) == SinkDefinition.Mode.REPLACE) {
+        throw table
+            .getName()
+            .createError(
+                ErrorCode.UNSUPPORTED,
+                "The only INSERT into %s is under EXPLAIN, but CREATE OR REPLACE would take effect; remove it, or use EXPLAIN CREATE OR REPLACE TABLE ... AS"
+                    .formatted(table.getName().value()));
+      }
+    }
     for (Table table : replacedManagedTables) {
       if (table.getSinkMode(false) == SinkDefinition.Mode.REPLACE) {
         TableDefinition definition = table.getSinkDefinition();
