@@ -63,6 +63,8 @@ public final class KeelsonCommand {
   public static void main(String[] arguments) {
     // Formatted numbers become file names and SQL, so they must not use the digits of a locale.
     Locale.setDefault(Locale.ROOT);
+    // The default of 16 KiB makes the download of a large result CPU-bound.
+    System.setProperty("jdk.httpclient.bufsize", Integer.toString(256 << 10));
     if (arguments.length > 0 && Set.of("run", "sql", "job", "node").contains(arguments[0])) {
       Thread.ofPlatform().name("client-warmup").daemon().start(KeelsonCommand::prepareClient);
     }

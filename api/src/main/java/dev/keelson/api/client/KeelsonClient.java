@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -158,27 +157,8 @@ public final class KeelsonClient implements AutoCloseable {
    * @return false, without a call of {@code consumer}, if the leader's release cannot encode CSV
    */
   public boolean tryReadCsvResult(String jobId, boolean hasHeader, Consumer<byte[]> consumer) {
-    String query = hasHeader ? "format=CSV_HEADER" : "format=CSV";
-    for (boolean isFirstPage = true; ; isFirstPage = false) {
-      HttpResponse<byte[]> page =
-          connection.sendAndDecode(
-              getJobPath(jobId) + "/result?" + query, null, RESPONSE_TIMEOUT, response -> response);
-      String pageToken = page.headers().firstValue(ResultPage.NEXT_TOKEN_HEADER).orElse(null);
-      if (pageToken == null && isFirstPage) {
-        return false;
-      }
-      if (pageToken == null) {
-        throw new ClientException(
-            ClientException.Kind.FAILED,
-            LeaderConnection.INVALID_RESPONSE_CODE,
-            "A page of the result lacks the header " + ResultPage.NEXT_TOKEN_HEADER);
-      }
-      consumer.accept(page.body());
-      if (pageToken.equals(ResultPage.END_TOKEN)) {
-        return true;
-      }
-      query = "format=CSV&pageToken=" + encodeUrlComponent(pageToken);
-    }
+    return new CsvDownload(connection, getJobPath(jobId) + "/result", RESPONSE_TIMEOUT)
+        .tryReadRows(hasHeader, consumer);
   }
 
   public ClusterStatus getCluster() {

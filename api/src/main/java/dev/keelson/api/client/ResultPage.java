@@ -19,6 +19,9 @@ public record ResultPage(
 
   public static final String END_TOKEN = "end";
 
+  /** The HTTP header with the number of values of the {@code segment} parameter. */
+  public static final String SEGMENT_COUNT_HEADER = "Keelson-Segment-Count";
+
   /** A result column; {@code type} is a SQL type name such as {@code DECIMAL(12, 2)}. */
   public record ResultColumn(String name, String type) {}
 }

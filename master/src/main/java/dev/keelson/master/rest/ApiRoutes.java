@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /** The operations under {@code /api/v1}, all of which the leader serves; see openapi.yaml. */
@@ -134,6 +135,9 @@ final class ApiRoutes {
   }
 
   private ServerResponse readResult(Request request) throws IOException {
+    String segment = request.http().findParameter("segment").orElse("");
+    checkRequest(
+        segment.matches("\\d{0,9}"), "segment is malformed; expected a non-negative integer");
     ResultReader.PageFormat format =
         Enums.getIfPresent(
                 ResultReader.PageFormat.class,
@@ -150,8 +154,18 @@ final class ApiRoutes {
             .getResultReader()
             .readPage(
                 leader.getStatusReporter().getJob(request.id()),
-                request.http().findParameter("pageToken").orElse(null),
-                format);
+                new ResultReader.PageRequest(
+                    request
+                        .http()
+                        .findParameter("pageToken")
+                        .orElse(ResultReader.PageRequest.FIRST_TOKEN),
+                    format,
+                    segment.isEmpty()
+                        ? OptionalInt.empty()
+                        : OptionalInt.of(Integer.parseInt(segment))));
+    request
+        .http()
+        .setResponseHeader(ResultPage.SEGMENT_COUNT_HEADER, Integer.toString(page.segmentCount()));
     request
         .http()
         .setResponseHeader(

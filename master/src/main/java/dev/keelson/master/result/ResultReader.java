@@ -36,6 +36,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResultReader {
   private static final int TARGET_PAGE_BYTES = 1 << 20;
   private static final int TARGET_CSV_PAGE_BYTES = 4 << 20;
+  private static final int MIN_SEGMENT_ROW_COUNT = 50_000;
+  private static final int TARGET_SEGMENT_COUNT = 1000;
   private static final int READ_AHEAD_BYTES = 1 << 20;
   private static final Pattern PAGE_TOKEN =
       Pattern.compile("(\\d{1,9})-(\\d{1,9})(?:-(\\d{1,9}))?");
@@ -66,7 +69,15 @@ public final class ResultReader {
    * @param memoryReleaser must run when the caller no longer holds {@code content}
    */
   public record EncodedPage(
-      ByteString content, @Nullable String nextPageToken, Runnable memoryReleaser) {}
+      ByteString content,
+      @Nullable String nextPageToken,
+      int segmentCount,
+      Runnable memoryReleaser) {}
+
+  /** With {@code segmentIndex}, the pages cover only that one of the result's consecutive parts. */
+  public record PageRequest(String pageToken, PageFormat format, OptionalInt segmentIndex) {
+    public static final String FIRST_TOKEN = "0-0";
+  }
 
   public enum PageFormat {
     /** A {@link ResultPage}. */
@@ -102,8 +113,7 @@ public final class ResultReader {
             .build();
   }
 
-  public EncodedPage readPage(JobRecord job, @Nullable String pageToken, PageFormat format)
-      throws IOException {
+  public EncodedPage readPage(JobRecord job, PageRequest request) throws IOException {
     int resultIndex = job.getSubmission().getResultsCount() - 1;
     JobState state = JobRecords.getState(job);
     if (resultIndex < 0 || state != JobState.SUCCEEDED) {
@@ -115,12 +125,14 @@ public final class ResultReader {
     }
     List<Field> columns =
         TypeCodec.decodeFields(job.getSubmission().getResults(resultIndex).getColumnsList());
-    return readPage(job, resultIndex, columns, pageToken == null ? "0-0" : pageToken, format);
+    return readPage(job, resultIndex, columns, request);
   }
 
-  EncodedPage readPage(
-      JobRecord job, int resultIndex, List<Field> columns, String pageToken, PageFormat format)
+  EncodedPage readPage(JobRecord job, int resultIndex, List<Field> columns, PageRequest request)
       throws IOException {
+    String pageToken = request.pageToken();
+    PageFormat format = request.format();
+    String cacheKeyPrefix = job.getJobId() + "/" + request.segmentIndex().orElse(-1) + "/";
     Matcher position = PAGE_TOKEN.matcher(pageToken);
     if (!position.matches()) {
       throw new RequestRefusedException(
@@ -129,13 +141,26 @@ public final class ResultReader {
     ResultMemory.Reservation reservation = memory.reserveRead();
     ByteString page = ByteString.EMPTY;
     try {
-      Cursor cursor = cursorsByJobAndToken.asMap().remove(job.getJobId() + "/" + pageToken);
+      Cursor cursor = cursorsByJobAndToken.asMap().remove(cacheKeyPrefix + pageToken);
       if (cursor == null) {
         List<ResultOutput> files =
             commitReader.apply(job).getResultsList().stream()
                 .filter(file -> file.getResultIndex() == resultIndex && file.getRowCount() > 0)
                 .toList();
-        cursor = new Cursor(files, columns.size(), position);
+        List<List<ResultOutput>> segments = splitIntoSegments(files);
+        if (request.segmentIndex().orElse(0) >= segments.size()) {
+          throw new RequestRefusedException(
+              Reason.INVALID_REQUEST,
+              "segment is too large; expected less than " + segments.size());
+        }
+        cursor =
+            new Cursor(
+                request.segmentIndex().isEmpty()
+                    ? files
+                    : segments.get(request.segmentIndex().getAsInt()),
+                segments.size(),
+                columns.size(),
+                position);
       }
       PageBuffer buffer = new PageBuffer(reservation);
       if (format == PageFormat.JSON) {
@@ -145,13 +170,38 @@ public final class ResultReader {
       }
       String nextPageToken = cursor.formatToken();
       if (nextPageToken != null) {
-        cursorsByJobAndToken.put(job.getJobId() + "/" + nextPageToken, cursor);
+        cursorsByJobAndToken.put(cacheKeyPrefix + nextPageToken, cursor);
       }
       page = ByteString.copyFrom(buffer.chunks);
-      return new EncodedPage(page, nextPageToken, () -> reservation.reduceCapacity(0));
+      return new EncodedPage(
+          page, nextPageToken, cursor.segmentCount, () -> reservation.reduceCapacity(0));
     } finally {
       reservation.reduceCapacity(page.size());
     }
+  }
+
+  /**
+   * Returns at least one segment. Every release must give the same ones, because a client can
+   * change leaders.
+   */
+  private static List<List<ResultOutput>> splitIntoSegments(List<ResultOutput> files) {
+    // The first page of each segment reads the list of all files.
+    long minRowCount =
+        Math.max(
+            MIN_SEGMENT_ROW_COUNT,
+            files.stream().mapToLong(ResultOutput::getRowCount).sum() / TARGET_SEGMENT_COUNT);
+    List<List<ResultOutput>> segments = new ArrayList<>();
+    segments.add(new ArrayList<>());
+    long rowCount = 0;
+    for (ResultOutput file : files) {
+      if (rowCount >= minRowCount) {
+        segments.add(new ArrayList<>());
+        rowCount = 0;
+      }
+      segments.getLast().add(file);
+      rowCount += file.getRowCount();
+    }
+    return segments;
   }
 
   private static void encodeCsv(
@@ -260,6 +310,7 @@ public final class ResultReader {
   /** A position in a sequence of result files. It holds buffers and no open resource. */
   private final class Cursor {
     private final List<ResultOutput> files;
+    private final int segmentCount;
     private final int columnCount;
     private int fileIndex;
     private int batchIndex;
@@ -269,7 +320,8 @@ public final class ResultReader {
     private @Nullable RowBatch batch;
     private long blockBytes;
 
-    Cursor(List<ResultOutput> files, int columnCount, Matcher pageToken) {
+    Cursor(List<ResultOutput> files, int segmentCount, int columnCount, Matcher pageToken) {
+      this.segmentCount = segmentCount;
       this.files = files;
       this.columnCount = columnCount;
       this.fileIndex = Integer.parseInt(pageToken.group(1));

@@ -74,6 +74,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - { name: pageToken, in: query, description: The previous page's nextPageToken., schema: { type: string } }
+        - name: segment
+          in: query
+          description: Restricts the pages to one of the result's consecutive parts, so that several can be read at once. A pageToken applies only to its segment.
+          schema: { type: integer, minimum: 0 }
         - name: format
           in: query
           description: CSV is RFC 4180, with an empty field for NULL. CSV_HEADER puts the column names before the page's rows.
@@ -82,6 +86,7 @@ paths:
         "200":
           description: The page.
           headers:
+            Keelson-Segment-Count: { description: The number of segments., schema: { type: integer } }
             Keelson-Next-Page-Token: { description: 'The next pageToken, or "end" on the last page.', schema: { type: string } }
           content:
             application/json: { schema: { $ref: "#/components/schemas/ResultPage" } }

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ class ResultReaderTest {
     for (String token = "0-0"; token != null; ) {
       ResultReader.EncodedPage encoded =
           (changesLeader ? createReader(256, file, file) : reader)
-              .readPage(JOB, 0, columns, token, ResultReader.PageFormat.JSON);
+              .readPage(JOB, 0, columns, createJsonRequest(token));
       assertThat(encoded.content().size()).isLessThan(1_100_000);
       ResultPage page = ApiJson.decode(encoded.content().toByteArray(), ResultPage.class);
       encoded.memoryReleaser().run();
@@ -114,10 +115,12 @@ class ResultReaderTest {
                   JOB,
                   0,
                   columns,
-                  token,
-                  pages.isEmpty()
-                      ? ResultReader.PageFormat.CSV_HEADER
-                      : ResultReader.PageFormat.CSV);
+                  new ResultReader.PageRequest(
+                      token,
+                      pages.isEmpty()
+                          ? ResultReader.PageFormat.CSV_HEADER
+                          : ResultReader.PageFormat.CSV,
+                      OptionalInt.empty()));
       pages.add(page.content().toStringUtf8());
       token = page.nextPageToken();
     }
@@ -133,14 +136,9 @@ class ResultReaderTest {
   void refusesOnlySingleRowsThatExceedTheHeapAndReleasesTheirMemory() throws IOException {
     ResultReader reader = createReader(64, encodeText(1, 10 << 20), encodeText(400, 100 << 10));
 
-    assertThatThrownBy(
-            () -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON))
+    assertThatThrownBy(() -> reader.readPage(JOB, 0, TEXT_COLUMN, createJsonRequest("0-0")))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
-    assertThat(
-            reader
-                .readPage(JOB, 0, TEXT_COLUMN, "1-0", ResultReader.PageFormat.JSON)
-                .content()
-                .size())
+    assertThat(reader.readPage(JOB, 0, TEXT_COLUMN, createJsonRequest("1-0")).content().size())
         .isLessThan(2 << 20);
   }
 
@@ -148,10 +146,9 @@ class ResultReaderTest {
   void delaysReadUntilEarlierPageIsSent() throws Exception {
     ResultReader reader = createReader(64, encodeText(1, 10));
     ResultReader.EncodedPage firstPage =
-        reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON);
+        reader.readPage(JOB, 0, TEXT_COLUMN, createJsonRequest("0-0"));
     FutureTask<ResultReader.EncodedPage> secondPage =
-        new FutureTask<>(
-            () -> reader.readPage(JOB, 0, TEXT_COLUMN, "0-0", ResultReader.PageFormat.JSON));
+        new FutureTask<>(() -> reader.readPage(JOB, 0, TEXT_COLUMN, createJsonRequest("0-0")));
 
     assertThat(Thread.ofPlatform().start(secondPage).join(Duration.ofMillis(200))).isFalse();
     firstPage.memoryReleaser().run();
@@ -187,8 +184,7 @@ class ResultReaderTest {
                 JOB,
                 0,
                 List.of(new Field("a", type), new Field("b", type)),
-                "0-0",
-                ResultReader.PageFormat.JSON)
+                createJsonRequest("0-0"))
             .content();
 
     String expectedText = ColumnValues.getText(type, column, 0);
@@ -213,5 +209,9 @@ class ResultReaderTest {
       commit.addResultsBuilder().setRowCount(1).setContent(ByteString.copyFrom(file));
     }
     return new ResultReader(new ObjectStores(Map.of()), _ -> commit.build(), heapMebibytes << 20);
+  }
+
+  private static ResultReader.PageRequest createJsonRequest(String token) {
+    return new ResultReader.PageRequest(token, ResultReader.PageFormat.JSON, OptionalInt.empty());
   }
 }

@@ -23,9 +23,11 @@ import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.DeltaRs;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -135,6 +137,44 @@ class CatalogClusterTest {
     assertThat(runQuery("TABLE s.loaded")).containsExactly(List.of("3", "a.csv"));
     assertThat(runQuery("SELECT source_table, source_offset FROM s.malformed"))
         .containsExactly(List.of("landing", "2"));
+  }
+
+  @Test
+  void exportsEachRowOnceAndInOrderDespiteLeaderKill() throws Exception {
+    int rowCount = 400_000;
+    String jobId =
+        cluster
+            .getClient()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    "SET 'batch.scan.max-task-rows' = '20000'; CREATE TABLE r WITH ('connector' = 'range', 'end' = '%d'); SELECT id, REPEAT('x', 100) AS x FROM r"
+                        .formatted(rowCount)));
+    assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).state())
+        .isEqualTo(JobState.SUCCEEDED);
+    String leaderId = cluster.getLeaderId();
+    List<String> pages = new ArrayList<>();
+
+    assertThat(
+            cluster
+                .getClient()
+                .tryReadCsvResult(
+                    jobId,
+                    true,
+                    rows -> {
+                      pages.add(new String(rows, StandardCharsets.UTF_8));
+                      if (pages.size() == 2) {
+                        cluster.killNodes(List.of(leaderId));
+                      }
+                    }))
+        .isTrue();
+
+    cluster.restoreAllNodes();
+    Iterator<String> lines = pages.stream().flatMap(String::lines).iterator();
+    assertThat(lines.next()).isEqualTo("id,x");
+    for (int id = 0; id < rowCount; id++) {
+      assertThat(lines.next()).isEqualTo(id + "," + "x".repeat(100));
+    }
+    assertThat(lines).isExhausted();
   }
 
   @Test
