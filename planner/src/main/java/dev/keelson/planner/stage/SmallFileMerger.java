@@ -1,5 +1,6 @@
 package dev.keelson.planner.stage;
 
+import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.planner.ExchangeLayout;
@@ -17,7 +18,7 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
   private static final int MAX_UNMERGED_FILES_PER_SLOT = 2;
 
   // Sizes in an exchange, which are close to those in Parquet.
-  private static final double MIN_FILE_BYTES = 32 << 20;
+  private static final double MIN_FILE_BYTES = 16 << 20;
   private static final double TARGET_FILE_BYTES = 128 << 20;
 
   /** Writing this many rows takes about as long as a stage's fixed cost. */
@@ -47,7 +48,7 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
         placer.estimateRows(input)
             * RowEstimator.estimateRowBytes(input)
             / Sizing.ASSUMED_COMPRESSION_RATIO
-            / (keepsRowCount(input) ? 1 : ESTIMATE_ERROR);
+            / (keepsAllRows(input) ? 1 : ESTIMATE_ERROR);
     if (byteCount >= MIN_FILE_BYTES * taskCount) {
       return Optional.of(placement);
     }
@@ -110,11 +111,14 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
                 sizing.getCluster().workerCount());
   }
 
-  private static boolean keepsRowCount(LogicalNode node) {
+  private static boolean keepsAllRows(LogicalNode node) {
     return switch (node.getKind()) {
       case EXCHANGE_READ, WINDOW, UNION, PROJECT ->
           !node.getOperator().getProject().hasCondition()
-              && node.getInputs().stream().allMatch(SmallFileMerger::keepsRowCount);
+              && node.getInputs().stream().allMatch(SmallFileMerger::keepsAllRows);
+      case JOIN ->
+          Joins.emitsUnmatchedRows(node.getOperator().getJoin().getType(), 0)
+              && keepsAllRows(node.getInput(0));
       default -> false;
     };
   }
