@@ -9,6 +9,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Exact conversions and the function registry](exact-conversions.md)
 - [Exact sums](exact-sums.md)
 - [Text formats: speed, and files as people save them](formats.md)
+- [One columnar JSON decoder](json-decoder.md)
 - [Parquet: an own reader, writer and Snappy decoder](parquet.md)
 - [Filters inside the Parquet reader](scan-filters.md)
 - [Warnings from readers](reader-warnings.md)
@@ -99,6 +100,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Stream checkpoints, lag and recovery](stream-checkpoints.md)
 - [Bounding the rows of a checkpoint](checkpoint-size.md)
 - [Stream operators](stream-operators.md)
+- [Stream operators whose cost follows the change](change-evaluators.md)
 - [Keyed state of stream operators](stream-state.md)
 - [Event time: watermarks per partition](event-time.md)
 - [Watermarks follow arrival times](arrival-times.md)

@@ -17,7 +17,7 @@ and emits the difference. Three refinements keep the usual cases constant per ro
 | Signed sums | `COUNT`, exact `SUM` and `AVG` over updated rows | A deletion adds a negated value, so a group is one row |
 
 Floating-point sums over updated rows keep their rows instead, because an infinity cannot be subtracted again. `DISTINCT` on append-only
-input has its own operator of 30 lines, since it is the billing job's hot path. Dedicated operators for the rest were not built.
+input has its own operator of 30 lines, since it is the billing job's hot path. The most common bodies later got [evaluators of their own](change-evaluators.md).
 
 `StreamQueryTest` compares 59 queries with their batch results while restarting at random points and parallelisms. The first 55 passed
 on their first run, which is the argument for this design.

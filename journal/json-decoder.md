@@ -1,0 +1,52 @@
+# One columnar JSON decoder
+
+## Problem
+
+On Nexmark's nested events, 6661d097 had half the events per CPU-second of Flink SQL, and JSON was 93% of q2. There were three decoders: one by member for flat
+records of one shape, one by record for the others and for all files, and Jackson for nested values. The last made a `String` and a Java object per value, and
+compiled a regular expression per integer.
+
+**Roofline.** A nested event has about 380 bytes and 12 members. LZ4 and the socket read cost 150 to 200 ns, whatever the decoder does. Each value starts where the
+previous one ends, which is a chain of about 15 cycles per member, and strings take about 10 instructions per 8 bytes. That estimates the scan at 100 ns.
+
+## Design
+
+Three passes cover a group of 96 records. The first validates the syntax and stores a 64-bit token per requested value; each member's prefix predicts the next.
+The second converts tokens one field at a time. The third copies the well-formed records to the columns. A `ROW`, `ARRAY` or `MAP` is a node whose components have
+dense slots of their own, so a row that is mostly null costs nothing in the other records, and mixed event types need no list of shapes.
+
+An unread field of a `ROW` is converted, but stored as NULL. Skipping the conversion would save about 3%, but whether a record is malformed would then depend on the plan.
+
+| Option for unread fields | Result |
+|---|---|
+| Push field paths into the scan as flat columns | Not built. It changes stored plans and the identity of their state, and saves only the extraction: 3 to 5% of a query |
+| A hint that the worker derives from its fragment, and a kernel that extracts one component | Chosen. No plan changes, and a reader may ignore the hint |
+
+## Measurements
+
+Nanoseconds per cached record, as the sixth fastest and the median of 500 passes. The versions alternated in one JVM with the worker's inlining options, on a loaded Xeon.
+Rows with different letters are from different JVMs.
+
+| Version | Billing, 3 of 9 members | Bid, 2 of 7 | Bid, all | Nested bid, all |
+|---|---|---|---|---|
+| a: 6661d097 | 106; 132 | 147; 183 | 278; 355 | About 12,000 in a job |
+| a: this design, two masked words per prefix | 105; 127 | 115; 141 | 179; 246 | 260; 343 |
+| a: three words per prefix. Kept | 110; 132 | 121; 150 | 182; 256 | 269; 356 |
+| b: two masked words | 111; 160 | 124; 169 | | |
+| b: the scan unrolled for the shape, as generated code would be. Not committed | 100; 137 | 104; 137 | | |
+
+Short flat records did not get faster. Strings did, from a test with six operations per word instead of eleven, and from not validating UTF-8 twice.
+
+The unrolled scan was expected to halve the time. It saved 15 to 19%, or about 5% of a job, which does not pay for a class generator and its compilation per shape.
+
+Three words cost 4%. With two, the first name of over 12 characters took a branch that the compiler had pruned. The scan then ran unoptimized in all tasks for a
+while, and took 57% of a short q3.
+
+With the decoder alone, extracting fields took 7 to 21% of the nested queries, because each access decoded all fields of the `ROW`. `ComponentKernel` and the hint
+reduced that to 3 to 4%; they were not measured separately.
+
+## Differences in classification
+
+The comparison with Jackson on 330,000 random records found one, and reading the old code another. Both records were accepted and are now malformed:
+an out-of-range number in a nested member that a repeated member replaces, and two names of a `MAP` that give one `DECIMAL` or `VARBINARY` key, which lost an entry.
+Jackson's limits on the lengths of nested numbers and names no longer apply.
