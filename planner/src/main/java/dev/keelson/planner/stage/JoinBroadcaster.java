@@ -197,7 +197,12 @@ final class JoinBroadcaster {
     if (inputs.getJoin().getHasPagedInput()
         || !inputs.canBroadcast(inputIndex)
         || !inputs.isMeasured(inputIndex)
-        || inputs.isKeyFilterUseful(1 - inputIndex)) {
+        || inputs.isKeyFilterUseful(1 - inputIndex)
+        // The aggregation would shuffle the joined rows anyway.
+        || placer.isAggregatedBy(
+            node,
+            HashKeys.ofColumns(Joins.getKeyColumns(inputs.getJoin(), 1 - inputIndex))
+                .mapThrough(node, 1 - inputIndex))) {
       return false;
     }
     LogicalNode join = orientJoin(inputIndex);

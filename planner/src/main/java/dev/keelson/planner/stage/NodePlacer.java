@@ -7,6 +7,7 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.Recursions;
 import dev.keelson.planner.logical.RowEstimator;
+import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
@@ -87,6 +88,23 @@ final class NodePlacer {
           return sizing.isLikelyBroadcast(estimateRows(build), build, savedRowCount);
         });
     return edges;
+  }
+
+  /**
+   * Returns whether the only use of {@code node} is an aggregation of many groups by {@code keys}.
+   */
+  boolean isAggregatedBy(LogicalNode node, HashKeys keys) {
+    if (consumers.getEdges(node).size() != 1) {
+      return false;
+    }
+    LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
+    if (consumer.getOperator().hasProject()
+        && !consumer.getOperator().getProject().hasCondition()) {
+      return isAggregatedBy(consumer, keys.mapThrough(consumer, 0));
+    }
+    AggregateNode aggregate = consumer.getOperator().getAggregate();
+    return keys.isCoveredBy(
+        aggregate.getHighCardinalityKeysList().stream().map(aggregate::getKeyColumns).toList());
   }
 
   private boolean isTooLargeToBroadcast(LogicalNode build, LogicalNode probe) {

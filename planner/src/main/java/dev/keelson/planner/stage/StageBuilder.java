@@ -246,7 +246,9 @@ final class StageBuilder {
           .setPartitionCount(write.getPartitionCount());
     }
     if (!Exchanges.isUnpartitioned(write)) {
-      return layout.setKind(ExchangeLayout.Kind.GATHERED);
+      return layout
+          .setIsSizeAssumed(placer.isSizeAssumed(output.write()))
+          .setKind(ExchangeLayout.Kind.GATHERED);
     }
     if (keepsKeys) {
       layout

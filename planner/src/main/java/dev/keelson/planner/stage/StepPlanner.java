@@ -66,6 +66,22 @@ public final class StepPlanner {
     }
   }
 
+  /**
+   * Returns whether one task computes everything above the gathered {@code node}, whatever its
+   * size.
+   */
+  private static boolean leadsOnlyToResult(LogicalNode node, LogicalPlan.Consumers consumers) {
+    if (consumers.getEdges(node).size() != 1) {
+      return false;
+    }
+    LogicalNode consumer = consumers.getEdges(node).getFirst().consumer();
+    return switch (consumer.getKind()) {
+      case RESULT -> true;
+      case PROJECT, SORT, AGGREGATE -> leadsOnlyToResult(consumer, consumers);
+      default -> false;
+    };
+  }
+
   private static List<Stage> planStages(RemainingPlan plan, Sizing sizing) {
     plan.getPlan().listNodes().forEach(node -> advanceRecursion(plan, node));
     JoinChains chains = new JoinChains(plan, sizing, plan.getPlan().findConsumers());
@@ -80,6 +96,11 @@ public final class StepPlanner {
       ExchangeWriteNode write = node.getOperator().getExchangeWrite();
       if (write.getHashColumnsCount() > 0 && write.getPartitionCount() == 0) {
         chooser.completeExchange(node);
+      }
+      if (write.getPartitionCount() == 1
+          && write.getHashColumnsCount() == 0
+          && leadsOnlyToResult(node, consumers)) {
+        placer.assumeSize(node);
       }
       boolean isWrite = node.getOperator().hasExchangeWrite();
       if (isWrite || RemainingPlan.isRoot(node) || placer.isStorageRequested(node)) {

@@ -263,7 +263,7 @@ class StagePlannerTest {
             "SET 'batch.shuffle.partitions' = '8';" + script + "SELECT SUM(weight) FROM rank4");
 
     assertThat(job.stages()).hasSize(8);
-    assertThat(job.stepCount()).isEqualTo(5);
+    assertThat(job.stepCount()).isEqualTo(4);
     assertThat(job.getRows()).containsExactly(List.of(300_000L));
   }
 
