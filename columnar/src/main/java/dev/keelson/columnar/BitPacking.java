@@ -26,6 +26,14 @@ public final class BitPacking {
 
   private BitPacking() {}
 
+  /**
+   * Uses the vector loops from now on, compiled or not, or waits again for their warm-up. For
+   * tests.
+   */
+  public static void setUsesVectors(boolean usesVectors) {
+    VECTOR_WARM_UP.setReady(usesVectors);
+  }
+
   public static long getPackedBytes(int count, int width) {
     return ((long) count * width + Byte.SIZE - 1) / Byte.SIZE;
   }

@@ -65,6 +65,10 @@ public final class VectorWarmUp {
     return false;
   }
 
+  void setReady(boolean isReady) {
+    isCompiled = isReady && VectorModule.tryLoadModule();
+  }
+
   /** The warm-up would cost a running job more than that job gains, unless it is a long one. */
   private void waitUntilIdle() {
     Duration cpuTime = getProcessCpuTime();

@@ -15,6 +15,8 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
   private final long directionMask;
   private final long negativeMask;
   private long[] keys = new long[0];
+
+  /** Decides only for groups whose key is {@code Long.MIN_VALUE}, so most batches do not set it. */
   private final ValueFlags valueFlags = new ValueFlags();
 
   LongExtremumAccumulator(boolean isMaximum, boolean isFloatingPoint) {
@@ -54,7 +56,18 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
         target[groupIndexes[row]] = Math.max(target[groupIndexes[row]], key);
       }
     }
-    valueFlags.markValues(groupIndexes, column);
+    if (containsValue(values, column.getRowCount(), orderBits(Long.MIN_VALUE ^ directionMask))) {
+      valueFlags.markValues(groupIndexes, column);
+    }
+  }
+
+  private static boolean containsValue(long[] values, int count, long value) {
+    long signs = 0;
+    for (int index = 0; index < count; index++) {
+      long difference = values[index] ^ value;
+      signs |= (difference - 1) & ~difference;
+    }
+    return signs < 0;
   }
 
   @Override
@@ -65,12 +78,17 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
   @Override
   public Column gatherResults(int[] groupIndexes, int count, ArrayArena arena) {
     long[] values = arena.allocateLongs(count);
+    boolean[] nulls = new boolean[count];
+    long usedMask = -1;
     for (int index = 0; index < count; index++) {
-      int groupIndex = groupIndexes[index];
-      values[index] =
-          valueFlags.hasValue(groupIndex) ? orderBits(keys[groupIndex] ^ directionMask) : 0;
+      long key = keys[groupIndexes[index]];
+      long difference = (key ^ Long.MIN_VALUE) | (valueFlags.hasValue(groupIndexes[index]) ? 1 : 0);
+      long valueMask = (difference | -difference) >> 63;
+      values[index] = orderBits(key ^ directionMask) & valueMask;
+      nulls[index] = valueMask == 0;
+      usedMask &= valueMask;
     }
-    return new LongColumn(count, values, valueFlags.gatherNulls(groupIndexes, count));
+    return new LongColumn(count, values, usedMask == 0 ? nulls : null);
   }
 
   @Override

@@ -73,6 +73,7 @@ public final class PartialAggregateOperator implements Operator {
       }
     }
     tableRowCount += batch.getRowCount();
+    policy.observeGroups(table.getSelectedGroups(), batch.getRowCount(), table.getGroupCount());
     long byteCount = table.getRetainedBytes();
     boolean exceedsMemory = !reservation.tryResize(byteCount);
     if (policy.shouldEmitTable(tableRowCount, table.getGroupCount(), byteCount, exceedsMemory)) {

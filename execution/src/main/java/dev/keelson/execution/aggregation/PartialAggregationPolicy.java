@@ -57,6 +57,9 @@ final class PartialAggregationPolicy {
   private int failedSampleCount;
   private boolean mayHaveCycles;
 
+  /** Whether rows have returned to a group of the table that a small table would have emitted. */
+  private boolean hasDistantRepeats;
+
   PartialAggregationPolicy(AggregateNode node) {
     this.node = node;
     Outcome outcome = LAST_OUTCOMES.get(node);
@@ -76,6 +79,19 @@ final class PartialAggregationPolicy {
     }
     LAST_OUTCOMES.put(
         node, new Outcome(mode, rowCountUntilRetry, failedSampleCount, mayHaveCycles));
+  }
+
+  void observeGroups(int[] groupIndexes, int rowCount, int groupCount) {
+    int minRecentGroup = groupCount - SMALL_TABLE_GROUP_COUNT;
+    if (minRecentGroup <= 0 || hasDistantRepeats) {
+      hasDistantRepeats = minRecentGroup > 0;
+      return;
+    }
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      signs |= groupIndexes[row] - minRecentGroup;
+    }
+    hasDistantRepeats = signs < 0;
   }
 
   boolean usesSmallTables() {
@@ -116,6 +132,12 @@ final class PartialAggregationPolicy {
     if (groupsPerRow > MAX_GROUPS_PER_ROW) {
       mayHaveCycles = groupsPerRow >= MIN_CYCLIC_GROUPS_PER_ROW;
       switchMode(Mode.PASS_THROUGH, rowCount);
+      return true;
+    }
+    if (!hasDistantRepeats && groupCount >= sampleGroupCount) {
+      // The rows of each group are adjacent, so a small table removes as many.
+      mayHaveCycles = true;
+      switchMode(Mode.SMALL_TABLES, rowCount);
       return true;
     }
     if (groupsPerRow > MAX_UNCACHED_GROUPS_PER_ROW && byteCount > UNCACHED_TABLE_BYTES) {

@@ -24,6 +24,10 @@ public final class ProjectOperator implements Operator {
   private final BatchConsumer output;
   private final ExpressionMemory memory;
   private final ArrayArena arena;
+
+  /** Whether the consumer retains batches that the producer reuses. A filter copies most anyway. */
+  private final boolean copiesInput;
+
   private final boolean hasBytesCall;
   private int[] selectedRowIndexes = {};
 
@@ -39,6 +43,7 @@ public final class ProjectOperator implements Operator {
     this.context = context;
     this.output = output;
     this.arena = ArrayArena.forConsumer(output);
+    this.copiesInput = filter != null && output.retainsBatches();
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
   }
@@ -64,7 +69,7 @@ public final class ProjectOperator implements Operator {
 
   @Override
   public boolean retainsInput(int inputIndex) {
-    return output.retainsBatches();
+    return output.retainsBatches() && !copiesInput;
   }
 
   @Override
@@ -94,6 +99,8 @@ public final class ProjectOperator implements Operator {
       }
       scope = scope.selectRows(selectedRowIndexes, selectedCount);
     }
-    output.addBatch(projection.projectRows(scope));
+    RowBatch result = projection.projectRows(scope);
+    output.addBatch(
+        copiesInput && scope.getRowCount() == rowCount ? result.copyReusableArrays() : result);
   }
 }

@@ -35,7 +35,9 @@ public final class GroupTable implements GroupFinder, KeyLookup {
   /** Larger batches are added in passes, so that the slots that a pass loads stay in the cache. */
   private static final int MAX_PASS_ROW_COUNT = 2 * RowBatch.TARGET_ROW_COUNT;
 
-  private final List<DataType> keyTypes;
+  /** This many keys show whether a string column will have about one value per expected group. */
+  private static final int DICTIONARY_SAMPLE_KEY_COUNT = 1 << 14;
+
   private final int expectedGroupCount;
   private final KeyBatch keyBatch = new KeyBatch();
   private final KeySchema schema;
@@ -50,7 +52,7 @@ public final class GroupTable implements GroupFinder, KeyLookup {
 
   /** Creates a table that does not grow until it has {@code expectedGroupCount} groups. */
   public GroupTable(List<DataType> keyTypes, int expectedGroupCount) {
-    this.keyTypes = List.copyOf(keyTypes);
+
     this.expectedGroupCount = expectedGroupCount;
     this.schema = new KeySchema(keyTypes);
     this.encoder = schema.createEncoder();
@@ -88,7 +90,11 @@ public final class GroupTable implements GroupFinder, KeyLookup {
   public void findOrAddGroups(RowBatch keys, int[] groupIndexes) {
     int rowCount = keys.getRowCount();
     if (rowCount <= MAX_PASS_ROW_COUNT) {
+      boolean wasSmall = getGroupCount() < DICTIONARY_SAMPLE_KEY_COUNT;
       addKeys(encoder.encodeKeys(keys, true), rowCount, groupIndexes);
+      if (wasSmall && getGroupCount() >= DICTIONARY_SAMPLE_KEY_COUNT) {
+        schema.reserveDistinctValues(getGroupCount(), expectedGroupCount);
+      }
       return;
     }
     // One layout covers all passes. A temporary encoder takes its large buffers with it.

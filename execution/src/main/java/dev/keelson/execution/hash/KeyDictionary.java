@@ -23,6 +23,14 @@ final class KeyDictionary {
     return valueCount;
   }
 
+  /** Sizes the dictionary for {@code totalCount} values . */
+  void reserveValues(int totalCount) {
+    if (totalCount > slots.length / 2) {
+      slots = HashSlots.growSlots(slots, HashSlots.computeSlotCount(totalCount));
+    }
+    offsets = ArrayGrowth.ensureLength(offsets, totalCount + 2L);
+  }
+
   int getValueBytes() {
     return offsets[valueCount];
   }

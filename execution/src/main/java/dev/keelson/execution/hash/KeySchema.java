@@ -139,6 +139,17 @@ final class KeySchema {
     };
   }
 
+  /**
+   * Sizes for {@code totalCount} keys each dictionary in which few of {@code keyCount} keys repeat.
+   */
+  void reserveDistinctValues(int keyCount, int totalCount) {
+    for (KeyDictionary dictionary : dictionaries) {
+      if (dictionary.getValueCount() > keyCount - keyCount / 64) {
+        dictionary.reserveValues(totalCount);
+      }
+    }
+  }
+
   boolean hasDictionary() {
     return Arrays.asList(layouts).contains(ColumnLayout.BYTES);
   }

@@ -18,7 +18,7 @@ final class PrefixSums {
 
   /**
    * Reads the rows {@code [start, end)}, and returns an upper bound on the sum of their magnitudes.
-   * The sums are valid only if that fits 64 bits.
+   * The sums are valid only if that fits 64 bits, and until {@code arena} is released.
    *
    * @param countsOnly whether the values are ignored, and may have any type
    */
@@ -31,7 +31,8 @@ final class PrefixSums {
       ArrayArena arena) {
     int count = end - start;
     firstRow = start;
-    sums = ArrayGrowth.ensureLength(sums, count + 1L);
+    sums = arena.allocateLongs(count + 1);
+    sums[0] = 0;
     hasNulls = false;
     if (count == 0) {
       return 0;

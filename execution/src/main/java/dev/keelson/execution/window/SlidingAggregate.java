@@ -83,7 +83,7 @@ final class SlidingAggregate implements WindowFunction {
             : null;
   }
 
-  static boolean isSupported(AggregateCall call) {
+  static boolean isSupported(AggregateCall call, SortedRows rows) {
     if (!AggregateFunctions.isDecomposable(call) || call.getArgumentTypesCount() > 1) {
       return false;
     }
@@ -94,9 +94,28 @@ final class SlidingAggregate implements WindowFunction {
     return switch (BuiltInAggregate.getFunction(call)) {
       case COUNT -> true;
       case SUM, AVG -> !type.isFloatingPoint();
-      case MIN, MAX -> type.getLayout() == ColumnLayout.LONG;
+      case MIN, MAX ->
+          type.getLayout() == ColumnLayout.LONG
+              || (type.getLayout() == ColumnLayout.INT128
+                  && hasNarrowValues(rows, call.getArgumentColumns(0)));
       default -> false;
     };
+  }
+
+  private static boolean hasNarrowValues(SortedRows rows, int column) {
+    ArrayArena arena = ArrayArena.createReusing();
+    boolean areNarrow = true;
+    for (int start = 0; areNarrow && start < rows.getRowCount(); start += rows.getChunkRowCount()) {
+      RowBatch batch =
+          rows.readRange(
+              new int[] {column},
+              start,
+              Math.min(rows.getChunkRowCount(), rows.getRowCount() - start),
+              arena);
+      areNarrow = ((Int128Column) batch.getColumn(0)).tryNarrowValues() != null;
+      arena.releaseArrays();
+    }
+    return areNarrow;
   }
 
   @Override
@@ -129,7 +148,7 @@ final class SlidingAggregate implements WindowFunction {
       wrapCounts[index] = wrapCount;
       valueCounts[index] = valueCount;
       if (highWords != null) {
-        highWords[index] = highSum;
+        highWords[index] = extrema == null ? highSum : values[index] >> 63;
       }
     }
     Column counts = new LongColumn(rowCount, valueCounts, null);
@@ -255,7 +274,11 @@ final class SlidingAggregate implements WindowFunction {
     if (column instanceof Int128Column decimals) {
       long high = decimals.getHighWords()[batchRow];
       long low = decimals.getLowWords()[batchRow];
-      addWideValue(isEntering ? high : ~high + (low == 0 ? 1 : 0), isEntering ? low : -low);
+      if (extrema != null) {
+        extrema.addRow(rowIndex, low);
+      } else {
+        addWideValue(isEntering ? high : ~high + (low == 0 ? 1 : 0), isEntering ? low : -low);
+      }
       return;
     }
     long value = column instanceof LongColumn longs ? longs.getLong(batchRow) : 0;

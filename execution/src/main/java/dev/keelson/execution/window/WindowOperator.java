@@ -151,7 +151,9 @@ public final class WindowOperator implements Operator {
     if (!hasExclusion && frames.isWholePartition() && AggregateFunctions.isDecomposable(function)) {
       return new PartitionAggregate(function, window);
     }
-    return !hasExclusion && frames.isMonotonic() && SlidingAggregate.isSupported(function)
+    return !hasExclusion
+            && frames.isMonotonic()
+            && SlidingAggregate.isSupported(function, window.getRows())
         ? new SlidingAggregate(function, frames, window.getRows(), types, context)
         : new FrameAggregate(function, frames, window.getRows(), types, context);
   }

@@ -105,18 +105,41 @@ public final class ComparisonFunctions {
     long[] left = ((LongColumn) arguments[0]).getValues();
     long[] right = ((LongColumn) arguments[1]).getValues();
     long ifLess = comparison.getResult(-1);
-    long ifGreater = comparison.getResult(1);
     long ifEqual = comparison.getResult(0);
     long[] values = arena.allocateLongs(rowCount);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      long first = ValueOrder.toOrderedLong(left[rowIndex], flipMask);
-      long second = ValueOrder.toOrderedLong(right[rowIndex], flipMask);
-      long isLess = LongArrays.testLess(first, second);
-      long isGreater = LongArrays.testLess(second, first);
-      values[rowIndex] =
-          (isLess & ifLess) | (isGreater & ifGreater) | (~(isLess | isGreater) & ifEqual);
+    if (ifLess == comparison.getResult(1)) {
+      testUnequal(left, right, ifEqual, rowCount, values);
+    } else if (ifLess != ifEqual) {
+      testLess(left, right, flipMask, ifEqual, rowCount, values);
+    } else {
+      testLess(/* first= */ right, /* second= */ left, flipMask, ifEqual, rowCount, values);
     }
     return Nulls.createMaskedColumn(rowCount, values, Nulls.mergeNulls(arguments, rowCount));
+  }
+
+  private static void testUnequal(
+      long[] left, long[] right, long inversion, int rowCount, long[] values) {
+    for (int row = 0; row < rowCount; row++) {
+      long difference = left[row] ^ right[row];
+      values[row] = ((difference | -difference) >>> 63) ^ inversion;
+    }
+  }
+
+  private static void testLess(
+      long[] first, long[] second, long flipMask, long inversion, int rowCount, long[] values) {
+    if (flipMask == 0) {
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = LongArrays.testLess(first[row], second[row]) ^ inversion;
+      }
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      values[row] =
+          LongArrays.testLess(
+                  ValueOrder.toOrderedLong(first[row], flipMask),
+                  ValueOrder.toOrderedLong(second[row], flipMask))
+              ^ inversion;
+    }
   }
 
   /** Returns {@code arguments} as 64-bit columns, or null unless they are decimals that fit. */

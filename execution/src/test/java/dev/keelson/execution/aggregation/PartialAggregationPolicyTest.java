@@ -1,0 +1,35 @@
+package dev.keelson.execution.aggregation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.plan.AggregateNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PartialAggregationPolicyTest {
+  private final AggregateNode node = AggregateNode.newBuilder().addKeyColumns(0).build();
+
+  @Test
+  void nextTaskOfTheSameStageSkipsAFailedSample() {
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node);
+    assertThat(policy.shouldEmitTable(70_000, 69_000, 1 << 20, false)).isTrue();
+    policy.finishTask(0, 0);
+
+    PartialAggregationPolicy nextPolicy = new PartialAggregationPolicy(node);
+    assertThat(nextPolicy.passesThrough(2_000_000)).isTrue();
+    assertThat(nextPolicy.passesThrough(1)).isFalse();
+    assertThat(new PartialAggregationPolicy(node.toBuilder().build()).passesThrough(1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"69999, true", "5, false"})
+  void usesSmallTablesIfOnlyRecentGroupsRepeat(int groupIndex, boolean usesSmallTables) {
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node);
+
+    policy.observeGroups(new int[] {groupIndex}, 1, 70_000);
+
+    assertThat(policy.shouldEmitTable(280_000, 70_000, 1 << 20, false)).isEqualTo(usesSmallTables);
+    assertThat(policy.usesSmallTables()).isEqualTo(usesSmallTables);
+  }
+}
