@@ -74,6 +74,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The first job of a cluster](cold-start.md)
 - [The HTTP server: Netty in place of the JDK's](http-server.md)
 - [The catalog in the replicated log](catalog.md)
+- [Exporting a result as CSV](csv-export.md)
 
 ## Connectors and commits
 
