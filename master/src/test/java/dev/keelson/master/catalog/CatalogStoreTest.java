@@ -34,6 +34,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -267,7 +268,8 @@ class CatalogStoreTest {
     new CatalogMaintainer(context).maintainCatalog();
 
     startLeader(new EncryptionKey("second"));
-    assertThat(planScript("TABLE s.v").toByteString().toStringUtf8()).contains("swordfish");
+    assertThat(planScript("TABLE s.v").toByteString().toString(StandardCharsets.ISO_8859_1))
+        .contains("swordfish");
   }
 
   @Test
