@@ -49,12 +49,15 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Fewer shuffle bytes: correlated columns and runs](correlated-columns.md)
 - [The cost of a shuffled row](shuffle-speed.md)
 - [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md)
+- [Sub-partitions: splitting large partitions at their sources](sub-partitions.md)
+- [The size of output files](output-files.md)
 - [The cost per pair of workers: proxies against confinement](two-level-exchange.md)
 
 ## Scheduling and recovery
 
 - [Batch scheduler: soft state, lineage and queues](scheduler.md)
 - [Stage latency: what a batch job waits for](stage-latency.md)
+- [Reading ahead across scan tasks](scan-read-ahead.md)
 - [Fixed costs per task](short-tasks.md)
 - [Sharing a worker's slots and memory](sharing-a-worker.md)
 - [Lineage checkpoints: what to copy, when and where](lineage-checkpoints.md)

@@ -277,7 +277,7 @@ public final class PartitionSplitter implements AutoCloseable {
         return new SplitWriter(read, storedIndexes, store, maxRunBytes, this::recordProgress)
             .splitGroups(groups);
       } catch (RuntimeException | OutOfMemoryError e) {
-        if (!store.isClosed()) {
+        if (!store.isClosed() && !threads.isShutdown()) {
           logger.warn("Serving a partition without splitting it: {}", e.toString());
           store.closeStore(deletionExecutor);
         }
