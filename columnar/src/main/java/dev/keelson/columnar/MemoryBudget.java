@@ -31,6 +31,11 @@ public record MemoryBudget(long heapBytes) {
     return (heapBytes - RUNTIME_BYTES) / 18;
   }
 
+  /** Returns the share in which partitions are sorted by sub-partition. */
+  public long getSplitBufferBytes() {
+    return (heapBytes - RUNTIME_BYTES) / 48;
+  }
+
   /** Returns the share that caches small partitions after their split into sub-partitions. */
   public long getSplitCacheBytes() {
     return Math.min((heapBytes - RUNTIME_BYTES) / 64, 32L << 20);

@@ -17,6 +17,7 @@ import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeReadNode;
+import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -87,6 +88,64 @@ class FragmentRunnerTest {
       runner.runToCompletion(reader);
     }
     return values;
+  }
+
+  /** Returns the values that the output receives in two passes, each followed by its end. */
+  private List<Object> runTwoPasses(PlanNode... nodes) {
+    List<Object> events = new ArrayList<>();
+    Operator output =
+        new Operator() {
+          @Override
+          public void addBatch(int inputIndex, RowBatch batch) {
+            ColumnValues.getRows(TYPES, batch).forEach(events::addAll);
+          }
+
+          @Override
+          public void finishPass() {
+            events.add("pass");
+          }
+
+          @Override
+          public void finishInput(int inputIndex) {
+            events.add("end");
+          }
+        };
+    try (TaskContext context = createContext(taskMemoryBytes);
+        FragmentRunner runner =
+            new FragmentRunner(createFragment(nodes), 0, context, _ -> output, sharedBuilds)) {
+      runner.runPasses(2, _ -> leafReader);
+    }
+    return events;
+  }
+
+  private static PlanNode createDistinct(AggregateNode.Step step) {
+    return createNode(TYPES, 0)
+        .setAggregate(AggregateNode.newBuilder().setStep(step).addKeyColumns(0))
+        .build();
+  }
+
+  @Test
+  void keepsAPartialAggregationAcrossPassesUnlessItIsStored() {
+    PlanNode partial = createDistinct(AggregateNode.Step.PARTIAL);
+    PlanNode store =
+        createNode(List.of(), 1)
+            .setExchangeWrite(ExchangeWriteNode.newBuilder().setPartitionCount(1))
+            .build();
+
+    assertThat(runTwoPasses(SCAN, partial, createResult(1))).containsExactly("pass", 1L, 2L, "end");
+    assertThat(runTwoPasses(SCAN, partial, store))
+        .containsExactly(1L, 2L, "pass", 1L, 2L, "end")
+        .isEqualTo(runTwoPasses(SCAN, createDistinct(AggregateNode.Step.SINGLE), createResult(1)));
+  }
+
+  @Test
+  void emitsValuesAndBuildsASharedTableInTheFirstPassOnly() {
+    PlanNode.Builder values = createNode(TYPES);
+    values.getValuesBuilder().addRowsBuilder().addValuesBuilder().setLongValue(7);
+
+    assertThat(runTwoPasses(values.build(), createResult(0))).containsExactly(7L, "pass", "end");
+    assertThat(runTwoPasses(SCAN, SCAN, createJoin(0, 1, true), createResult(2))).hasSize(2 * 6);
+    assertThat(readLeaves).containsExactly(1, 0, 0);
   }
 
   @Test

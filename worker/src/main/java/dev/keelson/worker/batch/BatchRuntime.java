@@ -102,8 +102,7 @@ public final class BatchRuntime implements AutoCloseable {
     // With more slots, a low priority would make stragglers on a machine that has several workers.
     BooleanSupplier sharesCore = () -> slotCount == 1 && services.memoryManager().hasStreamTasks();
     splitter =
-        new PartitionSplitter(
-            services, outputs, slotCount, budget.getSplitCacheBytes(), deletionLoop, sharesCore);
+        new PartitionSplitter(services, outputs, slotCount, budget, deletionLoop, sharesCore);
     fetcher =
         new ShuffleFetcher(
             services,

@@ -1,6 +1,6 @@
 package dev.keelson.worker.shuffle;
 
-import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.columnar.MemoryBudget;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.SubPartitioning;
 import dev.keelson.protocol.shuffle.SliceRead;
@@ -48,8 +48,7 @@ public final class PartitionSplitter implements AutoCloseable {
   /** The garbage collector would copy a larger split, which costs more than a temporary file. */
   private static final long MAX_MEMORY_SPLIT_BYTES = 1 << 20;
 
-  private static final int RUN_MEMORY_DIVISOR = 16;
-  private static final long UNRESERVED_RUN_BYTES = 1 << 20;
+  private static final long MIN_RUN_BYTES = 512 << 10;
   private static final long MAX_RUN_BYTES = 64 << 20;
   private static final long THREAD_IDLE_SECONDS = 60;
 
@@ -70,6 +69,7 @@ public final class PartitionSplitter implements AutoCloseable {
   private final WorkerServices services;
   private final OutputStore outputs;
   private final AtomicLong availableMemoryBytes;
+  private final long maxRunBytes;
   private final Executor deletionExecutor;
   private final BooleanSupplier sharesCore;
   private final ThreadPoolExecutor threads;
@@ -84,12 +84,16 @@ public final class PartitionSplitter implements AutoCloseable {
       WorkerServices services,
       OutputStore outputs,
       int threadCount,
-      long memoryBytes,
+      MemoryBudget budget,
       Executor deletionExecutor,
       BooleanSupplier sharesCore) {
     this.services = services;
     this.outputs = outputs;
-    this.availableMemoryBytes = new AtomicLong(memoryBytes);
+    this.availableMemoryBytes = new AtomicLong(budget.getSplitCacheBytes());
+    // A reservation would count as shared memory, and could make a broadcast table too large to
+    // share.
+    this.maxRunBytes =
+        Math.clamp(budget.getSplitBufferBytes() / threadCount, MIN_RUN_BYTES, MAX_RUN_BYTES);
     this.deletionExecutor = deletionExecutor;
     this.sharesCore = sharesCore;
     this.threads =
@@ -268,12 +272,7 @@ public final class PartitionSplitter implements AutoCloseable {
     }
 
     private SliceData splitGroups(SliceRead read, List<SliceData> groups) {
-      long runBytes =
-          Math.min(
-              MAX_RUN_BYTES, services.memoryManager().getSlotShareBytes() / RUN_MEMORY_DIVISOR);
-      try (MemoryReservation reservation =
-          services.memoryManager().createSharedReservation("Partition split")) {
-        long maxRunBytes = UNRESERVED_RUN_BYTES + (reservation.tryResize(runBytes) ? runBytes : 0);
+      try {
         return new SplitWriter(read, storedIndexes, store, maxRunBytes, this::recordProgress)
             .splitGroups(groups);
       } catch (RuntimeException | OutOfMemoryError e) {
