@@ -57,6 +57,20 @@ public final class DuckDbOracle implements AutoCloseable {
     }
   }
 
+  /** Returns false if {@code timeoutSeconds} have cancelled the statement. */
+  public boolean tryExecute(String sql, int timeoutSeconds) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(timeoutSeconds);
+      statement.execute(sql);
+      return true;
+    } catch (SQLException e) {
+      if (!e.getMessage().contains("INTERRUPT")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Writes each DuckDB table as several Parquet files, and declares it for scripts. */
   public void exportTables() throws SQLException {
     for (List<Object> row : queryRows("SELECT table_name FROM duckdb_tables()")) {

@@ -1,5 +1,7 @@
 package dev.keelson.planner.fuzz;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import dev.keelson.planner.DuckDbOracle;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Random;
 final class FuzzScript {
   private static final int MAX_ROWS_PER_EVENT = 4;
   private static final int MAX_PAIRS_PER_EVENT = 40;
+  private static final int REFERENCE_TIMEOUT_SECONDS = 15;
 
   private final DuckDbOracle duckDb;
   private final FuzzTables tables;
@@ -75,7 +78,8 @@ final class FuzzScript {
       return false;
     }
     String name = "v" + views.size();
-    duckDb.execute("CREATE OR REPLACE TABLE %s AS %s".formatted(name, view.referenceQuery()));
+    String statement = "CREATE OR REPLACE TABLE %s AS %s".formatted(name, view.referenceQuery());
+    assumeTrue(duckDb.tryExecute(statement, REFERENCE_TIMEOUT_SECONDS), "DuckDB has timed out: " + statement);
     long rowCount = queryCount("SELECT COUNT(*) FROM " + name);
     return rowCount >= minRowCount && rowCount <= (long) MAX_ROWS_PER_EVENT * tables.getRowCount();
   }

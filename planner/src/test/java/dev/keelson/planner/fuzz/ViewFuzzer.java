@@ -139,13 +139,19 @@ final class ViewFuzzer {
     if (keys.isEmpty()) {
       return generateView();
     }
+    String condition = String.join(" AND ", conjuncts);
+    String referenceCondition = condition;
     if (expressions.drawPercent(35)) {
-      conjuncts.add(
+      String residual =
           random.nextBoolean()
               ? expressions.generateComparison(columns, otherColumns)
-              : expressions.generateCondition(concatenate(columns, otherColumns)));
+              : expressions.generateCondition(concatenate(columns, otherColumns));
+      condition += " AND " + residual;
+      // In a correlated subquery, DuckDB can evaluate <> as IS DISTINCT FROM.
+      referenceCondition += " AND COALESCE(%s, FALSE)".formatted(residual);
     }
-    return generateJoinOutput("v" + otherIndex, otherColumns, String.join(" AND ", conjuncts))
+    return generateJoinOutput("v" + otherIndex, otherColumns, condition)
+        .replaceInReference(condition, referenceCondition)
         .withPairCountQuery(
             """
             SELECT COALESCE(SUM(x.n * y.n), 0)
