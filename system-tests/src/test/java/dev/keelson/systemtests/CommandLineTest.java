@@ -268,6 +268,18 @@ class CommandLineTest {
   }
 
   @Test
+  void temporaryClusterRefusesKeysThatItWouldForget() throws IOException {
+    String script =
+        "CREATE TABLE t (n INT) WITH ('connector' = 'delta', 'path' = '%s'); INSERT INTO t VALUES (1)"
+            .formatted(getOutputDirectory());
+    String file = Files.writeString(directory.resolve("load.sql"), script).toString();
+
+    assertFailure(execute("run", file, "-Dbatch.load-key=day-1"), "outlives the command");
+    assertFailure(execute("run", file, "--request-id=day-1"), "outlives the command");
+    assertFailure(execute("sql", "-f", file, "--request-id=day-1"), "outlives the command");
+  }
+
+  @Test
   void demoVerifiesItsResults() {
     Result result = execute("demo", "--scans", "400000");
 

@@ -19,6 +19,8 @@ import dev.keelson.cli.output.ProgressLine;
 import dev.keelson.cli.output.ResultPrinter;
 import dev.keelson.cli.output.TextTable;
 import dev.keelson.cli.output.Utf8Output;
+import dev.keelson.planner.analysis.ScriptOptions;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.CommonOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +100,30 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
+  /** Returns {@code requestId}, or a random id if it is null. */
+  static String resolveRequestId(@Nullable String requestId, ConnectionOptions connection) {
+    if (requestId != null && !connection.hasCluster()) {
+      throw createTemporaryClusterError("--request-id needs");
+    }
+    return requestId == null ? UUID.randomUUID().toString() : requestId;
+  }
+
+  static CommandException createTemporaryClusterError(String messagePrefix) {
+    return CommandException.createUsageError(
+        messagePrefix + " a cluster that outlives the command; pass --cluster DIR or --server URL");
+  }
+
   public KeelsonClient getClient() {
     return client;
   }
 
   /** Submits a job, and prints the warnings of its planning. */
   public SubmittedJob submitJob(SubmitJobRequest request) {
+    if (temporaryCluster != null
+        && ScriptOptions.findValue(BatchOptions.LOAD_KEY, request.script(), request.options())
+            .isPresent()) {
+      throw createTemporaryClusterError("Option '%s' needs".formatted(BatchOptions.LOAD_KEY));
+    }
     String jobId = client.submitJob(addLocationVariables(request));
     printedWarnings.clear();
     try {

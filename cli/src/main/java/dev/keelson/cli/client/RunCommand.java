@@ -2,7 +2,6 @@ package dev.keelson.cli.client;
 
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
-import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,7 +47,7 @@ public final class RunCommand implements Callable<Integer> {
       names = "--request-id",
       paramLabel = "ID",
       description = "Submissions with the same id create one job (default: random).")
-  private String requestId = UUID.randomUUID().toString();
+  private @Nullable String requestId;
 
   @Option(
       names = "--resume",
@@ -64,16 +62,16 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String script = ClientSession.readScript(scriptFile);
     if ((detach || resumeJobId != null) && !connection.hasCluster()) {
-      throw CommandException.createUsageError(
-          "--detach and --resume need a cluster that outlives the command; pass --cluster DIR or --server URL");
+      throw ClientSession.createTemporaryClusterError("--detach and --resume need");
     }
+    String submittedRequestId = ClientSession.resolveRequestId(requestId, connection);
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
       SubmittedJob submitted =
           session.submitJob(
               SubmitJobRequest.forScript(script)
                   .withOptions(options)
-                  .withRequestId(requestId)
+                  .withRequestId(submittedRequestId)
                   .withResumeJobId(resumeJobId));
       if (detach) {
         spec.commandLine().getOut().println(submitted.jobId());

@@ -11,6 +11,7 @@ import dev.keelson.planner.script.MetadataQuery;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.TableStatement;
 import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
 import java.util.ArrayList;
@@ -85,9 +86,11 @@ final class ShellScript {
     definitionLineCount = 0;
     Statement statement = parseStatement(text);
     if (statement instanceof Statement.SetOption option) {
+      rejectLoadKey(option.subject().value());
       JobOptions.validateOption(option.subject().value(), option.value());
       return Optional.empty();
     }
+    commandOptions.keySet().forEach(ShellScript::rejectLoadKey);
     List<Definition> precedingDefinitions = selectDefinitions(text);
     String lastStatement = text;
     if (isReplacingDeclaration(statement)) {
@@ -112,6 +115,14 @@ final class ShellScript {
     return Optional.of(
         SubmitJobRequest.forScript(script.toString())
             .withOptions(selectOptions(script.toString())));
+  }
+
+  private static void rejectLoadKey(String optionKey) {
+    if (optionKey.equals(BatchOptions.LOAD_KEY.key())) {
+      throw CommandException.createUsageError(
+          "With '%s', the shell would skip every statement after its first write; run the load with 'keelson run'"
+              .formatted(optionKey));
+    }
   }
 
   /**

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,6 +77,7 @@ public final class SqlCommand implements Callable<Integer> {
       }
       return 0;
     }
+    String submittedRequestId = ClientSession.resolveRequestId(requestId, connection);
     String script =
         statements != null
             ? statements
@@ -85,9 +85,7 @@ public final class SqlCommand implements Callable<Integer> {
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
       SubmitJobRequest request =
-          SubmitJobRequest.forScript(script)
-              .withOptions(options)
-              .withRequestId(requestId == null ? UUID.randomUUID().toString() : requestId);
+          SubmitJobRequest.forScript(script).withOptions(options).withRequestId(submittedRequestId);
       // Nobody can read the result of an interrupted query, so the job is cancelled.
       JobCanceller canceller = new JobCanceller(session.getClient(), spec.commandLine().getErr());
       Thread cancelHook = new Thread(canceller::cancelJob, "cancel-job");

@@ -1,6 +1,7 @@
 package dev.keelson.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.api.client.SubmitJobRequest;
@@ -43,6 +44,15 @@ class ShellScriptTest {
     script.recordStatement(statement);
 
     assertThat(script.buildRequest("SELECT 1;").orElseThrow().script()).isEqualTo("SELECT 1;");
+  }
+
+  @Test
+  void refusesLoadKey() {
+    assertThatThrownBy(() -> new ShellScript(Map.of()).buildRequest("SET 'batch.load-key' = 'a';"))
+        .hasMessageContaining("would skip");
+    assertThatThrownBy(
+            () -> new ShellScript(Map.of("batch.load-key", "a")).buildRequest("SELECT 1;"))
+        .hasMessageContaining("would skip");
   }
 
   @Test

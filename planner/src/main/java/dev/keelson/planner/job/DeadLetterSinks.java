@@ -58,10 +58,22 @@ record DeadLetterSinks(ScriptAnalysis analysis) {
     List<LogicalNode> reports = List.copyOf(reportsBySource.values());
     if (!reports.isEmpty()) {
       rejectRead(plan, table);
+      rejectLoadKeyWithoutWrite();
       addSink(
           BatchOptions.DEAD_LETTER_TABLE,
           table,
           reports.size() == 1 ? reports.getFirst() : Nodes.createUnion(reports));
+    }
+  }
+
+  /** A query that previews a load would take its key, and the load itself would then be skipped. */
+  private void rejectLoadKeyWithoutWrite() {
+    if (analysis.getWrites().getSinks().isEmpty()
+        && BatchOptions.LOAD_KEY.getValue(analysis.getOptions().getValues()).isPresent()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "The script writes only its dead-letter table, but would take its '%s' from the load; remove that option"
+              .formatted(BatchOptions.LOAD_KEY));
     }
   }
 

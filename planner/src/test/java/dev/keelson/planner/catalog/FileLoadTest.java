@@ -106,6 +106,21 @@ class FileLoadTest {
   }
 
   @Test
+  void refusesLoadKeyThatWouldSkipLaterLoad() throws IOException {
+    writeFile("in/a.csv", "1");
+    String tables =
+        DEAD_LETTERS + declareTable("t (n INT)", "in", "'csv'") + declareTable("o", "out", "'csv'");
+
+    assertThatThrownBy(() -> runScript("SET 'batch.load-key' = 'day-1';" + tables + "TABLE t"))
+        .hasMessageContaining("writes only its dead-letter table");
+    assertThatThrownBy(
+            () ->
+                runScript(
+                    "SET 'batch.load-key' = 'day-${env:DAY}';" + tables + "INSERT INTO o TABLE t"))
+        .hasMessageContaining("without ${env:NAME}");
+  }
+
+  @Test
   void refusesStaleReadOnlyIfPatternCanMatchTheOutput() throws IOException {
     writeFile("day1/a.csv", "1");
     String script =

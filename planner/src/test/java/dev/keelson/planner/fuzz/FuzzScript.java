@@ -79,7 +79,9 @@ final class FuzzScript {
     }
     String name = "v" + views.size();
     String statement = "CREATE OR REPLACE TABLE %s AS %s".formatted(name, view.referenceQuery());
-    assumeTrue(duckDb.tryExecute(statement, REFERENCE_TIMEOUT_SECONDS), "DuckDB has timed out: " + statement);
+    assumeTrue(
+        duckDb.tryExecute(statement, REFERENCE_TIMEOUT_SECONDS),
+        "DuckDB has timed out: " + statement);
     long rowCount = queryCount("SELECT COUNT(*) FROM " + name);
     return rowCount >= minRowCount && rowCount <= (long) MAX_ROWS_PER_EVENT * tables.getRowCount();
   }

@@ -72,9 +72,10 @@ public final class BatchOptions {
           "batch.load-key",
           BATCH,
           new OptionParser<>(
-              "1 to 200 printable characters",
+              "1 to 200 printable characters without ${env:NAME}, which only a table's options can read; write ${key} and pass -D key=VALUE",
               text ->
                   Optional.of(text)
+                      .filter(key -> !key.contains("${env:"))
                       .filter(key -> !key.isBlank() && key.matches("[^\\p{Cc}\\p{Cs}]{1,200}"))));
 
   private BatchOptions() {}
