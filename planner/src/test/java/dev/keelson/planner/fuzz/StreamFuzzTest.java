@@ -75,13 +75,15 @@ final class StreamFuzzTest {
     void runJob(StringBuilder description) {
       description.append(job.getText());
       JobPlan plan = job.planJob();
-      int maxStep = 2 + 2 * eventCount / FuzzRuns.drawLogUniform(random, 2, 40);
+      int maxStep = 2 + 2 * eventCount / FuzzRuns.drawLogUniform(random, 2, 120);
+      // A store estimates its dead entries only after 16 checkpoints without a restart.
+      int checkpointsPerRestart = random.nextBoolean() ? 6 : 50;
       try (ExecutorService threads = Executors.newCachedThreadPool();
           LocalStreamRunner runner =
               new LocalStreamRunner(plan, directory, random, generateResources(threads))) {
         for (int startId = 0; startId < eventCount; ) {
           int endId = Math.min(eventCount, startId + random.nextInt(maxStep));
-          if (random.nextInt(6) == 0) {
+          if (random.nextInt(checkpointsPerRestart) == 0) {
             addEvents(runner, startId, endId);
             restartJob(runner);
           }

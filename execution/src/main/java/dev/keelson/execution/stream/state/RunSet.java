@@ -215,8 +215,10 @@ final class RunSet implements AutoCloseable {
     deleteReplacedRuns();
     List.copyOf(merges).forEach(this::installIfFinished);
     if (deadRunCount.isDone()) {
+      List<Member> deadMembers = List.copyOf(members.subList(0, Futures.awaitResult(deadRunCount)));
+      deadRunCount = CompletableFuture.completedFuture(0);
       dropExpiredRuns(deadEntries);
-      startMerges(deadEntries);
+      startMerges(deadMembers.stream().filter(members::contains).toList(), deadEntries);
       startEstimateIfDue(deadEntries);
     }
     for (Member member : listDurableMembers()) {
@@ -299,16 +301,12 @@ final class RunSet implements AutoCloseable {
   }
 
   /** A long merge of older runs does not hold up the merges of newer ones. */
-  private void startMerges(DeadEntries deadEntries) {
+  private void startMerges(List<Member> deadMembers, DeadEntries deadEntries) {
     List<Member> candidates = listDurableMembers();
     // Sizes alone would never merge a large run whose entries have expired or been deleted.
-    if (Futures.awaitResult(deadRunCount) > 0) {
-      startMerge(
-          candidates.subList(0, deadRunCount.join()),
-          deadEntries,
-          LiveFractionEstimator.MAX_DEAD_MERGE_FRACTION);
+    if (!deadMembers.isEmpty()) {
+      startMerge(deadMembers, deadEntries, LiveFractionEstimator.MAX_DEAD_MERGE_FRACTION);
     }
-    deadRunCount = CompletableFuture.completedFuture(0);
     MergePolicy policy = new MergePolicy(minRunBytes, deadEntries.canExpireRuns());
     for (int count = 0;
         count < MAX_NEW_MERGES_PER_SNAPSHOT && merges.size() < MAX_CONCURRENT_MERGE_COUNT;

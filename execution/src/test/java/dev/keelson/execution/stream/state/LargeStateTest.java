@@ -204,6 +204,22 @@ final class LargeStateTest {
   }
 
   @Test
+  void dropsFileThatExpiresAtAnySnapshotAfterMostOfItsKeys() {
+    sizes = new StoreSizes(1, 64 << 20, Long.MAX_VALUE);
+    for (int snapshotCount = 1; snapshotCount < 20; snapshotCount++) {
+      try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of())) {
+        addKeys(store, listTimes(1, 1000));
+        for (int index = 0; index < snapshotCount; index++) {
+          takeSnapshot(store, createExpiryBelow(900));
+        }
+        takeSnapshot(store, createExpiryBelow(1000));
+
+        assertThat(takeSnapshot(store, createExpiryBelow(1000))).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void keepsExpiredFileWhoseTombstoneHidesOlderEntry() {
     try (KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of())) {
       writeValues(store, new long[] {1, 1000}, "old");
