@@ -81,6 +81,11 @@ public record LocalTables(Path directory) {
 
   /** As the leader does, verifies the commits of all tables before it publishes any. */
   public void commitJob(LocalJobRunner.JobResult job) {
+    stageJob(job).run();
+  }
+
+  /** Writes the job's files, and returns the action that commits them. */
+  Runnable stageJob(LocalJobRunner.JobResult job) {
     String jobId = UUID.randomUUID().toString();
     Map<SinkDefinition, SinkCommit> commitsBySink = new LinkedHashMap<>();
     for (SinkDefinition sink : job.plan().getSinksList()) {
@@ -91,6 +96,10 @@ public record LocalTables(Path directory) {
               .toList();
       commitsBySink.put(sink, new SinkCommit(jobId, 1, false, writes));
     }
+    return () -> publishCommits(jobId, commitsBySink);
+  }
+
+  private void publishCommits(String jobId, Map<SinkDefinition, SinkCommit> commitsBySink) {
     commitsBySink.forEach(
         (sink, commit) -> callCommitter(sink, committer -> committer.verifyCommit(commit)));
     commitsBySink.forEach(

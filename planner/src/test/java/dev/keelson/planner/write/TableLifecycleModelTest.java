@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Splitter;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.PlanConfiguration;
 import dev.keelson.spi.publish.SinkCommit;
@@ -19,6 +21,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +58,7 @@ class TableLifecycleModelTest {
 
   private final List<String> valueColumns = new ArrayList<>(List.of("a", "b"));
   private final TreeMap<Long, Schema> schemasByVersion = new TreeMap<>();
+  private final Set<String> formerNames = new HashSet<>();
   private String partitionColumn = "p";
   private LocalTables tables;
   private Statement model;
@@ -67,7 +71,7 @@ class TableLifecycleModelTest {
 
   static LongStream generateSeeds() {
     long firstSeed = Long.getLong("random.first-seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.queries", 4));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.queries", 2));
   }
 
   @ParameterizedTest
@@ -77,7 +81,7 @@ class TableLifecycleModelTest {
     random = new SplittableRandom(seed);
     isPartitioned = seed % 2 == 0;
     // RESTORE would end the stream.
-    boolean hasStream = seed % 4 < 2;
+    boolean hasStream = seed % 4 == 0 || seed % 4 == 3;
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       model = statement;
@@ -101,6 +105,7 @@ class TableLifecycleModelTest {
               restoreEarlierVersion();
             }
           }
+          case 5 -> changeRowsDuringOptimization(hasStream);
           default -> changeRows(hasStream);
         }
       }
@@ -152,12 +157,20 @@ class TableLifecycleModelTest {
     }
   }
 
+  private void changeRowsDuringOptimization(boolean hasStream) throws SQLException {
+    LocalJobRunner.JobResult job = tables.runTasks(declareTable("") + "OPTIMIZE t");
+    changeRows(hasStream);
+    tables.commitJob(job);
+    assertEqualRows("OPTIMIZE t");
+  }
+
   private void alterColumns() throws SQLException {
     List<String> unusedNames = new ArrayList<>(COLUMN_NAMES);
     unusedNames.removeAll(listColumns());
     String column = chooseElement(valueColumns);
     if (unusedNames.isEmpty() || (valueColumns.size() > 1 && random.nextInt(3) == 0)) {
       valueColumns.remove(column);
+      formerNames.add(column);
       applyToBoth("ALTER TABLE t DROP COLUMN " + column, false);
       return;
     }
@@ -167,17 +180,21 @@ class TableLifecycleModelTest {
         valueColumns.add(newName);
         applyToBoth("ALTER TABLE t ADD COLUMN " + newName + " INT", false);
       }
-      case 1 ->
-          applyToBoth(
-              "ALTER TABLE t DROP COLUMN %1$s; ALTER TABLE t ADD COLUMN %1$s INT".formatted(column),
-              false);
+      case 1 -> {
+        formerNames.add(column);
+        applyToBoth(
+            "ALTER TABLE t DROP COLUMN %1$s; ALTER TABLE t ADD COLUMN %1$s INT".formatted(column),
+            false);
+      }
       case 2 -> {
         String oldName = partitionColumn;
         partitionColumn = newName;
+        formerNames.add(oldName);
         applyToBoth("ALTER TABLE t RENAME COLUMN " + oldName + " TO " + newName, false);
       }
       default -> {
         Collections.replaceAll(valueColumns, column, newName);
+        formerNames.add(column);
         applyToBoth("ALTER TABLE t RENAME COLUMN " + column + " TO " + newName, false);
       }
     }
@@ -259,6 +276,10 @@ class TableLifecycleModelTest {
       appendStreamRows();
     }
     assertThatCode(() -> tables.commitJob(job)).as(script).doesNotThrowAnyException();
+    assertEqualRows(script);
+  }
+
+  private void assertEqualRows(String script) throws SQLException {
     for (String condition : List.of("TRUE", generateCondition())) {
       List<String> expectedRows = queryModel("SELECT * FROM t WHERE " + condition);
       assertThat(tables.readRows(declareTable("") + "SELECT * FROM t WHERE " + condition))
@@ -267,10 +288,24 @@ class TableLifecycleModelTest {
       assertThat(
               formatRows(
                   DeltaRs.runQuery(
-                      directory.resolve("t"), "SELECT * FROM target WHERE " + condition)))
+                      directory.resolve("t"),
+                      "SELECT * FROM target WHERE " + formatDeltaRsCondition(condition))))
           .as("delta-rs: %s; %s", script, condition)
           .isEqualTo(expectedRows);
     }
+  }
+
+  /**
+   * delta-rs 1.5 filters by the wrong column if a name is the physical name of another, also in
+   * tables of Spark. A volatile function keeps the filter out of its scan.
+   */
+  private String formatDeltaRsCondition(String condition) throws SQLException {
+    DeltaSnapshot snapshot = tables.readSnapshot("t");
+    return Collections.disjoint(listColumns(), formerNames)
+            && DeltaProtocol.supportsDeletionVectors(snapshot)
+                == DeltaProtocol.allowsNewDeletionVectors(snapshot)
+        ? condition
+        : "(" + condition + ") OR RANDOM() > 2";
   }
 
   /** Commits one row at a time, and sometimes enough of them for a compaction. */

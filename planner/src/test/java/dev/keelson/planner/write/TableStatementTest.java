@@ -3,10 +3,20 @@ package dev.keelson.planner.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.TablePins;
+import dev.keelson.spi.publish.SinkCommit;
+import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.testservices.DeltaRs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +24,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -218,13 +233,80 @@ class TableStatementTest {
 
   @Test
   void failsVacuumThatWouldLeaveDeletedRows() {
+    LocalJobRunner.JobResult job = runTasksBetweenDeletions("VACUUM t RETAIN 0 HOURS");
+    runScript("ALTER TABLE t SET ('delta.enableDeletionVectors' = 'false')");
+
+    assertConflict(job);
+  }
+
+  @Test
+  void vacuumErasesEarlierDeletionAndKeepsConcurrentOne() throws IOException {
+    tables.commitJob(runTasksBetweenDeletions("VACUUM t RETAIN 0 HOURS"));
+
+    assertThat(readRows("SELECT id FROM t")).containsExactly("3", "4", "5");
+    assertThat(readStoredIds()).containsExactly("2", "3", "4", "5");
+  }
+
+  @Test
+  void optimizeDoesNotStoreRowThatConcurrentVacuumHasErased() throws IOException {
+    runScript(ENABLE_VECTORS);
+    Runnable commit = tables.stageJob(tables.runTasks(TABLE + "OPTIMIZE t"));
+    runScript("DELETE FROM t WHERE id = 1");
+    runScript("VACUUM t RETAIN 0 HOURS");
+    commit.run();
+
+    assertThat(readStoredIds()).containsOnly("2", "3", "4", "5");
+  }
+
+  @Test
+  void repeatsUpsertWhoseFilesVacuumDeletesDuringItsCommit() {
+    LocalJobRunner.JobResult job =
+        tables.runTasks(
+            "CREATE TABLE t (id INT PRIMARY KEY, name STRING, p INT) PARTITIONED BY (p)"
+                + OPTIONS
+                + "; INSERT INTO t VALUES (1, 'z', 0)");
+    List<ByteString> writes =
+        job.sinkInputs().stream()
+            .flatMap(input -> tables.stageRows("upsert", input).stream())
+            .toList();
+    // The committer reads its writes after its snapshot.
+    Supplier<List<ByteString>> writesAfterVacuum =
+        Suppliers.memoize(
+            () -> {
+              runScript("OPTIMIZE t; VACUUM t RETAIN 0 HOURS");
+              return writes;
+            });
+
+    try (SinkCommitter committer =
+        tables.createSink(job.plan().getSinks(0)).createCommitter(LocalTables.TOKEN)) {
+      committer.publishCommit(
+          new SinkCommit("upsert", 1, false, () -> writesAfterVacuum.get().iterator()));
+    }
+    assertThat(readRows("SELECT name FROM t")).containsExactly("b", "c", "d", "e", "z");
+  }
+
+  /** Deletes the ids 1 and 2 from one file, before and after the tasks of {@code script}. */
+  private LocalJobRunner.JobResult runTasksBetweenDeletions(String script) {
     runScript(ENABLE_VECTORS);
     runScript("OPTIMIZE t");
     runScript("DELETE FROM t WHERE id = 1");
-    LocalJobRunner.JobResult job = tables.runTasks(TABLE + "VACUUM t RETAIN 0 HOURS");
+    LocalJobRunner.JobResult job = tables.runTasks(TABLE + script);
     runScript("DELETE FROM t WHERE id = 2");
+    return job;
+  }
 
-    assertConflict(job);
+  private List<String> readStoredIds() throws IOException {
+    return tables.listStoredFiles("t").stream()
+        .filter(file -> file.toString().endsWith(".parquet"))
+        .flatMap(
+            file ->
+                tables
+                    .readRows(
+                        "CREATE TABLE f (id INT) WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s'); TABLE f"
+                            .formatted(file))
+                    .stream())
+        .sorted()
+        .toList();
   }
 
   @Test
@@ -270,6 +352,66 @@ class TableStatementTest {
         .hasSize(keptFiles.size() - 1)
         .anyMatch(file -> file.endsWith("recent.parquet"));
     assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
+  }
+
+  @Test
+  void vacuumKeepsAndReportsOldFilesThatAnotherJobMayCommit() throws IOException {
+    Path file =
+        Files.createDirectory(tables.directory().resolve("t/job-abandoned"))
+            .resolve("part-1.parquet");
+    Files.setLastModifiedTime(Files.createFile(file), FileTime.fromMillis(0));
+    LocalJobRunner.SinkInput planned =
+        Iterables.getOnlyElement(tables.runTasks(TABLE + "VACUUM t").sinkInputs());
+    SinkDefinition sink =
+        planned.node().getSink().toBuilder().addRetainedJobIds("abandoned").build();
+    LocalJobRunner.SinkInput input =
+        new LocalJobRunner.SinkInput(
+            planned.node().toBuilder().setSink(sink).build(), planned.batches());
+    SinkCommit commit = new SinkCommit("vacuum", 1, false, tables.stageRows("vacuum", input));
+
+    try (SinkCommitter committer = tables.createSink(sink).createCommitter(LocalTables.TOKEN)) {
+      committer.publishCommit(commit);
+      assertThat(committer.deleteExpiredFiles(commit))
+          .singleElement()
+          .asString()
+          .contains("[abandoned]");
+    }
+    assertThat(file).exists();
+    runScript("VACUUM t");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void refusesRestoreDuringVacuum() {
+    Set<String> pinNames = new HashSet<>();
+    TablePins pins =
+        new TablePins() {
+          @Override
+          public void pinTable(String name) {
+            pinNames.add(name);
+          }
+
+          @Override
+          public OptionalLong findOldestPinMillis(String name) {
+            return pinNames.contains(name) ? OptionalLong.of(0) : OptionalLong.empty();
+          }
+        };
+    ConnectorContext context = LocalJobRunner.createContext(tables.directory()).withPins(pins);
+    SinkDefinition restore =
+        tables.runTasks(TABLE + "RESTORE t VERSION AS OF 0").plan().getSinks(0);
+    SinkCommit commit = new SinkCommit("restore", 1, false, List.of());
+
+    try (SinkCommitter committer =
+        new ConnectorRegistry(context).createSink(restore).createCommitter(LocalTables.TOKEN)) {
+      committer.verifyCommit(commit);
+      var _ =
+          ScriptPlanner.planScript(
+              new ScriptRequest(
+                  "vacuum", TABLE + "VACUUM t", Map.of(), tables.directory().toString(), 0),
+              context);
+      assertThatThrownBy(() -> committer.verifyCommit(commit))
+          .hasMessageContaining("unfinished VACUUM");
+    }
   }
 
   private void assertConflict(LocalJobRunner.JobResult job) {

@@ -94,13 +94,22 @@ public final class CommandWriter implements SinkWriter {
                   task.progressReporter().run();
                 });
       }
+      int firstIndex = writes.size();
       Stream.concat(
-              files.stream().map(FileEditor::describeRemoval),
+              files.stream()
+                  .map(file -> FileEditor.describeRemoval(file).setLength(file.getLength())),
               writer.completeFiles().stream()
                   .map(
                       file ->
                           FileEditor.describeCopy(file, files.getFirst().getPartitionValuesList())))
-          .forEach(write -> writes.add(write.setRewriteGroup(groupName).build().toByteString()));
+          .forEach(
+              write ->
+                  writes.add(
+                      write
+                          .setRewriteGroup(groupName)
+                          .setRewriteIndex(writes.size() - firstIndex)
+                          .build()
+                          .toByteString()));
     }
   }
 

@@ -5,11 +5,8 @@ import com.google.common.collect.Lists;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
-import dev.keelson.connectors.delta.metadata.FileActionCodec;
-import dev.keelson.connectors.delta.read.PositionedFile;
 import dev.keelson.connectors.delta.write.DeletionVectorWriter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
-import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -37,13 +33,22 @@ record Compaction(DeltaWriterFactory writers, List<StagedFile> outputs, List<Fil
   Optional<List<ObjectNode>> createEntries(
       DeltaSnapshot snapshot, boolean areMissingInputsEmpty, String vectorDirectoryUri) {
     Map<String, FileAction> liveInputs = findLiveInputs(snapshot);
-    RoaringBitmap deletedRows = new RoaringBitmap();
-    if (!inputs.stream().allMatch(input -> isUnchanged(input, liveInputs))
-        && !(DeltaProtocol.allowsNewDeletionVectors(snapshot)
-            && (areMissingInputsEmpty || liveInputs.size() == inputs.size())
-            && !liveInputs.isEmpty()
-            && outputs.stream().mapToLong(StagedFile::getRowCount).sum() <= Integer.MAX_VALUE
-            && tryFindDeletedRows(snapshot.getCodec(), liveInputs, deletedRows))) {
+    CopiedRows copy =
+        new CopiedRows(Lists.transform(inputs, snapshot.getCodec()::describeFile), outputs);
+    Optional<RoaringBitmap> removedRows = Optional.empty();
+    if (inputs.stream().allMatch(input -> isUnchanged(input, liveInputs))) {
+      removedRows = Optional.of(new RoaringBitmap());
+    } else if (DeltaProtocol.allowsNewDeletionVectors(snapshot)
+        && (areMissingInputsEmpty || liveInputs.size() == inputs.size())
+        && !liveInputs.isEmpty()) {
+      removedRows =
+          copy.findRemovedRows(
+              writers.createReader(),
+              index ->
+                  Optional.ofNullable(liveInputs.get(getPath(inputs.get(index))))
+                      .map(snapshot.getCodec()::describeFile));
+    }
+    if (removedRows.isEmpty()) {
       return Optional.empty();
     }
     List<ObjectNode> entries = new ArrayList<>();
@@ -54,19 +59,9 @@ record Compaction(DeltaWriterFactory writers, List<StagedFile> outputs, List<Fil
     }
     try (DeletionVectorWriter vectors =
         new DeletionVectorWriter(writers.target().getStore(), vectorDirectoryUri)) {
-      long firstRow = 0;
-      for (StagedFile output : outputs) {
-        FileAction file = snapshot.getCodec().createAddAction(output, false);
-        RoaringBitmap positions =
-            RoaringBitmap.addOffset(deletedRows, -firstRow).selectRange(0, output.getRowCount());
-        if (!positions.isEmpty()) {
-          file =
-              file.withDeletionVector(
-                  snapshot.getTableUri(), vectors.addVector(positions), output.getRowCount());
-        }
+      for (FileAction file : copy.createAddActions(snapshot, removedRows.get(), vectors)) {
         entries.add(file.createEntry());
         lastFile.recordLiveFile(file);
-        firstRow += output.getRowCount();
       }
       var _ = vectors.completeFiles();
     }
@@ -99,38 +94,6 @@ record Compaction(DeltaWriterFactory writers, List<StagedFile> outputs, List<Fil
   private static boolean isUnchanged(FileAction input, Map<String, FileAction> liveInputs) {
     return liveInputs.get(getPath(input)) instanceof FileAction live
         && live.getKey().equals(input.getKey());
-  }
-
-  /**
-   * Adds the indexes, among the rows of all outputs, of the rows that have been deleted since the
-   * rewrite began. Returns false if an input has regained a row, as by a RESTORE.
-   */
-  private boolean tryFindDeletedRows(
-      FileActionCodec codec, Map<String, FileAction> liveInputs, RoaringBitmap deletedRows) {
-    Function<FileAction, RoaringBitmap> positionReader =
-        file ->
-            PositionedFile.openFile(writers.createReader(), codec.describeFile(file))
-                .livePositions();
-    List<RoaringBitmap> copiedPositions = ParallelRequests.mapInParallel(inputs, positionReader);
-    List<RoaringBitmap> livePositions =
-        ParallelRequests.mapInParallel(
-            inputs,
-            input ->
-                Optional.ofNullable(liveInputs.get(getPath(input)))
-                    .map(positionReader)
-                    .orElseGet(RoaringBitmap::new));
-    int outputRow = 0;
-    for (int index = 0; index < inputs.size(); index++) {
-      RoaringBitmap copied = copiedPositions.get(index);
-      if (!copied.contains(livePositions.get(index))) {
-        return false;
-      }
-      for (int position : RoaringBitmap.andNot(copied, livePositions.get(index))) {
-        deletedRows.add(outputRow + copied.rank(position) - 1);
-      }
-      outputRow += copied.getCardinality();
-    }
-    return true;
   }
 
   private static String getPath(FileAction file) {

@@ -39,6 +39,7 @@ import java.util.function.Predicate;
  */
 public final class DeltaCommitter implements SinkCommitter {
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final int MAX_MISSING_FILE_RETRY_COUNT = 2;
   private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofHours(1);
 
   private final DeltaTarget target;
@@ -274,7 +275,7 @@ public final class DeltaCommitter implements SinkCommitter {
     return switch (TableCommands.getGroup(commands.getFirst())) {
       case ALTER -> new MetadataChange(snapshot, commands);
       case RESTORE -> new RestoreChange(target, snapshot, commands.getFirst().getRestoredVersion());
-      case MAINTENANCE -> new RewriteChange(target, snapshot, fileVerifier, commit);
+      case MAINTENANCE -> new RewriteChange(target, log, fileVerifier, commit);
     };
   }
 
@@ -291,6 +292,7 @@ public final class DeltaCommitter implements SinkCommitter {
 
   /** Runs {@code attempt} on the latest snapshot until it returns true. */
   private void retryOnNewVersion(Predicate<DeltaSnapshot> attempt) {
+    int missingFileCount = 0;
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       try {
         DeltaSnapshot snapshot = log.refreshSnapshot();
@@ -301,10 +303,13 @@ public final class DeltaCommitter implements SinkCommitter {
           return;
         }
       } catch (KeelsonException e) {
-        if (e.getErrorCode() != ErrorCode.INPUT_CHANGED) {
+        if (e.getErrorCode() != ErrorCode.INPUT_CHANGED
+            && (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND
+                || ++missingFileCount > MAX_MISSING_FILE_RETRY_COUNT)) {
           throw e;
         }
-        // Another writer has replaced or cleaned up a log file of the snapshot.
+        // Another writer has replaced or cleaned up a log file of the snapshot, or vacuumed a data
+        // file.
         log.clearSnapshot();
       }
     }

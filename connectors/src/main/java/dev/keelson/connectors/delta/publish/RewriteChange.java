@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
@@ -17,11 +18,14 @@ import java.util.function.Consumer;
 
 /**
  * The commit of OPTIMIZE and VACUUM. The outputs of a group hold the same rows as its inputs, so
- * the commit can leave out each group of which another writer has changed an input.
+ * the commit can leave out each group of which another writer has changed an input, unless {@link
+ * RebasedGroups} takes it.
  */
 final class RewriteChange implements TableChange {
   /** The value in {@link #liveCountsByFile} of an input of a committed group. */
   private static final int REMOVED = Integer.MAX_VALUE - 1;
+
+  static final String VACUUM_OPERATION = "VACUUM";
 
   private final DeltaTarget target;
   private final DeltaSnapshot snapshot;
@@ -33,15 +37,14 @@ final class RewriteChange implements TableChange {
   private final FingerprintMap liveCountsByFile;
 
   private final FingerprintMap skippedGroups;
+  private final RebasedGroups rebasedGroups;
   private boolean hasSkippedGroup;
 
   RewriteChange(
-      DeltaTarget target,
-      DeltaSnapshot snapshot,
-      StagedFileVerifier fileVerifier,
-      SinkCommit commit) {
+      DeltaTarget target, DeltaLog log, StagedFileVerifier fileVerifier, SinkCommit commit) {
     this.target = target;
-    this.snapshot = snapshot;
+    snapshot = log.getSnapshot();
+    rebasedGroups = new RebasedGroups(target, log);
     this.commit = commit;
     this.fileVerifier = fileVerifier;
     isVacuum = TableCommands.findVacuum(target.definition().getCommandsList()).isPresent();
@@ -52,36 +55,30 @@ final class RewriteChange implements TableChange {
   @Override
   public void verifyCommit() {
     if (!Iterables.isEmpty(commit.pendingWrites())) {
-      writeEntries(_ -> {});
+      visitLiveFiles(_ -> {}, _ -> {});
     }
   }
 
   @Override
   public void writeEntries(Consumer<JsonNode> output) {
-    fileVerifier.verifyFiles(commit);
-    selectGroups();
     LastFileTracker lastFile = new LastFileTracker(snapshot);
-    snapshot
-        .getFiles()
-        .forEachFile(
-            file -> {
-              if (liveCountsByFile.getValue(RowSetKeys.computeKey(target.tableUri(), file))
-                  == REMOVED) {
-                lastFile.recordRemovedFile(file);
-                output.accept(file.createRemoveEntry(false, false));
-              } else {
-                checkKeptFile(file);
-                lastFile.recordLiveFile(file);
-              }
-            });
-    for (StagedFile file :
-        StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.TABLE_ROWS)) {
+    visitLiveFiles(
+        file -> {
+          lastFile.recordRemovedFile(file);
+          output.accept(file.createRemoveEntry(false, false));
+        },
+        lastFile::recordLiveFile);
+    Consumer<FileAction> addedFiles =
+        file -> {
+          lastFile.recordLiveFile(file);
+          output.accept(file.createEntry());
+        };
+    for (StagedFile file : parseOutputs()) {
       if (!isSkipped(file)) {
-        FileAction action = snapshot.getCodec().createAddAction(file, false);
-        lastFile.recordLiveFile(action);
-        output.accept(action.createEntry());
+        addedFiles.accept(snapshot.getCodec().createAddAction(file, false));
       }
     }
+    rebasedGroups.addOutputs(target.getStagingUri(commit.ownerId()), addedFiles);
     lastFile.createSuccessorEntry().ifPresent(output);
     if (isVacuum) {
       output.accept(DeltaTransactions.createVersionMarkerEntry(commit, snapshot.getVersion() + 1));
@@ -90,13 +87,42 @@ final class RewriteChange implements TableChange {
 
   @Override
   public String getOperation() {
-    return isVacuum ? "VACUUM" : "OPTIMIZE";
+    return isVacuum ? VACUUM_OPERATION : "OPTIMIZE";
   }
 
   @Override
   public void close() {
     liveCountsByFile.close();
     skippedGroups.close();
+    rebasedGroups.close();
+  }
+
+  private Iterable<StagedFile> parseOutputs() {
+    return StagedFiles.parseFiles(commit.pendingWrites(), StagedFile.Content.TABLE_ROWS);
+  }
+
+  private void visitLiveFiles(Consumer<FileAction> removedFiles, Consumer<FileAction> keptFiles) {
+    fileVerifier.verifyFiles(commit);
+    selectGroups();
+    Iterable<StagedFile> writes =
+        Iterables.concat(StagedFiles.parseRemovals(commit.pendingWrites()), parseOutputs());
+    boolean hasAllGroups =
+        !hasSkippedGroup || rebasedGroups.tryRebase(Iterables.filter(writes, this::isSkipped));
+    snapshot
+        .getFiles()
+        .forEachFile(
+            file -> {
+              if (liveCountsByFile.getValue(RowSetKeys.computeKey(target.tableUri(), file))
+                      == REMOVED
+                  || rebasedGroups.isInput(file)) {
+                removedFiles.accept(file);
+              } else {
+                if (!hasAllGroups) {
+                  checkKeptFile(file);
+                }
+                keptFiles.accept(file);
+              }
+            });
   }
 
   private void selectGroups() {
@@ -131,10 +157,10 @@ final class RewriteChange implements TableChange {
 
   /** The deleted rows of a skipped group may now be in any file that has a deletion vector. */
   private void checkKeptFile(FileAction file) {
-    if (isVacuum && hasSkippedGroup && file.getDeletedRowCount() > 0) {
+    if (isVacuum && file.getDeletedRowCount() > 0) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
-          "A concurrent writer has changed files of %s from which VACUUM must remove deleted rows. The job has not changed the table; run it again while no job corrects or upserts the table"
+          "A concurrent writer has changed files of %s from which VACUUM must remove deleted rows. The job has not changed the table; run it again"
               .formatted(target.getDisplayName()));
     }
   }

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -137,6 +138,14 @@ public final class FileEditor implements AutoCloseable {
     }
   }
 
+  /** Skips the values below {@code position}, and returns whether the next one equals it. */
+  private static boolean advanceTo(PeekableIntIterator positions, int position) {
+    while (positions.hasNext() && positions.peekNext() < position) {
+      positions.next();
+    }
+    return positions.hasNext() && positions.peekNext() == position;
+  }
+
   private void readFile(
       Removal removal,
       PositionedFile file,
@@ -152,6 +161,7 @@ public final class FileEditor implements AutoCloseable {
     if (neededPositions.isEmpty()) {
       return;
     }
+    PeekableIntIterator removedPositions = removal.positions.getIntIterator();
     file.readRowGroups(
         neededPositions,
         task.reservations().get(),
@@ -161,7 +171,7 @@ public final class FileEditor implements AutoCloseable {
           int[][] rowIndexes = new int[2][batch.getRowCount()];
           int[] counts = new int[2];
           for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
-            int side = removal.positions.contains((int) positions[rowIndex]) ? 1 : 0;
+            int side = advanceTo(removedPositions, (int) positions[rowIndex]) ? 1 : 0;
             rowIndexes[side][counts[side]++] = rowIndex;
           }
           RowBatch rows = batch.selectColumns(dataColumns);

@@ -1,0 +1,211 @@
+package dev.keelson.connectors.delta.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.MemoryReservation;
+import dev.keelson.connectors.delta.metadata.CommitFile;
+import dev.keelson.connectors.delta.metadata.CommitSummary;
+import dev.keelson.connectors.delta.metadata.DeltaLog;
+import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.read.DeltaFileReader;
+import dev.keelson.connectors.delta.write.DeletionVectorWriter;
+import dev.keelson.formats.io.ParallelRequests;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.connector.StagedFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The groups of OPTIMIZE or VACUUM from whose inputs other writers have removed rows since the job
+ * read them. Their outputs can still be committed, with those rows in deletion vectors.
+ */
+final class RebasedGroups implements AutoCloseable {
+  private static final int PARALLEL_GROUP_COUNT = 64;
+
+  /** Covers a parsed pending write and the live action of its file. */
+  private static final int FILE_OVERHEAD_BYTES = 3000;
+
+  private final DeltaTarget target;
+  private final DeltaLog log;
+  private final MemoryReservation memory;
+  private final Map<String, FileAction> liveInputsByUri = new HashMap<>();
+  private final List<RebasedGroup> groups = new ArrayList<>();
+  private long retainedBytes;
+
+  private record RebasedGroup(CopiedRows copy, RoaringBitmap removedRows) {}
+
+  RebasedGroups(DeltaTarget target, DeltaLog log) {
+    this.target = target;
+    this.log = log;
+    memory = target.context().createMemoryReservation();
+  }
+
+  /**
+   * Rebases all groups of {@code writes} on the log's snapshot, or none. After a success, the files
+   * that the commit keeps hold no row that was deleted before the job began.
+   */
+  boolean tryRebase(Iterable<StagedFile> writes) {
+    boolean isRebased = false;
+    try {
+      isRebased =
+          DeltaProtocol.allowsNewDeletionVectors(log.getSnapshot())
+              && canRebaseOnLaterCommits()
+              && tryAddGroups(writes);
+    } catch (KeelsonException e) {
+      // Another engine's VACUUM may have deleted an input in order to erase its rows.
+      if (e.getErrorCode() != ErrorCode.PATH_NOT_FOUND) {
+        throw e;
+      }
+    }
+    if (!isRebased) {
+      liveInputsByUri.clear();
+      groups.clear();
+    }
+    return isRebased;
+  }
+
+  boolean isInput(FileAction file) {
+    return liveInputsByUri.containsKey(file.uri());
+  }
+
+  /** Writes the deletion vectors of the outputs, and emits the actions that add them. */
+  void addOutputs(String vectorDirectoryUri, Consumer<FileAction> output) {
+    try (DeletionVectorWriter vectors =
+        new DeletionVectorWriter(target.getStore(), vectorDirectoryUri)) {
+      for (RebasedGroup group : groups) {
+        group.copy.createAddActions(log.getSnapshot(), group.removedRows, vectors).forEach(output);
+      }
+      var _ = vectors.completeFiles();
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private boolean canRebaseOnLaterCommits() {
+    return LongStream.rangeClosed(
+            target.readSet().getScans(0).getTableVersion() + 1, log.getSnapshot().getVersion())
+        .allMatch(
+            version -> log.getFiles().readCommit(version).filter(this::allowsRebase).isPresent());
+  }
+
+  /**
+   * The outputs would bring back rows that another VACUUM has erased. A file that enters the table
+   * with a deletion vector, by a compaction or a RESTORE, may hold rows that this job must erase.
+   */
+  private boolean allowsRebase(CommitFile commit) {
+    Set<String> urisWithVector = new HashSet<>();
+    Set<String> removedUris = new HashSet<>();
+    commit.forEachEntry(
+        entry ->
+            FileAction.parseEntry(target.tableUri(), entry)
+                .ifPresent(
+                    file -> {
+                      if (!file.isAdd()) {
+                        removedUris.add(file.uri());
+                      } else if (file.getDeletedRowCount() > 0) {
+                        urisWithVector.add(file.uri());
+                      }
+                    }));
+    return removedUris.containsAll(urisWithVector)
+        && !new CommitSummary(commit).getOperation().startsWith(RewriteChange.VACUUM_OPERATION);
+  }
+
+  private boolean tryAddGroups(Iterable<StagedFile> writes) {
+    Map<String, List<StagedFile>> writesByGroup = new LinkedHashMap<>();
+    Set<String> inputUris = new HashSet<>();
+    for (StagedFile write : writes) {
+      writesByGroup.computeIfAbsent(write.getRewriteGroup(), _ -> new ArrayList<>()).add(write);
+      if (!tryReserve(FILE_OVERHEAD_BYTES + 3L * write.getSerializedSize())
+          || (write.getUri().isEmpty() && !inputUris.add(write.getRemovedUri()))) {
+        return false;
+      }
+    }
+    List<FileAction> liveInputs = new ArrayList<>();
+    log.getSnapshot()
+        .getFiles()
+        .forEachFile(
+            file -> {
+              if (inputUris.contains(file.uri())) {
+                liveInputs.add(file);
+                liveInputsByUri.put(file.uri(), file);
+              }
+            });
+    // A log can name a file by several paths.
+    return liveInputs.size() == liveInputsByUri.size()
+        && Lists.partition(
+                writesByGroup.values().stream()
+                    .map(RebasedGroups::parseGroup)
+                    .filter(this::hasLiveInput)
+                    .toList(),
+                PARALLEL_GROUP_COUNT)
+            .stream()
+            .allMatch(this::tryAddChunk);
+  }
+
+  private boolean hasLiveInput(CopiedRows copy) {
+    return copy.inputs().stream().anyMatch(input -> liveInputsByUri.containsKey(input.getUri()));
+  }
+
+  private boolean tryAddChunk(List<CopiedRows> chunk) {
+    for (Optional<RebasedGroup> group : ParallelRequests.mapInParallel(chunk, this::rebaseGroup)) {
+      if (group.isEmpty() || !tryReserve(group.get().removedRows.getLongSizeInBytes())) {
+        return false;
+      }
+      groups.add(group.get());
+    }
+    return true;
+  }
+
+  private Optional<RebasedGroup> rebaseGroup(CopiedRows copy) {
+    return copy.findRemovedRows(
+            new DeltaFileReader(target.getStore(), target.format(), List.of()),
+            index ->
+                Optional.ofNullable(liveInputsByUri.get(copy.inputs().get(index).getUri()))
+                    .map(log.getSnapshot().getCodec()::describeFile))
+        .map(removedRows -> new RebasedGroup(copy, removedRows));
+  }
+
+  private boolean tryReserve(long byteCount) {
+    retainedBytes += byteCount;
+    return memory.tryResize(retainedBytes);
+  }
+
+  private static CopiedRows parseGroup(List<StagedFile> writes) {
+    writes.sort(Comparator.comparingInt(StagedFile::getRewriteIndex));
+    Map<Boolean, List<StagedFile>> writesByIsRemoval =
+        writes.stream().collect(Collectors.partitioningBy(write -> write.getUri().isEmpty()));
+    return new CopiedRows(
+        requireNonNull(writesByIsRemoval.get(true)).stream()
+            .map(RebasedGroups::describeInput)
+            .toList(),
+        requireNonNull(writesByIsRemoval.get(false)));
+  }
+
+  private static FileSplit describeInput(StagedFile removal) {
+    FileSplit.Builder input =
+        FileSplit.newBuilder().setUri(removal.getRemovedUri()).setLength(removal.getLength());
+    return (removal.hasRemovedVector()
+            ? input.setDeletionVector(removal.getRemovedVector())
+            : input)
+        .build();
+  }
+}
