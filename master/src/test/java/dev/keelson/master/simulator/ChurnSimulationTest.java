@@ -3,10 +3,13 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.columnar.ErrorCode;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers are replaced all the time, with and without notice. All durations are simulated. */
 class ChurnSimulationTest {
@@ -53,6 +56,22 @@ class ChurnSimulationTest {
 
       assertThat(job.failure).as("failure with seed %d", seed).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 120_000})
+  void givesWorkersThatJoinDuringAStageTheirShareOfItsRemainingTasks(int taskMillis) {
+    JobShape shape = new JobShape();
+    shape.addStage(600, taskMillis, 0, JobShape.shuffle(shape.addStage(60, 10, 1_000_000)));
+    SimulatedJob job = cluster.submitJob(shape);
+    cluster.waitForProgress(job, 0.2);
+
+    List<SimulatedHost> newHosts = Stream.generate(() -> cluster.addHost("new")).limit(60).toList();
+    cluster.waitForProgress(job, 0.97);
+
+    // The first workers have finished 120 tasks, and are running 60.
+    assertThat(newHosts.stream().mapToInt(host -> host.sinkResults.size()).sum())
+        .isGreaterThan(200);
   }
 
   @Test
