@@ -63,6 +63,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Lineage checkpoints: what to copy, when and where](lineage-checkpoints.md)
 - [Recovery latency: what each fault of the night run costs](recovery-latency.md)
 - [Broken paths between live workers](broken-paths.md)
+- [Workers that are reclaimed, with and without notice](preemptible-workers.md)
+- [Slow workers](gray-failures.md)
+- [Resource groups](resource-groups.md)
 - [Disk pressure](disk-pressure.md)
 - [Failures inside a worker](worker-failures.md)
 

@@ -1,0 +1,65 @@
+# Workers that are reclaimed, with and without notice
+
+## Problem
+
+SIGTERM ended a worker within 0.5 s. With 4 of 8 workers replaced per failure-free duration T, the nightly job took 2.1 T; at twice that rate it was half done after 5 T.
+Lineage checkpoints did not help: none started while a stage had reruns, and their cost limit ignored the loss rate.
+
+The floor for a drain is one transfer of the worker's outputs, which needs no slot. The floor without notice is the running task of each lost worker, plus one upload of each stage.
+
+## With notice
+
+| Option | Outcome |
+|---|---|
+| Run the operator's drain until a deadline | Not enough. It finishes the whole queue first, and starts all copies at once, so a kill finds none complete. |
+| Upload to storage | Only when no other worker is left. A peer is one transfer away and storage two. |
+| Move the queue at once, and copy 256 MiB at a time in order of task time per byte | Chosen |
+
+## Without notice
+
+Method: `ChurnBenchmark` in `master`'s tests, one seed. The *chain* has six shuffles of 30 s tasks; *nightly* has tasks of 0.1 to 2.5 s. Both have three tasks per worker and stage.
+Copies take time there, but no bandwidth from the tasks. "Stalls" means unfinished after 5 T. The first table replaces the oldest worker by a crash.
+
+| 100 workers; share replaced within T | Chain, 0.5 | Chain, 2 | Nightly, 0.5 |
+|---|---|---|---|
+| Only the higher crash limit | Stalls at 17%, with reruns of 8 times the first runs | Stalls at 17% | Stalls at 19% |
+| Only checkpoints that follow the loss rate | 1.18 T | Fails with `WORKER_CRASHED` | Stalls at 19% |
+| Both | 1.22 T | 1.31 T | Stalls at 19% |
+| Both, early reads, and a rate that counts the losses within a burst | 1.28 T | 1.41 T | 1.38 T |
+
+**Checkpoints.** Young's rule takes a checkpoint when the expected loss since the last one equals its cost. That allows a copy to cost n times the lineage, where n is the loss rate times the
+duration of a recovery. A recovery that is interrupted starts again, so the code uses e^n - 1. Two bursts of losses show no rate. Otherwise the night run's one loss of
+10% would start uploads that compete with its rescan.
+
+**The wrong guess** was that checkpoints suffice. A task was dispatched only when all its inputs were available at once, which has a probability of about e^-n, and a download is a
+recovery too. Readers now start without the missing outputs. They ask again each time that half of what they lack is available, so the messages grow with the logarithm of the missing maps.
+
+**Crash limits.** Three crashes under one task failed its job, and among thousands of tasks chance provides them. The loss rate cannot set the limit, because a job that crashes
+every worker would raise its own limit without bound. Only crashes count whose tasks have all succeeded since. That evidence takes a task's duration to arrive, and one run failed at 7% before it did. So three crashes of other
+tasks' workers now add two to the limit at once.
+
+**Silent losses** were first counted when the worker became `LOST`, 35 s late. They now count while it is `SUSPECT`, and are retracted if it returns.
+
+The final policy, replacing random workers:
+
+| Workers, job, share replaced within T | T | Notice | Crash | Silence |
+|---|---|---|---|---|
+| 100, chain, 0.5 | 626 s | 1.01 T | 1.22 T | 1.18 T |
+| 100, chain, 2 | 626 s | 0.99 T | 1.33 T | 1.39 T |
+| 1,000, chain, 0.5 | 638 s | 1.09 T | 1.25 T | 1.34 T |
+| 10,000, a narrow shuffle, 0.1 | 250 s | 1.07 T | 1.35 T | Not run to its end |
+| 100, nightly, 0.5 | 41 s | 1.00 T | 1.38 T | 3.32 T |
+| 100, nightly, 2 | 41 s | 0.98 T | 1.99 T | 55% done after 5 T |
+
+Reruns stay under 1% of the task time in the first four rows, and the leader needs 0.44 cores at 10,000 workers. In the last two rows a worker goes silent every 0.8 and 0.2 s, and takes 3 s to become
+`SUSPECT`, so every short stage waits for one. With an earlier form of the early reads, 12 crashes per second of the oldest of 1,000 workers left the nightly job at 42% after 5 T; that case was not run again.
+
+## Real processes
+
+[Performance](../docs/performance.md#shared-and-preemptible-machines) has the figures. Without notice, a job of 12 s misses its target of 1.6 T. A likely reason is that its first losses precede any rate,
+and that each new worker compiles its code on the cores that the job uses.
+
+## Departed workers
+
+The leader kept an entry and an index for each worker of its epoch, and scanned them three times per tick. The registry now removes a worker a minute after its loss and reuses its index, and the log keeps 1,000 lost workers.
+`ChurnBenchmark` without arguments alternates a new leader with one that has seen 100,000 workers. Once compiled, they need 36 to 100 ms and 38 to 115 ms per job, with medians of 54 and 73 ms, on a loaded host.
