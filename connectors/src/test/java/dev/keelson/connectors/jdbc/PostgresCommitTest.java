@@ -11,6 +11,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.FixedReservation;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.jdbc.metadata.PostgresDatabase;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
@@ -407,6 +408,39 @@ class PostgresCommitTest {
     deletion.get();
 
     assertCommitOutcome(defineTable(name), Mode.UPSERT, 4, isAccepted);
+  }
+
+  /** Otherwise a job whose attempt was lost could not be stopped until the lock is released. */
+  @Test
+  void showsTheOutcomeOfACommitWhileAnotherClientLocksTheTable() throws Exception {
+    publish(stageUpserts(defineTable("target"), 1, 1));
+    GroupMember applied = stageUpserts(defineTable("target"), 2, 2);
+    applied.committer().publishCommit(applied.commit());
+    GroupMember pending = stageUpserts(defineTable("target"), 3, 3);
+    WriteTracker tracker =
+        new WriteTracker() {
+          @Override
+          public void reportAbsent() {
+            throw new KeelsonException(ErrorCode.CANCELLED, "absent");
+          }
+
+          @Override
+          public void beginWrite() {}
+        };
+
+    try (Connection connection = postgres.getServer().openConnection()) {
+      connection.createStatement().execute("BEGIN; LOCK target IN EXCLUSIVE MODE");
+
+      applied.committer().publishCommit(applied.commit());
+      TestTables.assertFailure(
+          ErrorCode.CANCELLED,
+          () ->
+              pending
+                  .committer()
+                  .publishCommit(
+                      new SinkCommit("job", 3, true, pending.commit().pendingWrites(), 3, tracker)),
+          "absent");
+    }
   }
 
   @Test

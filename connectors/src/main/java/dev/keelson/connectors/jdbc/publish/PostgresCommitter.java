@@ -125,10 +125,7 @@ public final class PostgresCommitter implements SinkCommitter {
         (session, targets) -> {
           new TableLocks(session, token).lockTables(targets, true);
           List<TableCommit> tables = listPendingTables(members, targets, false);
-          if (tables.size() == members.size()) {
-            // The transaction of any earlier COMMIT has ended, because this one holds the locks.
-            members.forEach(member -> member.commit().writeTracker().reportAbsent());
-          } else {
+          if (tables.size() < members.size()) {
             // The marker is visible on a restarted primary even if no synchronous standby has it.
             // COMMIT
             // waits for the standby, and so for all earlier commits, only if this transaction
@@ -261,14 +258,23 @@ public final class PostgresCommitter implements SinkCommitter {
   private List<TableCommit> listPendingTables(
       List<GroupMember> members, List<TargetTable> targets, boolean isVerification)
       throws SQLException {
+    List<TableCommit> allTables = new ArrayList<>();
     List<TableCommit> tables = new ArrayList<>();
     for (int index = 0; index < members.size(); index++) {
       PostgresSinkDefinition definition = getSink(members.get(index));
       advanceToken(definition, targets.get(index));
       TableCommit table = new TableCommit(definition, targets.get(index), members.get(index));
+      allTables.add(table);
       if (table.isPending(isVerification)) {
         tables.add(table);
       }
+    }
+    if (!isVerification && tables.size() == members.size()) {
+      // The transaction of any earlier COMMIT has ended, because this one holds the locks.
+      members.forEach(member -> member.commit().writeTracker().reportAbsent());
+    }
+    for (TableCommit table : allTables) {
+      table.checkMarkedRows(tables.contains(table));
     }
     return tables;
   }

@@ -27,13 +27,14 @@ record StreamMarker(TargetTable target, CommitTable commits) {
     this(target, new CommitTable(target));
   }
 
+  /** {@code uncheckedEntry} still needs {@link #checkRows}. */
+  record LastCommit(CommitMarker marker, Optional<Entry> uncheckedEntry) {}
+
   /**
    * Returns the last commit of {@code commit}'s owner that the table holds, and refuses other
    * owners.
-   *
-   * @param integrity is not verified if the sink allows outside changes
    */
-  CommitMarker readMarker(PostgresSinkDefinition sink, SinkCommit commit, TableIntegrity integrity)
+  LastCommit readMarker(PostgresSinkDefinition sink, SinkCommit commit, TableIntegrity integrity)
       throws SQLException {
     long expectedNumber = commit.sequenceNumber() - 1;
     Optional<Long> acceptedNumber = sink.options().lastAppliedCommit();
@@ -76,15 +77,14 @@ record StreamMarker(TargetTable target, CommitTable commits) {
         || sink.options().allowsOutsideChanges()
         || acceptedNumber.equals(Optional.of(marker.sequenceNumber()))) {
       TableIntegrity.acceptRows(commits);
-    } else {
-      checkRows(sink, entry.get(), integrity);
+      return new LastCommit(marker, Optional.empty());
     }
-    return marker;
+    return new LastCommit(marker, entry);
   }
 
-  private void checkRows(PostgresSinkDefinition sink, Entry entry, TableIntegrity integrity)
+  void checkRows(PostgresSinkDefinition sink, Entry entry, TableIntegrity integrity)
       throws SQLException {
-    target.lockAnyRow(!sink.keyIndexes().isEmpty());
+
     Optional<String> conflict = integrity.findConflict(entry);
     if (conflict.isPresent()) {
       throw createConflict(

@@ -34,6 +34,7 @@ final class TableCommit {
   // Whether this batch job rewrites rows that it has read, and on which a stream job could
   // continue.
   private boolean isAcceptedRewrite;
+  private Optional<Entry> uncheckedEntry = Optional.empty();
 
   /** Creates a missing table. */
   TableCommit(PostgresSinkDefinition sink, TargetTable target, GroupMember member)
@@ -73,7 +74,7 @@ final class TableCommit {
   boolean isPending(boolean isVerification) throws SQLException {
     CommitMarker marker =
         commit.isStream()
-            ? new StreamMarker(target).readMarker(sink, commit, integrity)
+            ? readStreamMarker()
             : commits
                 .findEntry(Kind.BATCH, commit.ownerId())
                 .map(Entry::toMarker)
@@ -81,6 +82,25 @@ final class TableCommit {
     return isVerification
         ? marker.checkPending(commit, sink.getTableIdentity())
         : !marker.isApplied(commit, sink.getTableIdentity());
+  }
+
+  private CommitMarker readStreamMarker() throws SQLException {
+    StreamMarker.LastCommit last = new StreamMarker(target).readMarker(sink, commit, integrity);
+    uncheckedEntry = last.uncheckedEntry();
+    return last.marker();
+  }
+
+  /**
+   * Follows {@link #isPending}, and throws if the rows do not match a stream job's marker. Only for
+   * a pending commit can it wait for another client's lock.
+   */
+  void checkMarkedRows(boolean isPending) throws SQLException {
+    if (uncheckedEntry.isPresent()) {
+      if (isPending) {
+        target.lockAnyRow(!sink.keyIndexes().isEmpty());
+      }
+      new StreamMarker(target).checkRows(sink, uncheckedEntry.get(), integrity);
+    }
   }
 
   /** Makes the checks that precede the first change of any table of the transaction. */
