@@ -12,6 +12,7 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.LeafReader;
+import dev.keelson.execution.stream.body.RowSource;
 import dev.keelson.protocol.control.ScanCopy;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.ScanSplit;

@@ -7,6 +7,8 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
 import dev.keelson.execution.memory.PartitionedSpill;
+import dev.keelson.execution.stream.body.RowSource;
+import dev.keelson.execution.stream.change.Changes;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -7,6 +7,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.expression.ProjectOperator;
+import dev.keelson.execution.stream.change.Changes;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.spi.function.BuiltInScalar;

@@ -6,6 +6,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.memory.PartitionedSpill;
+import dev.keelson.execution.stream.body.RowSource;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -13,6 +13,7 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.stream.change.Changes;
 import dev.keelson.execution.stream.migration.FinalRowRepair;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;

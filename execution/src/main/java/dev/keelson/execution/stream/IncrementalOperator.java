@@ -15,7 +15,10 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.StoredInput.KeySet;
 import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.execution.stream.body.BodyFragment;
+import dev.keelson.execution.stream.body.RowSource;
 import dev.keelson.execution.stream.change.ChangeEvaluator;
+import dev.keelson.execution.stream.change.Changes;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
@@ -308,7 +311,7 @@ final class IncrementalOperator implements Operator {
                 keys.columns(),
                 parts.subList(0, insertions.size()),
                 parts.subList(insertions.size(), parts.size()));
-        if (evaluator.tryApplyChange(change, selections, this::emitRows)) {
+        if (evaluator.tryApplyChange(change, List.copyOf(selections), this::emitRows)) {
           return OptionalLong.of(readRowCount);
         }
       }

@@ -5,6 +5,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.stream.body.RowSource;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.protocol.plan.TimeBound;
 

@@ -5,6 +5,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.fragment.FragmentRunner;
+import dev.keelson.execution.stream.body.BodyFragment;
 import org.jspecify.annotations.Nullable;
 
 /** Runs batch operators on the rows between two barriers. It has no state at a barrier. */

@@ -5,6 +5,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.stream.RelationKinds.Kind;
+import dev.keelson.execution.stream.change.Changes;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import java.util.List;

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The stores of one stateful operator in one task. */
-public final class OperatorState implements AutoCloseable {
+final class OperatorState implements AutoCloseable {
   private record NamedStore(
       StateSchema schema,
       List<DataType> keyTypes,
@@ -57,19 +57,19 @@ public final class OperatorState implements AutoCloseable {
   }
 
   /** Records the event times that the state depends on once it has the rows of {@code batch}. */
-  public void recordInputTimes(int inputIndex, RowBatch batch) {
+  void recordInputTimes(int inputIndex, RowBatch batch) {
     times.addRows(inputIndex, batch);
   }
 
   /**
    * Returns the effective watermark from which no change has {@code value} in the bound's column.
    */
-  public static long computeExpiryMicros(TimeBound bound, long value) {
+  static long computeExpiryMicros(TimeBound bound, long value) {
     return LongMath.saturatedAdd(
         LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
   }
 
-  public KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
+  KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
     return restoreStore(storeName, keyTypes, List.of(), List.of());
   }
 
@@ -98,7 +98,7 @@ public final class OperatorState implements AutoCloseable {
   }
 
   /** Opens a store whose values consist of rows of {@code rowTypes}. */
-  public KeyedStateStore restoreStore(
+  KeyedStateStore restoreStore(
       String storeName,
       List<DataType> keyTypes,
       List<DataType> rowTypes,

@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.stream.body.RowSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

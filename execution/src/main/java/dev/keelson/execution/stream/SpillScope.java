@@ -5,6 +5,7 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.SpillFile;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.PartitionedSpill;
+import dev.keelson.execution.stream.change.Changes;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -6,6 +6,9 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.stream.body.RowSource;
+import dev.keelson.execution.stream.change.Changes;
+import dev.keelson.execution.stream.change.StoredRows;
 import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
@@ -23,7 +26,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The multiset of rows that one input of an {@link IncrementalOperator} holds, by key. */
-public final class StoredInput {
+final class StoredInput {
   /**
    * A set of distinct keys, in the forms that grouping and the state store need.
    *
@@ -167,7 +170,7 @@ public final class StoredInput {
   }
 
   /** The rows of some keys, during one evaluation. */
-  public final class Selection {
+  final class Selection implements StoredRows {
     private final KeySet keys;
     private final RowLists lists;
     private final SpillScope scope;
@@ -183,17 +186,17 @@ public final class StoredInput {
       return isLarge() && keys.encoded().getKeyCount() > 1;
     }
 
-    /** Returns whether the rows may not fit in memory. */
+    @Override
     public boolean isLarge() {
       return lists.isLarge(scope.getMaxBufferBytes());
     }
 
-    /** Returns by key the count of its rows, without those that cancel each other. */
+    @Override
     public long[] countNetRows() {
       return lists.countNetRows();
     }
 
-    /** Returns the rows of {@link #emitKeyedRows} in one batch. */
+    @Override
     public KeyedRows readKeyedRows(IntPredicate isSelected) {
       if (!lists.hasRetractions()) {
         KeyedRows changes = lists.readRows(isSelected);
@@ -204,7 +207,7 @@ public final class StoredInput {
           batches.isEmpty() ? RowBatches.createEmpty(types) : RowBatches.concatenate(batches));
     }
 
-    /** Emits the rows of the keys whose indexes satisfy {@code isSelected}. */
+    @Override
     public void emitKeyedRows(IntPredicate isSelected, Consumer<KeyedRows> output) {
       if (isLarge()) {
         readRows(isSelected).emitRows(rows -> output.accept(findKeys(rows)));
@@ -221,7 +224,7 @@ public final class StoredInput {
       return new KeyedRows(rows, keyIndexes);
     }
 
-    public long getRowCount() {
+    long getRowCount() {
       return lists.getRowCount();
     }
 
@@ -268,10 +271,7 @@ public final class StoredInput {
       finishWrite(writer, deletions.stream().map(this::findKeys).toList());
     }
 
-    /**
-     * Empties the lists of {@code replacedKeys}, and then applies changes as {@link
-     * #appendChanges}.
-     */
+    @Override
     public void writeRows(
         BitSet replacedKeys, List<KeyedRows> insertions, List<KeyedRows> deletions) {
       ListWriter writer = new ListWriter(replacedKeys);

@@ -11,8 +11,6 @@ import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.bounded.BoundedJoinInput;
 import dev.keelson.execution.stream.change.ChangeEvaluator;
-import dev.keelson.execution.stream.change.FilteredDistinctOperator;
-import dev.keelson.execution.stream.change.SlicedWindowOperator;
 import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;

@@ -7,6 +7,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.fragment.TaskContext;
 import dev.keelson.execution.memory.BatchSizes;
+import dev.keelson.execution.stream.change.Changes;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,8 +1,8 @@
 package dev.keelson.planner.migration;
 
-import dev.keelson.execution.stream.BodyFragment;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.ExchangeId;

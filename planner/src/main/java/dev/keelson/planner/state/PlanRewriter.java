@@ -1,7 +1,7 @@
 package dev.keelson.planner.state;
 
 import com.google.protobuf.ByteString;
-import dev.keelson.execution.stream.BodyFragment;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;

@@ -2,9 +2,9 @@ package dev.keelson.planner.state;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import dev.keelson.execution.stream.BodyFragment;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.Nodes;

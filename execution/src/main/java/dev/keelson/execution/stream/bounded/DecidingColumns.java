@@ -2,7 +2,7 @@ package dev.keelson.execution.stream.bounded;
 
 import com.google.common.collect.Lists;
 import dev.keelson.execution.aggregation.AggregateFunctions;
-import dev.keelson.execution.stream.BodyFragment;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.ExchangeId;

@@ -10,8 +10,6 @@ import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;
 import dev.keelson.execution.expression.Projection;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.execution.stream.Changes;
-import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
@@ -82,8 +80,8 @@ final class AggregateEvaluator implements ChangeEvaluator {
   }
 
   @Override
-  public boolean tryApplyChange(Change change, List<Selection> stored, Output output) {
-    Selection groups = stored.getFirst();
+  public boolean tryApplyChange(Change change, List<StoredRows> stored, Output output) {
+    StoredRows groups = stored.getFirst();
     int keyCount = change.keys().getRowCount();
     KeyedRows oldStates = groups.readKeyedRows(_ -> true);
     KeyedRows newStates;

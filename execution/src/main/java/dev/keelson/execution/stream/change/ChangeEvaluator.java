@@ -5,8 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorSpecification;
-import dev.keelson.execution.stream.BodyFragment;
-import dev.keelson.execution.stream.StoredInput.Selection;
+import dev.keelson.execution.stream.body.BodyFragment;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.protocol.plan.IncrementalNode;
 import dev.keelson.protocol.plan.JoinNode;
@@ -92,7 +91,7 @@ public interface ChangeEvaluator {
    * @param stored per input, the rows of the changed keys
    * @return false, without any effect, if the general operator must apply the change
    */
-  boolean tryApplyChange(Change change, List<Selection> stored, Output output);
+  boolean tryApplyChange(Change change, List<StoredRows> stored, Output output);
 
   /** Returns the size of the caches that the evaluator keeps between changes. */
   default long getCacheBytes() {

@@ -2,8 +2,6 @@ package dev.keelson.execution.stream.change;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.execution.OperatorSpecification;
-import dev.keelson.execution.stream.Changes;
-import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.JoinNode;
@@ -31,9 +29,9 @@ final class JoinEvaluator implements ChangeEvaluator {
   }
 
   @Override
-  public boolean tryApplyChange(Change change, List<Selection> stored, Output output) {
-    Selection own = stored.get(change.inputIndex());
-    Selection other = stored.get(1 - change.inputIndex());
+  public boolean tryApplyChange(Change change, List<StoredRows> stored, Output output) {
+    StoredRows own = stored.get(change.inputIndex());
+    StoredRows other = stored.get(1 - change.inputIndex());
     Evaluation evaluation = new Evaluation(change, own, other, output);
     if (matcher.hasManyPairs(change.listParts(), evaluation.matchCounts)) {
       return false;
@@ -47,7 +45,7 @@ final class JoinEvaluator implements ChangeEvaluator {
   private final class Evaluation {
     private final Change change;
     private final int ownIndex;
-    private final Selection other;
+    private final StoredRows other;
     private final Output output;
 
     /** By key, the count of the other input's rows that a changed row matches by its key. */
@@ -56,7 +54,7 @@ final class JoinEvaluator implements ChangeEvaluator {
     /** By key, the weight with which the other input's rows are emitted by themselves, or 0. */
     private final long[] otherWeights;
 
-    Evaluation(Change change, Selection own, Selection other, Output output) {
+    Evaluation(Change change, StoredRows own, StoredRows other, Output output) {
       this.change = change;
       this.ownIndex = change.inputIndex();
       this.other = other;

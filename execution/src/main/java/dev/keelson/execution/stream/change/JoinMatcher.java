@@ -11,8 +11,6 @@ import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.expression.ExpressionCompiler;
 import dev.keelson.execution.expression.Filter;
-import dev.keelson.execution.stream.Changes;
-import dev.keelson.execution.stream.StoredInput;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.Expression;
@@ -99,7 +97,7 @@ final class JoinMatcher {
   /**
    * Returns for each of {@code keys} the count of the rows in {@code stored} whose keys match it.
    */
-  long[] countCandidates(RowBatch keys, StoredInput.Selection stored) {
+  long[] countCandidates(RowBatch keys, StoredRows stored) {
     long[] counts = stored.countNetRows();
     for (int column = 0; column < node.getProbeKeyColumnsCount(); column++) {
       boolean[] nulls = keys.getColumn(column).getNulls();

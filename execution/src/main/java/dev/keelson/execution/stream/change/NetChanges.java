@@ -9,7 +9,6 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.hash.ArrayGrowth;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.memory.BatchSizes;
-import dev.keelson.execution.stream.Changes;
 import dev.keelson.execution.stream.state.RowsByKey;
 import java.util.ArrayList;
 import java.util.List;

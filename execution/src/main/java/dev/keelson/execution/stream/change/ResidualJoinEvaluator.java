@@ -3,8 +3,6 @@ package dev.keelson.execution.stream.change;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorSpecification;
-import dev.keelson.execution.stream.Changes;
-import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.JoinNode;
@@ -26,9 +24,9 @@ final class ResidualJoinEvaluator implements ChangeEvaluator {
   }
 
   @Override
-  public boolean tryApplyChange(Change change, List<Selection> stored, Output output) {
-    Selection own = stored.get(change.inputIndex());
-    Selection other = stored.get(1 - change.inputIndex());
+  public boolean tryApplyChange(Change change, List<StoredRows> stored, Output output) {
+    StoredRows own = stored.get(change.inputIndex());
+    StoredRows other = stored.get(1 - change.inputIndex());
     long[] candidateCounts = matcher.countCandidates(change.keys(), other);
     if (other.isLarge() || matcher.hasManyPairs(change.listParts(), candidateCounts)) {
       return false;
@@ -87,7 +85,7 @@ final class ResidualJoinEvaluator implements ChangeEvaluator {
       return singleRows;
     }
 
-    boolean tryComputeOtherWeights(Selection own) {
+    boolean tryComputeOtherWeights(StoredRows own) {
       int[] rowIndexes =
           IntStream.range(0, otherWeights.length)
               .filter(row -> matchCountChanges[row] != 0)

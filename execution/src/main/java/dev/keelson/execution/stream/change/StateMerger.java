@@ -11,13 +11,13 @@ import dev.keelson.protocol.plan.AggregateCall;
 import java.util.List;
 
 /** Merges rows of aggregate states by key index. */
-final class StateMerger {
+public final class StateMerger {
   private final List<Accumulator> accumulators;
   private final List<int[]> stateColumns;
   private final int[] keyIndexes;
 
   /** The argument columns of each of {@code mergeCalls} are its state columns. */
-  StateMerger(List<AggregateCall> mergeCalls, int keyCount) {
+  public StateMerger(List<AggregateCall> mergeCalls, int keyCount) {
     accumulators = mergeCalls.stream().map(Accumulators::createAccumulator).toList();
     accumulators.forEach(accumulator -> accumulator.ensureCapacity(keyCount));
     stateColumns =
@@ -27,7 +27,7 @@ final class StateMerger {
     keyIndexes = GroupTable.createSequence(0, keyCount);
   }
 
-  void addStates(KeyedRows states) {
+  public void addStates(KeyedRows states) {
     for (int index = 0; index < accumulators.size() && states.getRowCount() > 0; index++) {
       accumulators
           .get(index)
@@ -36,7 +36,7 @@ final class StateMerger {
   }
 
   /** Returns the state columns of all calls, with one row per key. */
-  Column[] gatherStates() {
+  public Column[] gatherStates() {
     return accumulators.stream()
         .flatMap(accumulator -> accumulator.gatherStates(keyIndexes, keyIndexes.length).stream())
         .toArray(Column[]::new);

@@ -7,8 +7,6 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.hash.GroupTable;
 import dev.keelson.execution.sort.SortOrder;
-import dev.keelson.execution.stream.Changes;
-import dev.keelson.execution.stream.StoredInput.Selection;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.RowsByKey;
 import dev.keelson.protocol.plan.PlanNode;
@@ -65,8 +63,8 @@ final class TopRankEvaluator implements ChangeEvaluator {
   }
 
   @Override
-  public boolean tryApplyChange(Change change, List<Selection> stored, Output output) {
-    Selection partitions = stored.getFirst();
+  public boolean tryApplyChange(Change change, List<StoredRows> stored, Output output) {
+    StoredRows partitions = stored.getFirst();
     if (partitions.isLarge()) {
       return false;
     }

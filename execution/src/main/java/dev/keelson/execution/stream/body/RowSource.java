@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream;
+package dev.keelson.execution.stream.body;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Rows that can be read repeatedly, and that may exceed memory. */
 @FunctionalInterface
-interface RowSource {
+public interface RowSource {
   RowSource EMPTY = _ -> {};
 
   void emitRows(BatchConsumer output);

@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream;
+package dev.keelson.execution.stream.body;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -39,7 +39,7 @@ public final class BodyFragment {
         fragment, 0, context, _ -> (_, batch) -> output.addBatch(batch), null);
   }
 
-  void evaluateBody(List<RowSource> inputs, BatchConsumer output) {
+  public void evaluateBody(List<RowSource> inputs, BatchConsumer output) {
     try (FragmentRunner runner = createRunner(output)) {
       runner.runToCompletion(
           (nodeIndex, leaf) -> {
@@ -56,12 +56,12 @@ public final class BodyFragment {
         .toList();
   }
 
-  boolean hasNode(Predicate<PlanNode> isSelected) {
+  public boolean hasNode(Predicate<PlanNode> isSelected) {
     return fragment.getNodesList().stream().anyMatch(isSelected);
   }
 
   /** Returns a body whose limit also emits the rows that its offset skips. */
-  BodyFragment removeOffset() {
+  public BodyFragment removeOffset() {
     Fragment.Builder result = fragment.toBuilder();
     for (PlanNode.Builder node : result.getNodesBuilderList()) {
       SortNode sort = node.getSort();

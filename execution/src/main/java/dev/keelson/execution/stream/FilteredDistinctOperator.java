@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream.change;
+package dev.keelson.execution.stream;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
@@ -9,7 +9,6 @@ import dev.keelson.columnar.RowBatches;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.execution.stream.OperatorState;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.BitMaskState;
 import dev.keelson.execution.stream.state.StateKeys;
@@ -19,14 +18,14 @@ import java.util.List;
  * Removes duplicates for several filtered aggregate calls at once. Its state maps each key to one
  * bit per filter, which is set once a row of the key has passed that filter.
  */
-public final class FilteredDistinctOperator implements Operator {
+final class FilteredDistinctOperator implements Operator {
   private final int filterCount;
   private final int[] keyColumns;
   private final OperatorState state;
   private final BitMaskState passedFilters;
   private final BatchConsumer output;
 
-  public FilteredDistinctOperator(OperatorSpecification specification, OperatorState state) {
+  FilteredDistinctOperator(OperatorSpecification specification, OperatorState state) {
     this.state = state;
     filterCount = specification.node().getStream().getDistinct().getFilterCount();
     List<DataType> types = specification.outputTypes();

@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream;
+package dev.keelson.execution.stream.change;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;

@@ -1,4 +1,4 @@
-package dev.keelson.execution.stream.change;
+package dev.keelson.execution.stream;
 
 import com.google.common.math.LongMath;
 import dev.keelson.columnar.BatchConsumer;
@@ -14,8 +14,8 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorSpecification;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.hash.GroupTable;
-import dev.keelson.execution.stream.BodyFragment;
-import dev.keelson.execution.stream.OperatorState;
+import dev.keelson.execution.stream.body.BodyFragment;
+import dev.keelson.execution.stream.change.StateMerger;
 import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedRows;
 import dev.keelson.execution.stream.state.KeyedStateStore;
@@ -37,7 +37,7 @@ import java.util.function.LongSupplier;
  * <p>The value of a slice is its aggregate states and the count of its windows that have been
  * emitted. That count is stored, because a reset can lower the effective watermark.
  */
-public final class SlicedWindowOperator implements Operator {
+final class SlicedWindowOperator implements Operator {
   private final SlicedWindows windows;
   private final TimeBound lastWindowBound;
   private final int[] keyColumns;
@@ -54,7 +54,7 @@ public final class SlicedWindowOperator implements Operator {
   /** No window is final at an earlier watermark. The restored slices are unknown until a scan. */
   private long nextFinalTimeMicros = Long.MIN_VALUE + 1;
 
-  public SlicedWindowOperator(
+  SlicedWindowOperator(
       OperatorSpecification specification,
       OperatorState state,
       LongSupplier effectiveWatermarkMicros) {
