@@ -34,7 +34,7 @@ final class HistoryCheckTest {
             "through Keelson",
             "epoch STALE_EPOCH",
             "attempt STALE_EPOCH",
-            "Keelson REWRITE",
-            "Keelson ROW_CHANGES");
+            "Keelson REWRITE")
+        .containsAnyOf("Keelson UPDATE", "Keelson DELETE", "Keelson MERGE", "Keelson WRITE");
   }
 }
