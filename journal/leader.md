@@ -81,3 +81,11 @@ Thirty-two clients submitted jobs of 65,536 splits to masters of 1 GiB. Before a
 collections and lost its epoch: the limits counted only jobs. `PlanBudget` now counts the serialized bytes of plans, and the number of
 concurrent plannings follows the heap. In a second run of 1,300 submissions, a tenth of them that large, 46 were accepted and 1,254 refused,
 the leader stayed, and its heap held 231 MB. The factor of 24 comes from no other measurement. One plan that is too large by itself can still exhaust the heap.
+
+## Many small queries
+
+A sampling profile under 128 clients showed 45% of the leader's samples in one line: each submission copied the whole job history, mostly finished queries, to look for partly published stream jobs.
+It also explained only half of the process's CPU time. The other half was in planner threads, two per query, which ended before their first sample. Jobs that write now have their own index, and planner threads are reused.
+
+Together these took the leader from 7.1 to 3.1 ms per query on a loaded machine; they were not timed separately. On 4 idle cores, three alternating runs gave 463, 393 and 431 queries/s, against 195, 166 and 249 at 6661d097.
+The remaining profile is flat: 36% planning, 22% REST handlers, 8% collection. Each worker adds 1 ms, and each follower 0.3 ms. A cache of plans would not help that load, whose queries all differ in a literal.

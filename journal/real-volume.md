@@ -71,3 +71,22 @@ Ten times as many partitions should remove most of the last wave, and shorten th
 
 **Question.** Do partitions of 300 million rows stay near the roofline once they leave the page cache, and what does one lost worker add there? One machine cannot answer this,
 because its page cache holds every shuffle that its disk does. The test has 12 one-core workers with 4 GiB, 3.6 billion scans and 12 partitions.
+
+**Answer.** The partitions' size no longer matters, and the job is at 2.1 times the CPU floor of 0.385 microseconds in user mode. These are single runs of 5a8f735f. The job took 574.8 s, where the run above took
+935.5 s with partitions of 1.8 million rows; that run had other machines and the stream beside it.
+
+| Stage | Seconds | User | Kernel | Idle | Stolen | Disk read, written, GB |
+|---|---|---|---|---|---|---|
+| Scans | 240 | 26% | 23% | 47% | 4% | 2, 53 |
+| Deduplication | 94 | 48% | 31% | 9% | 11% | 72, 85 |
+| Window | 101 | 56% | 27% | 7% | 10% | 66, 86 |
+| `legs` to the rated shipments | 48 | 74% | 18% | 3% | 5% | 56, 25 |
+| Prices | 17 | 78% | 15% | 5% | 2% | 17, 10 |
+| Invoice lines and their files | 36 | 43% | 23% | 25% | 9% | 9, 10 |
+| The job | 566 | 42% | 24% | 27% | 7% | 235, 281 |
+
+Waiting for the disks took 1% of the time. In the scan, the storage nodes were 10% to 41% idle, and their hosts took another 8% to 37%.
+
+A worker that was killed during the prices lengthened that stage from 17 to 95 s, and the job by 82 s. Its 971 lost tasks ran on all 11 others, and took 458 task-seconds, or 42 s each. The rest is the sources: the cluster
+read 144 GB in that stage, because a source reads a whole partition to serve any of its ranges, and the lost ranges lay in all 12 partitions. The cores were 31% idle. With 2,000 partitions one worker's ranges lie in at most 55 of them,
+but a loss of 10% again touches nearly all. Keeping a partition's ranges on few workers is the next thing to try.

@@ -33,3 +33,8 @@ The listing stays in the heap in zlib chunks, sorted by merging runs. Spooling i
 
 A batch job beyond the plan budget is logged without its first step, and waits. A planner that exceeds the heap limit beside others runs again alone, and only then is refused.
 Charging each planner with its own retained bytes was not possible, because the JVM only counts allocations per thread.
+
+## Results
+
+`ScanPlanningBenchmark` planned a filtered scan of a million files in 21.3, 22.2 and 21.8 s on 4 cores, with a heap of 400 MB and 100 ms per request. A sequential listing alone needs 100 s there; the other changes were not timed separately.
+The manifest has 49 MB. The nightly job over 375,000 local files has a plan of 4 MiB, and six concurrent scans of 200,000 files all succeed with a master of 900m.
