@@ -9,3 +9,5 @@
 **Fix.** They keep the released signatures as overloads. A record pattern needs the new component when it is recompiled.
 
 **Test.** `RecordCompatibilityTest`.
+
+Those constructors and their test were later removed, because they existed only for old programs.

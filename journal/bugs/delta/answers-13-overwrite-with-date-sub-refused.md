@@ -7,3 +7,5 @@
 - **Fix:** A shift needs a nonzero constant offset that no nested offset opposes, or a nonempty concatenated constant. `LAST_DAY`,
   `COALESCE` and a computed offset may keep the partition, so they are checked.
 - **Test:** `DeltaSinkPlanningTest.treatsOnlyNonzeroConstantOffsetAsOtherPartition` and `refusesOverwriteThatFiltersOutPartition`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

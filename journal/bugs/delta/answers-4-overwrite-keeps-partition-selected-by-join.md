@@ -10,3 +10,5 @@
   again, and its output has a second consumer.
 - **Test:** `DeltaSinkPlanningTest.failsOverwriteThatFiltersOutPartitionSelectedByJoin` and
   `runsOverwriteThatWritesAllPartitionsSelectedByJoin`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -6,3 +6,5 @@
 - **Fix:** The job evaluates the join's conditions on the partition, and is a copy if it has rows and no pair keeps its partition.
 - **Remaining:** An inner join without such a condition also reads the written partition. That cannot be told from a rewrite (see rewrites-2), and needs the option.
 - **Test:** `DeltaSinkPlanningTest.runsOverwriteThatWritesAllSelectedPartitions`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -6,3 +6,5 @@
 - **Fix:** A condition on a column that the join equates with a value of the table's rows is a filter on those rows. The check ignores it (`RowFilterRemoval`).
   A condition on any other column of that table, such as a batch id, still selects what is loaded. Cost: such a query scans the other table again.
 - **Test:** `DeltaSinkPlanningTest.failsJobThatEmptiesSelectedPartition`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

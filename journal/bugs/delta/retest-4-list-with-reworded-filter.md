@@ -5,3 +5,5 @@
 - **Cause:** The two filters were compared as expressions.
 - **Fix:** That fix is undone. A list depends on the filter if both read the same column.
 - **Test:** `DeltaSinkPlanningTest.failsJobThatEmptiesSelectedPartition`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -7,3 +7,5 @@
 - **Fix:** An unknown value is a copy if the job writes none of the selected partitions. A join selects partitions if all its keys are partition columns.
   A condition also selects through a join's equality, and through the written partition value.
 - **Test:** `DeltaSinkPlanningTest.runsOverwriteThatWritesAllSelectedPartitions`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

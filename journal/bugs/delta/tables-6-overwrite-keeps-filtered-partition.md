@@ -12,3 +12,5 @@ literal narrows the check to its own partition. Only a join on partition columns
 now refused, such as an inner join on `(id, day)` that leaves other days without rows.
 
 **Test.** `DeltaSinkPlanningTest.refusesOverwriteThatFiltersOutPartition` and `acceptsOverwriteThatDoesNotRewritePartition`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -26,3 +26,5 @@ three numbered files have that text.
 **Test.** `DirectoryReaderTest.stopsAtRepeatedTextUntilPolicyIsSet`, `stopsAtCopyAndDeletionOfRecurringText`,
 `stopsIfOriginalIsDeletedSoonAfterItsRepetitionWasRead`, `stopsAtOtherFileWithPathAndFirstLineOfDeletedOne`, `reportsFileThatIsDeletedWhileItWaits`,
 `readsEqualNumberedFilesThatReplaceOneWhileStopped`, `readsRetainedEqualFilesOnlyOnRequest` and `readsEachNumberedFileOnceUnderRandomArchiving`. `repeated_file_taken_for_move.py` shows the limit.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -10,3 +10,5 @@
 and otherwise `source.on-repeated-text` applies. An equal file still waits 60 s, because its file operations are those of a move.
 
 **Test.** `DirectoryReaderTest.readsFileThatStartsLikeOneLineFileDeletedLater` and `stopsAtExtensionOfShortFileWithoutWaitingForItsDeletion`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -10,3 +10,5 @@
 equal files of one line still stop the job while no longer file starts with that line, because they look like a slow move.
 
 **Test.** `DirectoryReaderTest.readsFilesWithOnlyHeaderRecord`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

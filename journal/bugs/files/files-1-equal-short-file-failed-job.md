@@ -20,3 +20,5 @@ outlasts the wait, as it does in a batch query at that time.
 **Test.** `DirectoryReaderTest.readsEqualShortFileByDefault`, `readsThreeEqualShortFilesAtOnce`, `readsNumberedFilesThatRepeatOneEvent`,
 `stopsAtShortBytesWithNameOfOriginal`, `continuesRenamedAndGrownFileWhoseTextHasRepeated` and
 `continuesOneLineCopyThatGrowsBeforeDeletionOfOriginal`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -11,3 +11,5 @@ with "replaced or truncated" once it overwrote its oldest file.
 another known file has taken counts as deleted.
 
 **Test.** `DirectoryReaderTest.continuesEqualLogsThroughRotationWithDelayedCompression`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -11,3 +11,5 @@ file that has only the time of a long deleted one stops the job, and one that is
 
 **Test.** `DirectoryReaderTest.readsEqualFilesWithOnePreservedTime`, `readsEqualFilesOfArchiveThatAreDeletedSoon`,
 `stopsAtShortFileThatHasOnlyTheTimeOfDeletedOne` and `continuesRecurringTextMovedBetweenPartitions`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** Reader 0 records it under a separate key. For checkpoints of 272d3c3b, a position counts as missing if a newer one has its name.
 
 **Test.** `DirectoryReaderTest.remembersThatPositionKeyedByNameIsMissing`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

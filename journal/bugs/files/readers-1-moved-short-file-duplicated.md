@@ -10,3 +10,5 @@
 interval in which the deletion of the original counts as a move (K5).
 
 **Test.** `DirectoryReaderTest.continuesShortFileMovedBetweenNumberedDirectories`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

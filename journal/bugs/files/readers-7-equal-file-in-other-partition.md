@@ -9,3 +9,5 @@
 **Fix.** Paths that differ in partition values form a series, and a differing name part before `.json` is no extension. Both files are read after 60 s.
 
 **Test.** `DirectoryReaderTest.readsEqualShortFileByDefault`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -10,3 +10,5 @@
 excludes equal files that were written within one clock tick. A copy on S3 has no such evidence (K5).
 
 **Test.** `DirectoryReaderTest.continuesLinkOrCopyWithTimeOfRecurringText`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** Times also match in whole seconds. A possible prefix stops the job until `source.on-repeated-text` decides.
 
 **Test.** `DirectoryReaderTest.stopsAtRepeatedTextUntilPolicyIsSet` and `recognizesFileThatIsRestoredWithWholeSeconds`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** That exception is removed, so a temporary copy under such a name stops the job again.
 
 **Test.** `DirectoryReaderTest.reportsDeletedWaitingFileWhoseNameAddsPrefix`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** The original must be unchanged in a new request for its metadata.
 
 **Test.** `DirectoryReaderTest.stopsIfCopyGrowsTogetherWithItsOriginal`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** A rotation keeps the directory, and its number directly follows the original's name.
 
 **Test.** `DirectoryReaderTest.neverTakesFileOfOtherProducerForRotation`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** It waits for 60 s again. Only the name from which the original was rotated keeps the 2 s (texts-9).
 
 **Test.** `DirectoryReaderTest.waitsForLongCopyThatPausesAfterItsFirstLine`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

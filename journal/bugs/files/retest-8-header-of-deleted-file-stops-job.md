@@ -9,3 +9,5 @@
 **Fix.** None. Reading or skipping that line would be a silent guess; `source.on-repeated-text` decides.
 
 **Test.** `DirectoryReaderTest.stopsAtOtherFileWithPathAndFirstLineOfDeletedOne` and `header_of_deleted_file_stops_job.py` show the refusal.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

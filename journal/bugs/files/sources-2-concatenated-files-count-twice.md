@@ -15,3 +15,5 @@ fails with `INPUT_CHANGED`. It cannot skip that text, because another reader may
 Neither is an append to an existing file, which would add a comparison to every growth of a log.
 
 **Test.** `DirectoryReaderTest.stopsAtConcatenatedFilesUntilTheResultIsDeleted`. `readsSecondPartOfConcatenationAgain` shows the short text.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** Only the scan that read the outlier does.
 
 **Test.** `WatermarkTrackerTest.discardsOutlierDuringLaterScansOfDirectory`.
+
+A [contract](../../arrival-times.md) has since replaced this fix and its test. `WatermarkModelTest` and `WatermarkTrackerTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** A blank file gets no position. A position within a first line that has since been continued is removed, and the line is read whole.
 
 **Test.** `DirectoryReaderTest.readsFirstLineThatIsCompletedAfterTimeout`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

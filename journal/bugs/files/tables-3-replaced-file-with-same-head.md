@@ -13,3 +13,5 @@ Local text is now read twice. A file that is deleted after it was listed as grow
 as partly read.
 
 **Test.** `DirectoryReaderTest.failsForReplacedFileWithSameHead` and `failsForEditFarBeforePositionOfGrowingFile`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

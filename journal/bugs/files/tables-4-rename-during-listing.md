@@ -10,3 +10,5 @@
 read again without a decision by the user.
 
 **Test.** `DirectoryReaderTest.continuesGrownFileThatSlowListingMissedDuringRename`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

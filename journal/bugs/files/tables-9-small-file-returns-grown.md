@@ -9,3 +9,5 @@
 **Fix.** The old path with all of the old text and more continues the position at any size.
 
 **Test.** `DirectoryReaderTest.continuesSmallFileThatReturnsGrown`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -11,3 +11,5 @@ that outlasts that records the name in its position, so a later deletion stops t
 file now stops the job too. A deletion within the 2 s still loses the file (K5).
 
 **Test.** `DirectoryReaderTest.stopsAtLateDeletionOfRecurringTextWithSameFileName`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** A file with a rotation counter is no copy of one that was created after its last change. Without creation times, as on S3, the job still stops.
 
 **Test.** `DirectoryReaderTest.readsEqualRotatedLogThatIsOlderThanCurrentOne`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

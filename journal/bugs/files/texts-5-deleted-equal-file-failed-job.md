@@ -11,3 +11,5 @@ files still stops the job, because a slow move makes the same operations and wou
 
 **Test.** `DirectoryReaderTest.confirmsFileThatGrowsBesideItsOriginal`.
 `deleted_equal_file_stops_job.py` shows the remainder.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

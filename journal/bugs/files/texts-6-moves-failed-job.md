@@ -9,3 +9,5 @@
 **Fix.** An unread long file is compared by the checksum of its whole text. The old path with several old lines and more continues the position again.
 
 **Test.** `DirectoryReaderTest.continuesMovedFilesWithOneLengthAndLongHeader` and `continuesShortFileThatIsRecreatedWithMoreLines`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

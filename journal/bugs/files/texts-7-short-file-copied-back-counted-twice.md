@@ -10,3 +10,5 @@
 that repeats a deleted file makes the same operations (K5).
 
 **Test.** `DirectoryReaderTest.stopsAtShortFileWithTextAndNumberOfDeletedOne`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

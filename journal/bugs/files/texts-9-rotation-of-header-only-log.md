@@ -10,3 +10,5 @@
 shows a move even for a recurring text.
 
 **Test.** `DirectoryReaderTest.readsHeaderRecordOfNewLogBeforeNextRotation`.
+
+A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.

@@ -11,3 +11,5 @@
 **Cost.** The refusal of [ledger-6](ledger-6-compacted-read-mixes-checkpoints.md) applies to these topics too.
 
 **Test.** `KafkaBatchReadTest.repeatedScanOfAnotherProducersCompactedTopicDoesNotMoveItsEnd`.
+
+A [contract](../../bounded-topics.md) has since replaced this fix and its test. `KafkaBatchReadTest` and `KafkaUpsertReadTest` cover it.

@@ -13,3 +13,5 @@ compaction had replaced it too, or because it was a tombstone and had expired.
 
 **Test.** `KafkaBatchReadTest.repeatedScanFailsIfALaterTombstoneHasRemovedAKeyAndExpired` and
 `repeatedScanFailsIfASecondCompactionRemovesTheSuccessorOfAMissingKey`.
+
+A [contract](../../bounded-topics.md) has since replaced this fix and its test. `KafkaBatchReadTest` and `KafkaUpsertReadTest` cover it.

@@ -10,3 +10,5 @@
 would need a copy of the raw records. Kafka does not tell when it has removed a record, and refusing every offset gap would refuse almost every compacted topic.
 
 **Test.** `KafkaBatchReadTest.laterScanLacksASupersededRecordThatAnEarlierScanHasRead`, an expected failure.
+
+A [contract](../../bounded-topics.md) has since replaced this fix and its test. `KafkaBatchReadTest` and `KafkaUpsertReadTest` cover it.

@@ -11,3 +11,5 @@ a record before the end. Without either, a later key may be new or may have lost
 **Cost.** Such a query fails if a segment rolls and a new key arrives between its submission and its read. It may be planned twice.
 
 **Test.** `KafkaBatchReadTest.compactedReadBesideAnotherTableKeepsItsEndOrFails` and `PartialCommitTest.sourceLearnsWhetherALaterInputSharesItsWriter`.
+
+A [contract](../../bounded-topics.md) has since replaced this fix and its test. `KafkaBatchReadTest` and `KafkaUpsertReadTest` cover it.

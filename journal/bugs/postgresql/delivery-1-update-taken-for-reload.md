@@ -9,3 +9,5 @@ restore, the job failed with `SINK_CONFLICT`.
 A first fix used the `xmin` of the table's `pg_class` row instead, which caused followup-6.
 
 **Test.** `PostgresCommitTest.appendsContinueAfterRepeatedUpdatesOfAllRows`.
+
+A [contract](../../postgresql-checksums.md) has since replaced this fix and its test. `PostgresChecksumModelTest` and `PostgresCommitTest` cover it.

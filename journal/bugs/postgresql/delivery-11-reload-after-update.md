@@ -7,3 +7,5 @@ Found by an independent model tester of commits and sinks. After a restore witho
 **Fix.** After a `TRUNCATE`, the first rows are compared by the columns that the job writes. restore-6 has the rule and its limits.
 
 **Test.** `PostgresCommitTest.appendsContinueAfterAConsumerButNotOnOlderRows`.
+
+A [contract](../../postgresql-checksums.md) has since replaced this fix and its test. `PostgresChecksumModelTest` and `PostgresCommitTest` cover it.

@@ -14,3 +14,5 @@
 The catalog then resembles that of a restore followed by a `GRANT`, and a missed restore is worse than a stopped job.
 
 **Test.** `PostgresCommitTest.appendsContinueAfterAnUpdateAnInsertionAndARewrite`.
+
+A [contract](../../postgresql-checksums.md) has since replaced this fix and its test. `PostgresChecksumModelTest` and `PostgresCommitTest` cover it.

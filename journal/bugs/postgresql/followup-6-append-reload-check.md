@@ -7,3 +7,5 @@ Found by an independent model tester of the fix of delivery-1.
 **Fix.** The row count tells them apart; see restore-6.
 
 **Test.** `PostgresCommitTest.appendsStopOnlyAtAnOlderReloadAmongRandomMaintenance`.
+
+A [contract](../../postgresql-checksums.md) has since replaced this fix and its test. `PostgresChecksumModelTest` and `PostgresCommitTest` cover it.

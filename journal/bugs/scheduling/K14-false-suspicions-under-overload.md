@@ -39,4 +39,4 @@ Raising the longest suspect timeout to 31.5 s did not speed up a simulated job w
 stream, and 175 s with the fault schedule, with no failed attempt. Its digests, a sample against DuckDB and the billing totals were exact. 688ddae also
 finished on one machine, so this run alone does not show the fix.
 
-**Test.** `MembershipTest`, `OverloadSimulationTest` and `FetchPlanTest.retriesOnlyTheAnnouncedSourcesInALargeCluster`.
+**Test.** `WorkerRegistryTest`, `OverloadSimulationTest` and `FetchPlanTest.retriesOnlyTheAnnouncedSourcesInALargeCluster`.

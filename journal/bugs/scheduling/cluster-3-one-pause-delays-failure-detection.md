@@ -8,4 +8,4 @@
 
 **Fix.** Silences that start within 0.7 s of each other are one sample too.
 
-**Test.** `MembershipTest.keepsTheTimeoutAfterOnePauseWhoseWorkersResumeAtDifferentTimes`.
+**Test.** `WorkerRegistryTest.keepsTheTimeoutAfterOnePauseWhoseWorkersResumeAtDifferentTimes`.

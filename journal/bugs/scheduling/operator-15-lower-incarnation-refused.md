@@ -8,4 +8,4 @@
 
 **Fix.** Only a process that may still be running prevents the registration. The leader and the worker both log the refusal.
 
-**Test.** `MembershipTest.acceptsALowerIncarnationOnceTheHigherOneHasExitedOrIsLost`.
+**Test.** `WorkerRegistryTest.acceptsALowerIncarnationOnceTheHigherOneHasExitedOrIsLost`.

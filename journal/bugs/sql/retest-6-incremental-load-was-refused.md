@@ -6,3 +6,5 @@
 - **Fix:** It keeps what such a conjunct implies for the other columns.
 - **Remaining:** `p.id > 2` cannot be told from the erasure `p.id <> 2`, and needs the option.
 - **Test:** `DeltaSinkPlanningTest.runsOverwriteThatWritesAllSelectedPartitions`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -5,3 +5,5 @@
 - **Cause:** `RowFilterRemoval` removed conditions on the key from the other table, but not joins on it.
 - **Fix:** It also ignores a join on the key, and the conditions on the columns that such a join looks up.
 - **Test:** `DeltaSinkPlanningTest.failsJobThatEmptiesSelectedPartition`.
+
+A [contract](../../overwrite-contract.md) has since replaced this fix and its test. `OverwriteTest` and `OverwriteModelTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** Both are removed.
 
 **Test.** `WatermarkTrackerTest.ignoresCurrentTimeInBusyPartitionThatLagsAlsoAfterGap`.
+
+A [contract](../../arrival-times.md) has since replaced this fix and its test. `WatermarkModelTest` and `WatermarkTrackerTest` cover it.

@@ -9,3 +9,5 @@
 **Fix.** The [median of a sample](K7-punctual-events-become-late.md) replaces both rules. Only an event before the partition's reported watermark is left out of it.
 
 **Test.** `WatermarkTrackerTest.ignoresFastClockInReplay`, which has its pair of wrong times again, and `ignoresFastClockThatOnlyOutOfOrderEventsFollow`.
+
+A [contract](../../arrival-times.md) has since replaced this fix and its test. `WatermarkModelTest` and `WatermarkTrackerTest` cover it.

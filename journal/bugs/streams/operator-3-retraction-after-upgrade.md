@@ -19,3 +19,5 @@ does not determine the values, and the sink already has the old keys. The resume
 
 **Test.** `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease`, `firstReleaseKernelsAcceptArgumentsThatNowFail` and
 `ResumedStreamTest.firstReleasePlanKeepsTheFunctionsOfItsLastCheckpoint`.
+
+A [contract](../../upgrade-changes.md) has since replaced this fix and its test. `RetractionUpgradeTest` and `MeaningChangesTest` cover it.
