@@ -22,7 +22,7 @@ public final class BitPacking {
   private static final int GROUP_VALUE_COUNT = 8;
 
   private static final VectorWarmUp VECTOR_WARM_UP =
-      new VectorWarmUp(1_000_000_000, BitPacking::createVectorSampleCall);
+      new VectorWarmUp(1_000_000_000, 512, BitPacking::createVectorSampleCall);
 
   private BitPacking() {}
 

@@ -50,8 +50,8 @@ final class VectorBitPacking {
 
   private VectorBitPacking() {}
 
-  static boolean isSupported() {
-    return ByteVector.SPECIES_PREFERRED.length() == VECTOR_BYTES;
+  static int getPreferredBitCount() {
+    return ByteVector.SPECIES_PREFERRED.vectorBitSize();
   }
 
   static int findRange(long[] values, int offset, int count, long[] range) {

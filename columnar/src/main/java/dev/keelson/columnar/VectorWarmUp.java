@@ -9,9 +9,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
- * Decides when a set of loops on 512-bit vectors may be used. Until the optimizing compiler has
- * compiled them, the Vector API allocates for each operation and is far slower than scalar code. So
- * a background thread calls them on a few values until they no longer allocate; see
+ * Decides when a set of loops on vectors may be used. Until the optimizing compiler has compiled
+ * them, the Vector API allocates for each operation and is far slower than scalar code. So a
+ * background thread calls them on a few values until they no longer allocate; see
  * journal/shuffle-speed.md.
  */
 public final class VectorWarmUp {
@@ -31,6 +31,7 @@ public final class VectorWarmUp {
   private static final double IDLE_START_FRACTION = 0.25;
 
   private final long breakEvenValueCount;
+  private final int minVectorBitCount;
   private final Supplier<Runnable> sampleCallFactory;
   private final AtomicBoolean hasStarted = new AtomicBoolean();
   private volatile boolean isCompiled;
@@ -46,8 +47,10 @@ public final class VectorWarmUp {
    * @param sampleCallFactory creates a call that takes every branch of the loops, because the first
    *     use of another branch would discard their compiled code
    */
-  public VectorWarmUp(long breakEvenValueCount, Supplier<Runnable> sampleCallFactory) {
+  public VectorWarmUp(
+      long breakEvenValueCount, int minVectorBitCount, Supplier<Runnable> sampleCallFactory) {
     this.breakEvenValueCount = breakEvenValueCount;
+    this.minVectorBitCount = minVectorBitCount;
     this.sampleCallFactory = sampleCallFactory;
   }
 
@@ -91,7 +94,7 @@ public final class VectorWarmUp {
     }
     waitUntilIdle();
     if (!VectorModule.tryLoadModule()
-        || !VectorBitPacking.isSupported()
+        || VectorBitPacking.getPreferredBitCount() < minVectorBitCount
         || !(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)) {
       return;
     }

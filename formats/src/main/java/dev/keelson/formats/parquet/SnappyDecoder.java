@@ -41,7 +41,7 @@ final class SnappyDecoder {
 
   // A method reference would load the vector class in a process that lacks its module.
   private static final VectorWarmUp VECTOR_WARM_UP =
-      new VectorWarmUp(512 << 20, () -> VectorSnappyDecoder.createSampleCall());
+      new VectorWarmUp(512 << 20, 256, () -> VectorSnappyDecoder.createSampleCall());
 
   private final byte[] input;
   private final byte[] output;
@@ -278,6 +278,15 @@ final class SnappyDecoder {
       inputOffset += type == COPY_WITH_4_BYTE_OFFSET ? Integer.BYTES : type;
     }
     outputOffset += length;
+  }
+
+  /** Fills {@code output[target..end)} from a literal after it, or from a match before it. */
+  static void moveLongElement(byte[] output, int source, int target, int end) {
+    if (source > target) {
+      System.arraycopy(output, source, output, target, end - target);
+    } else {
+      copyLongMatch(output, target, target - source, end - target);
+    }
   }
 
   private static void copyLongMatch(byte[] target, int written, int distance, int length) {

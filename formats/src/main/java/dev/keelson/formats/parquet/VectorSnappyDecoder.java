@@ -13,25 +13,32 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Decodes a run of Snappy elements in three passes. The first two parse the elements with 512-bit
- * vectors. The third moves their bytes, and none of its addresses depends on an earlier element.
- * See journal/parquet.md.
+ * Decodes a run of Snappy elements in three passes. The first two parse the elements with vectors
+ * of 512 bits, or of 128 and 256 bits on a CPU with only AVX2. The third moves their bytes, and
+ * none of its addresses depends on an earlier element. See journal/parquet.md.
  */
 final class VectorSnappyDecoder {
-  /** A vector holds the tags in a window of this size together with their 2-byte operands. */
-  static final int WINDOW_BYTES = 62;
+  private static final boolean IS_WIDE = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512;
+  private static final VectorSpecies<Integer> INTS =
+      IS_WIDE ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
+  private static final int LANE_COUNT = INTS.length();
 
-  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
-  private static final int LANE_COUNT = 16;
-  private static final int VECTOR_BYTES = 64;
+  /** AVX2 cannot permute the bytes of a 256-bit vector in one instruction. */
+  private static final VectorSpecies<Byte> BYTES =
+      IS_WIDE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_128;
+
+  private static final int VECTOR_BYTES = BYTES.length();
+
+  /** A vector holds the tags in a window of this size together with their 2-byte operands. */
+  static final int WINDOW_BYTES = VECTOR_BYTES - 2;
+
   private static final int MOVE_BYTES = 16;
 
   /** The successor of an element that ends the run: a long literal, or a 4-byte offset. */
   private static final byte END_OF_RUN = Byte.MAX_VALUE;
 
   private static final ByteVector INDEXES = createBytes(index -> index);
-  private static final ByteVector INDEXES_AFTER_VECTOR = createBytes(index -> VECTOR_BYTES + index);
+  private static final ByteVector LAST_INDEX = createBytes(_ -> VECTOR_BYTES - 1);
   private static final ByteVector INDEXES_IN_LANE = createBytes(index -> index % Integer.BYTES);
   private static final VectorMask<Byte> IS_AFTER_WINDOW = INDEXES.compare(GE, WINDOW_BYTES);
   private static final VectorMask<Byte> HAS_LANE_BIT_0 = createLaneMask(0);
@@ -39,13 +46,16 @@ final class VectorSnappyDecoder {
   private static final VectorMask<Byte> HAS_LANE_BIT_2 = createLaneMask(2);
   private static final VectorMask<Byte> HAS_LANE_BIT_3 = createLaneMask(3);
 
-  // Each selects, from a vector of zeros and a second vector, the latter shifted by some lanes.
+  // Each rotates a vector by some lanes. The lanes that wrap around have negative indexes.
   private static final IntVector SHIFT_BY_1 = createLaneShift(1);
   private static final IntVector SHIFT_BY_2 = createLaneShift(2);
   private static final IntVector SHIFT_BY_4 = createLaneShift(4);
   private static final IntVector SHIFT_BY_8 = createLaneShift(8);
 
-  /** For each period from 1 to 64, a vector of the byte indexes modulo that period. */
+  /**
+   * For each period from 1 to {@link #VECTOR_BYTES}, a vector of the byte indexes modulo that
+   * period.
+   */
   private static final byte[] PATTERNS = createPatterns();
 
   /**
@@ -61,7 +71,7 @@ final class VectorSnappyDecoder {
   private final int[] inputEnds = new int[LANE_COUNT];
 
   VectorSnappyDecoder(int maxRunBytes) {
-    sources = new int[maxRunBytes / 2 + 2 * LANE_COUNT];
+    sources = new int[maxRunBytes / 2 + 4 * LANE_COUNT];
     targets = new int[sources.length];
   }
 
@@ -111,7 +121,7 @@ final class VectorSnappyDecoder {
   }
 
   private static IntVector createLaneShift(int laneCount) {
-    return IntVector.broadcast(INTS, LANE_COUNT - laneCount).addIndex(1);
+    return IntVector.broadcast(INTS, -laneCount).addIndex(1);
   }
 
   /**
@@ -137,27 +147,38 @@ final class VectorSnappyDecoder {
               .add(INDEXES)
               .blend(END_OF_RUN, types.eq((byte) 3).or(sizes.compare(GE, (byte) 62)))
               .blend(INDEXES, IS_AFTER_WINDOW);
-      // Pointer jumping gives the 2nd to 32nd successors. An index after the window maps to itself.
-      ByteVector after2 = after1.selectFrom(after1, INDEXES_AFTER_VECTOR);
-      ByteVector after4 = after2.selectFrom(after2, INDEXES_AFTER_VECTOR);
-      ByteVector after8 = after4.selectFrom(after4, INDEXES_AFTER_VECTOR);
-      ByteVector after16 = after8.selectFrom(after8, INDEXES_AFTER_VECTOR);
-      after16.selectFrom(after16, INDEXES_AFTER_VECTOR).intoArray(windowExits, 0);
-      // The 32-bit lane k of low gets the index of tag k, and that of high the index of tag 16 + k.
+      // Pointer jumping gives the later successors. An index after the window maps to itself.
+      ByteVector after2 = after1.min(LAST_INDEX).selectFrom(after1).max(after1);
+      ByteVector after4 = after2.min(LAST_INDEX).selectFrom(after2).max(after2);
+      ByteVector after8 = after4.min(LAST_INDEX).selectFrom(after4).max(after4);
+      ByteVector afterHalf = after4;
+      ByteVector afterAll = after8;
+      if (IS_WIDE) {
+        afterHalf = after8.min(LAST_INDEX).selectFrom(after8).max(after8);
+        afterAll = afterHalf.min(LAST_INDEX).selectFrom(afterHalf).max(afterHalf);
+      }
+      afterAll.intoArray(windowExits, 0);
+      // The 32-bit lane k of low gets the index of tag k, and high continues low.
       ByteVector low = ByteVector.broadcast(BYTES, (byte) firstTagIndex);
-      low = low.blend(low.selectFrom(after1, INDEXES_AFTER_VECTOR), HAS_LANE_BIT_0);
-      low = low.blend(low.selectFrom(after2, INDEXES_AFTER_VECTOR), HAS_LANE_BIT_1);
-      low = low.blend(low.selectFrom(after4, INDEXES_AFTER_VECTOR), HAS_LANE_BIT_2);
-      low = low.blend(low.selectFrom(after8, INDEXES_AFTER_VECTOR), HAS_LANE_BIT_3);
-      ByteVector high = low.selectFrom(after16, INDEXES_AFTER_VECTOR);
+      low = low.blend(low.min(LAST_INDEX).selectFrom(after1).max(low), HAS_LANE_BIT_0);
+      low = low.blend(low.min(LAST_INDEX).selectFrom(after2).max(low), HAS_LANE_BIT_1);
+      if (IS_WIDE) {
+        low = low.blend(low.min(LAST_INDEX).selectFrom(after4).max(low), HAS_LANE_BIT_2);
+        low = low.blend(low.min(LAST_INDEX).selectFrom(after8).max(low), HAS_LANE_BIT_3);
+      }
+      ByteVector high = low.min(LAST_INDEX).selectFrom(afterHalf).max(low);
       low.add(INDEXES_IN_LANE).selectFrom(tags).reinterpretAsInts().intoArray(sources, count);
       high.add(INDEXES_IN_LANE)
           .selectFrom(tags)
           .reinterpretAsInts()
-          .intoArray(sources, count + LANE_COUNT);
+          .intoArray(sources, count + VECTOR_BYTES / Integer.BYTES);
       count +=
           (low.lt((byte) WINDOW_BYTES).trueCount() + high.lt((byte) WINDOW_BYTES).trueCount()) >> 2;
-      int exitIndex = windowExits[firstTagIndex];
+      // A literal can extend beyond the next window if the vectors are narrow.
+      int exitIndex =
+          IS_WIDE
+              ? windowExits[firstTagIndex]
+              : Math.max(firstTagIndex, windowExits[Math.min(firstTagIndex, VECTOR_BYTES - 1)]);
       if (exitIndex == END_OF_RUN) {
         return count - 1;
       }
@@ -194,10 +215,12 @@ final class VectorSnappyDecoder {
       // One prefix sum adds the input sizes in the low halves and the lengths in the high halves.
       IntVector sums =
           types.blend(lengths, isLiteral).add(1).or(lengths.lanewise(LSHL, Short.SIZE));
-      sums = sums.add(SHIFT_BY_1.selectFrom(zeros, sums));
-      sums = sums.add(SHIFT_BY_2.selectFrom(zeros, sums));
-      sums = sums.add(SHIFT_BY_4.selectFrom(zeros, sums));
-      sums = sums.add(SHIFT_BY_8.selectFrom(zeros, sums));
+      sums = sums.add(SHIFT_BY_1.selectFrom(sums).blend(zeros, SHIFT_BY_1.lt(zeros)));
+      sums = sums.add(SHIFT_BY_2.selectFrom(sums).blend(zeros, SHIFT_BY_2.lt(zeros)));
+      sums = sums.add(SHIFT_BY_4.selectFrom(sums).blend(zeros, SHIFT_BY_4.lt(zeros)));
+      if (IS_WIDE) {
+        sums = sums.add(SHIFT_BY_8.selectFrom(sums).blend(zeros, SHIFT_BY_8.lt(zeros)));
+      }
       IntVector inputEnd = sums.and(0xFFFF).add(inputStart);
       IntVector outputEnd = sums.lanewise(LSHR, Short.SIZE).add(outputStart);
       IntVector signBits =
@@ -226,10 +249,12 @@ final class VectorSnappyDecoder {
     int[] targetOffsets = targets;
     for (int index = 0; index < count; index++) {
       int source = sourceOffsets[index];
-      if (source < 0) {
-        // Moves 64 bytes. If the source reaches the target, the bytes between them are repeated. In
-        // a
-        // method of its own, this code could be inlined without a type profile, and would allocate.
+      if (source < 0 && !IS_WIDE) {
+        SnappyDecoder.moveLongElement(
+            output, source & Integer.MAX_VALUE, targetOffsets[index], targetOffsets[index + 1]);
+      } else if (source < 0) {
+        // Moves 64 bytes. If the source reaches the target, the bytes between them are repeated.
+        // As a separate method, this could be inlined without a type profile, and would allocate.
         int target = targetOffsets[index];
         // A literal's distance is negative. The invalid distance 0 fails the range check of
         // PATTERNS.

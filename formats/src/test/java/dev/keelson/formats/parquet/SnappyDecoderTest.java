@@ -108,7 +108,7 @@ class SnappyDecoderTest {
     return data;
   }
 
-  private static byte[] createData(Random random, int length) {
+  static byte[] createData(Random random, int length) {
     byte[] data = new byte[length];
     for (int offset = 0; offset < length; ) {
       int distance =
@@ -122,7 +122,7 @@ class SnappyDecoderTest {
     return data;
   }
 
-  private static byte[] compress(byte[] data) {
+  static byte[] compress(byte[] data) {
     SnappyJavaCompressor compressor = new SnappyJavaCompressor();
     byte[] block = new byte[compressor.maxCompressedLength(data.length)];
     return Arrays.copyOf(block, compressor.compress(data, 0, data.length, block, 0, block.length));
