@@ -33,7 +33,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Expressions: precompiled kernels against generated code](expressions.md)
 - [Hash tables for aggregations and joins](hash-tables.md)
 - [Aggregations of many groups](large-aggregations.md)
+- [Group boundaries and other costs of multi-stage jobs](group-boundaries.md)
 - [Large broadcast join tables](broadcast-join-tables.md)
+- [Building shared join tables with several threads](parallel-join-builds.md)
 - [Join pages and their distribution](join-pages.md)
 - [Sorts, top ranks and windows](sorting.md)
 - [Long window frames and large values](long-frames.md)

@@ -85,6 +85,12 @@ The vector code is very slow until C2 has compiled it, and its warm-up takes 1.5
 Snappy input, which a worker of the 600-worker nightly job does not reach in one job. Lower compilation thresholds shorten the warm-up. Applying
 them to `VectorBitPacking` too was a mistake: with an immature type profile, one of its loops was never vectorized.
 
+In 6661d097 the decoder's warm-up could run without ever completing: a helper method was inlined without a type profile, and allocated 560 bytes per call.
+`VectorSnappyDecoderTest` now waits for the warm-up in a new JVM.
+
+AVX2 permutes bytes only within 128 bits, so there a window has 14 bytes. With `-XX:UseAVX=2` on the loaded machine, one run gave these
+nanoseconds per value, scalar and with vectors: `l_partkey` 12.6 and 9.7, `l_orderkey` 9.8 and 7.6, `l_comment` 63 and 26. CPUs with only 128-bit vectors use the scalar decoder.
+
 ## Writer
 
 Integers are bit-packed deltas, and strings use a dictionary until it fills. One run of `ConnectorBenchmark files` on
