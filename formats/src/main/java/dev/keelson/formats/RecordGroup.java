@@ -21,6 +21,7 @@ public final class RecordGroup {
   private byte[] bytes = BufferPool.EMPTY_BUFFER;
   private int recordCount;
   private boolean hasErrors;
+  private boolean hasAdjacentRecords;
 
   /** Removes all records. The next ones are in {@code newBytes}. */
   public void resetRecords(byte[] newBytes) {
@@ -30,9 +31,11 @@ public final class RecordGroup {
     bytes = newBytes;
     recordCount = 0;
     hasErrors = false;
+    hasAdjacentRecords = false;
   }
 
   public void addRecord(int start, int end) {
+    hasAdjacentRecords |= recordCount > 0 && ends[recordCount - 1] == start;
     starts[recordCount] = start;
     ends[recordCount++] = end;
   }
@@ -63,17 +66,25 @@ public final class RecordGroup {
     return ends[recordIndex];
   }
 
-  /** Moves the records to a new array, unless {@link BufferPool#PADDING_BYTES} follow the last. */
+  /**
+   * Moves the records to a new array, unless a byte that is in no record follows each, and {@link
+   * BufferPool#PADDING_BYTES} follow the last.
+   */
   public void ensurePadding() {
-    if (recordCount == 0 || bytes.length - ends[recordCount - 1] >= BufferPool.PADDING_BYTES) {
+    if (recordCount == 0
+        || (!hasAdjacentRecords
+            && bytes.length - ends[recordCount - 1] >= BufferPool.PADDING_BYTES)) {
       return;
     }
-    int shift = starts[0];
-    bytes = Arrays.copyOfRange(bytes, shift, ends[recordCount - 1] + BufferPool.PADDING_BYTES);
-    for (int index = 0; index < recordCount; index++) {
-      starts[index] -= shift;
-      ends[index] -= shift;
+    byte[] copy = new byte[getByteCount() + recordCount + BufferPool.PADDING_BYTES];
+    for (int index = 0, offset = 0; index < recordCount; offset = ends[index++] + 1) {
+      int length = ends[index] - starts[index];
+      System.arraycopy(bytes, starts[index], copy, offset, length);
+      starts[index] = offset;
+      ends[index] = offset + length;
     }
+    bytes = copy;
+    hasAdjacentRecords = false;
   }
 
   /** Returns the index of the record that contains the byte at {@code offset}. */

@@ -24,6 +24,7 @@ public final class FastValueParser {
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
   private static final int DATE_LENGTH = "2027-01-04".length();
   private static final int TIMESTAMP_LENGTH = "2027-01-04 15:19:33".length();
+  private static final int MILLISECOND_TIMESTAMP_LENGTH = TIMESTAMP_LENGTH + ".123".length();
   private static final int MICROSECOND_DIGIT_COUNT = 6;
   static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGIT_COUNT + 1).toArray();
@@ -34,6 +35,7 @@ public final class FastValueParser {
   private static final long MONTH_DAY = createPattern("00-00-00");
   private static final long TIME = createPattern("00:00:00");
   private static final long HOUR_MINUTE_MASK = (1L << (Byte.SIZE * "00:00".length())) - 1;
+  private static final long MILLISECONDS = createPattern("0:00.000");
   private static final int FIRST_YEAR = 1900;
   private static final int YEAR_COUNT = 300;
   private static final long[] MONTH_START_DAYS = createMonthStartDays();
@@ -140,6 +142,19 @@ public final class FastValueParser {
     if (end - start < TIMESTAMP_LENGTH) {
       return FAILED;
     }
+    if (end - start == MILLISECOND_TIMESTAMP_LENGTH) {
+      // One word has the last digit of the minute, the seconds and the milliseconds.
+      long word = LittleEndian.getLong(bytes, end - Long.BYTES);
+      long pairs = parsePairs(word, MILLISECONDS);
+      long seconds = (pairs >>> 16) & 0xFF;
+      if (pairs >= 0 && seconds <= 59) {
+        return 1000 * (1000 * seconds + 10 * ((pairs >>> 40) & 0xFF) + ((word >>> 56) & 0xF));
+      }
+    }
+    return parseOtherSeconds(bytes, start, end);
+  }
+
+  private static long parseOtherSeconds(byte[] bytes, int start, int end) {
     long time = parsePairs(LittleEndian.getLong(bytes, start + DATE_LENGTH + 1), TIME);
     long second = (time >>> 48) & 0xFF;
     long micros =

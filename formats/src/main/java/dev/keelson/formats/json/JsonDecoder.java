@@ -25,6 +25,8 @@ public final class JsonDecoder implements RecordDecoder {
   private final List<Field> columns;
   private final BatchParser batch;
   private final ObjectScanner scanner;
+  private final GroupScanner groupScanner;
+  private final byte[] followingBytes = new byte[RecordGroup.MAX_RECORD_COUNT];
   private final RecordGroup singleRecord = new RecordGroup();
   private Set<FieldPath> unreadFields = Set.of();
   private boolean hasRecords;
@@ -33,6 +35,7 @@ public final class JsonDecoder implements RecordDecoder {
     this.columns = columns;
     batch = new BatchParser(columns);
     scanner = ObjectScanner.createForRecords(columns);
+    groupScanner = new GroupScanner(scanner);
   }
 
   /** Returns the batch that holds the decoded rows, which the caller flushes. */
@@ -60,9 +63,7 @@ public final class JsonDecoder implements RecordDecoder {
     hasRecords = true;
     records.ensurePadding();
     try {
-      for (int index = 0; index < records.getRecordCount(); index++) {
-        scanRecord(records, index);
-      }
+      scanRecords(records);
       scanner.convertValues(records);
       for (int index = 0; index < records.getRecordCount(); ) {
         int malformedIndex = records.findMalformedRecord(index);
@@ -99,28 +100,29 @@ public final class JsonDecoder implements RecordDecoder {
     return hasRecords && !scanner.hasMatchedField();
   }
 
-  private void scanRecord(RecordGroup records, int recordIndex) {
+  private void scanRecords(RecordGroup records) {
     byte[] bytes = records.getBytes();
-    int end = records.getEnd(recordIndex);
-    byte followingByte = bytes[end];
-    // No token contains a zero byte, so every scan stops there.
-    bytes[end] = 0;
-    try {
-      int offset = scanner.scanObject(bytes, records.getStart(recordIndex), scanner.addSlot());
-      if (offset != end) {
-        checkTrailingText(bytes, offset, end);
+    for (int index = 0; index < records.getRecordCount(); index++) {
+      followingBytes[index] = bytes[records.getEnd(index)];
+      // No token contains a zero byte, so every scan stops there.
+      bytes[records.getEnd(index)] = 0;
+      groupScanner.addObject(index, records.getStart(index));
+    }
+    groupScanner.scanObjects(records);
+    for (int index = 0; index < records.getRecordCount(); index++) {
+      if (groupScanner.getEnd(index) != records.getEnd(index)) {
+        checkTrailingText(records, index);
       }
-    } catch (KeelsonException e) {
-      records.addError(recordIndex, end, String.valueOf(e.getMessage()));
-    } finally {
-      bytes[end] = followingByte;
+      bytes[records.getEnd(index)] = followingBytes[index];
     }
   }
 
-  private static void checkTrailingText(byte[] bytes, int start, int end) {
-    int offset = JsonScanner.skipWhitespace(bytes, start);
-    if (offset != end) {
-      throw JsonScanner.createSyntaxError(bytes, offset, "nothing after the object");
+  private void checkTrailingText(RecordGroup records, int recordIndex) {
+    int offset = JsonScanner.skipWhitespace(records.getBytes(), groupScanner.getEnd(recordIndex));
+    if (offset != records.getEnd(recordIndex)) {
+      KeelsonException error =
+          JsonScanner.createSyntaxError(records.getBytes(), offset, "nothing after the object");
+      records.addError(recordIndex, offset, String.valueOf(error.getMessage()));
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the syntax of objects, and stores the tokens of their fields. Each object has a slot. */
 final class ObjectScanner {
-  private static final int NULL_LITERAL = LittleEndian.getInt("null".getBytes(UTF_8), 0);
+  static final int NULL_LITERAL = LittleEndian.getInt("null".getBytes(UTF_8), 0);
 
   /** {@code conflictingName} is another spelling that an earlier member had. */
   private record InexactMember(String name, int valueStart, @Nullable String conflictingName) {}
@@ -65,20 +65,21 @@ final class ObjectScanner {
     return prefixes.hasMatchedField();
   }
 
-  /** Returns the slot of the next object, in which all fields are absent. */
-  int addSlot() {
-    if (slotCount == slotCapacity) {
+  MemberPrefix getObjectStart() {
+    return prefixes.objectStart;
+  }
+
+  /** Returns the first slot of {@code count} further objects, in which all fields are absent. */
+  int addSlots(int count) {
+    slotCount += count;
+    if (slotCount > slotCapacity) {
       growFields();
     }
-    if (hasInexactMembers) {
-      Arrays.fill(inexactMembers, null);
-      hasInexactMembers = false;
-    }
-    return slotCount++;
+    return slotCount - count;
   }
 
   private void growFields() {
-    slotCapacity += slotCapacity / 2;
+    slotCapacity = slotCount + slotCount / 2;
     for (ValueNode field : fields) {
       field.ensureCapacity(slotCapacity);
     }
@@ -101,12 +102,17 @@ final class ObjectScanner {
   }
 
   /**
-   * Scans the object at {@code start}, and returns its end. The loop itself handles predicted
-   * members whose values are ASCII strings without escapes, short unsigned integers or null.
+   * Scans the members that follow {@code previous} from {@code start} on, and returns the object's
+   * end. The loop itself handles predicted members whose values are ASCII strings without escapes,
+   * short unsigned integers or null.
    */
-  int scanObject(byte[] bytes, int start, int slot) {
+  int scanMembers(byte[] bytes, int start, int slot, MemberPrefix previous) {
+    if (hasInexactMembers) {
+      Arrays.fill(inexactMembers, null);
+      hasInexactMembers = false;
+    }
     int offset = start;
-    MemberPrefix prefix = prefixes.objectStart;
+    MemberPrefix prefix = previous;
     while (true) {
       MemberPrefix successor = prefix.successor;
       prefix =
@@ -154,7 +160,7 @@ final class ObjectScanner {
    * Returns the end of an unsigned integer of up to 16 digits that directly precedes a comma or a
    * closing brace, and otherwise {@code start}. {@code word} has the bytes at {@code start}.
    */
-  private static int skipShortInteger(byte[] bytes, int start, long word) {
+  static int skipShortInteger(byte[] bytes, int start, long word) {
     int length = ByteSearch.getFirstIndex(ByteSearch.matchNonDigit(word));
     if (length == Long.BYTES) {
       long nextWord = LittleEndian.getLong(bytes, start + Long.BYTES);
@@ -166,7 +172,7 @@ final class ObjectScanner {
   }
 
   /** Scans any value of any member, and returns its end. */
-  private int scanMember(byte[] bytes, int valueStart, int slot, MemberPrefix prefix) {
+  int scanMember(byte[] bytes, int valueStart, int slot, MemberPrefix prefix) {
     ValueNode field = prefix.field;
     if (field == null) {
       return skipMember(bytes, JsonScanner.skipWhitespace(bytes, valueStart), prefix);

@@ -10,11 +10,13 @@ import java.util.Set;
 /** ROW values. All fields of one object have the same slot. */
 final class RowNode extends NestedNode {
   private final ObjectScanner scanner;
+  private final GroupScanner groupScanner;
   private final boolean[] isFieldUnread;
 
   RowNode(String columnName, DataType type, int depth) {
     super(columnName, type, depth);
     scanner = ObjectScanner.createForRows(columnName, type.fields(), depth + 1);
+    groupScanner = new GroupScanner(scanner);
     isFieldUnread = new boolean[type.fields().size()];
   }
 
@@ -30,9 +32,18 @@ final class RowNode extends NestedNode {
 
   @Override
   int scanComponents(byte[] bytes, int start, int slot) {
-    int fieldSlot = scanner.addSlot();
+    int fieldSlot = scanner.addSlots(1);
+    setFieldSlot(slot, fieldSlot);
+    return scanner.scanMembers(bytes, start, fieldSlot, scanner.getObjectStart());
+  }
+
+  GroupScanner getGroupScanner() {
+    return groupScanner;
+  }
+
+  /** Makes the value in {@code slot} the object whose fields have {@code fieldSlot}. */
+  void setFieldSlot(int slot, int fieldSlot) {
     tokens[slot] = Tokens.createDelimited(fieldSlot, fieldSlot + 1);
-    return scanner.scanObject(bytes, start, fieldSlot);
   }
 
   @Override

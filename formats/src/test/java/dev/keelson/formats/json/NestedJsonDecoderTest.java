@@ -65,12 +65,16 @@ final class NestedJsonDecoderTest {
 
   private Random random = new Random(0);
 
+  /** Divides the probability of irregular members, so that some groups mostly have one shape. */
+  private int regularity = 1;
+
   @Test
   void agreesWithJackson() {
     int malformedCount = 0;
     int rowCount = 0;
     for (int seed = 0; seed < Integer.getInteger("keelson.test.seeds", 150); seed++) {
       random = new Random(seed);
+      regularity = seed % 2 == 0 ? 1 : 12;
       List<Field> columns = generateFields(3);
       List<DataType> types = columns.stream().map(Field::type).toList();
       List<String> records = Stream.generate(() -> generateRecord(columns)).limit(220).toList();
@@ -212,16 +216,19 @@ final class NestedJsonDecoderTest {
   private String generateObject(List<Field> fields) {
     List<String> members = new ArrayList<>();
     for (Field field : fields) {
-      for (int count = random.nextInt(12) == 0 ? random.nextInt(4) : 1; count > 0; count--) {
+      int usualCount = field.type().equals(DataType.SMALLINT) ? 2 : 1;
+      for (int count = random.nextInt(12 * regularity) == 0 ? random.nextInt(4) : usualCount;
+          count > 0;
+          count--) {
         String name = field.name();
-        if (random.nextInt(15) == 0) {
+        if (random.nextInt(15 * regularity) == 0) {
           int length = 1 + random.nextInt(name.length());
           name = name.substring(0, length).toUpperCase(Locale.ROOT) + name.substring(length);
         }
         members.add(padText("'" + name + "'") + ":" + generateValue(field.type()));
       }
     }
-    if (random.nextInt(10) == 0) {
+    if (random.nextInt(10 * regularity) == 0) {
       members.add("'other':" + generateValue(generateType(1)));
       Collections.shuffle(members, random);
     }
@@ -253,6 +260,6 @@ final class NestedJsonDecoderTest {
   }
 
   private String padText(String text) {
-    return random.nextInt(20) == 0 ? " " + text + "\t" : text;
+    return random.nextInt(20 * regularity) == 0 ? " " + text + "\t" : text;
   }
 }

@@ -20,6 +20,7 @@ final class ValueParserTest {
     "TIMESTAMP_TZ, 2027-01-04 00:19:33-17:00",
     "REAL, -16777217.0000000001",
     "REAL, 3.4e38",
+    "TIMESTAMP, 2027-01-04 15:19:59.987",
     "REAL, 1.250"
   })
   void acceptsMutatedTextOnlyWithValueOfGeneralParser(TypeKind kind, String original) {
