@@ -111,6 +111,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Stream operators](stream-operators.md)
 - [Stream operators whose cost follows the change](change-evaluators.md)
 - [Keyed state of stream operators](stream-state.md)
+- [State whose costs do not grow with its size](stream-large-state.md)
+- [Sinks that the server bounds](sink-throughput.md)
 - [Event time: watermarks per partition](event-time.md)
 - [Watermarks follow arrival times](arrival-times.md)
 - [Resuming a stream job across versions](resuming-streams.md)
