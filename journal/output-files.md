@@ -28,7 +28,7 @@ A stage that scans a table is left alone. A job that only filters 40 TB needs no
 | 3.6 billion scans, 12 partitions, 12 slots: the same | 352; 3,072 | 48; 12 |
 | 600 billion scans, planned only: 3 billion exceptions | 32,000 | 600 |
 
-The time that this saves was not measured by itself. In one run on 16 cores, the job with 2,000 partitions took 14.1 s and the adaptive one 9.8 s. That is 1.44 times, against 1.7 to 1.8
+The time that this saves was not measured by itself. On 16 cores, warm jobs with 2,000 partitions took 12.5, 10.7 and 10.6 s, alternating with adaptive ones of 9.9, 7.2 and 7.4 s. That is 1.45 times, against 1.7 to 1.8
 earlier, but other changes lie between the two.
 
 **A wrong guess.** The first limit was 32 MB, and every join made the estimate uncertain. On twelve one-core machines the invoice lines then took a further stage of 14 s, to turn 352 files

@@ -46,7 +46,19 @@ When the partitions are few, the maps could write the sub-partitions themselves 
 
 ## Results
 
-With 100M scans on four workers of one slot and 1g, 64 partitions took 128.5 and 98.7 CPU-seconds, and 4 partitions 123.1 and 90.1, on a noisy host. Nothing spilled.
+The nightly job over 100M scans ran on four workers of one slot and 1g, which could not read each other's files. Jobs with 64 and 4 partitions alternated after a warm-up. The two commits ran at the same time
+on different cores of one machine, beside two further clusters, so all times are about 1.6 times those of the first table. The run of 6661d097 was stopped before its last three jobs.
+
+| | 6661d097: 64 partitions | 4 | f7ef20c3: 64 | 4 |
+|---|---|---|---|---|
+| Seconds | 29.2, 28.7, 26.9 | 52.2, 50.1, 44.5 | 28.4, 28.0, 27.3 | 29.9, 28.8, 28.5 |
+| Task-seconds | 104, 104, 98 | 184, 178, 156 | 104, 101, 98 | 99, 93, 92 |
+| Worker CPU-seconds | 120, 114, 105 | 199, 187, 160 | 115, 112, 106 | 124, 113, 113 |
+| Seconds with a worker replaced at 70% | 32.6, 34.5 | 79.6 | 32.4, 33.1, 33.6 | 32.5, 38.6, 35.9 |
+
+Splitting runs outside the tasks, so only the CPU time includes it. With one partition of 100M rows on one worker of 870m, the first job took 269 CPU-seconds before and 130 after, and the next two 103 and 89.
+
+Small jobs take none of the new paths. On the shared machine, 16 clients ran 182, 151 and 148 per second before the commit, and 141, 167 and 153 with it.
 
 In a profile of one worker with 25M rows per partition, splitting had 7% of the samples: a third for decoding, and two thirds for packing, sorting and encoding.
 [real-volume.md](real-volume.md) has partitions of 300M rows on separate machines.
@@ -61,6 +73,7 @@ in alternating jobs that began with the former. Passes of a half and a quarter o
 collection in a heap of 81 MB. [low-memory.md](low-memory.md) has the earlier attempts.
 
 **Peak disk** is unchanged at 47 to 49 bytes per scan, and 73 with those workers. It is the outputs that are kept for recovery while there is space.
+With disks of 45 bytes per scan, one such job of 20M scans peaked at 29, took as much CPU time, and had no failed or recomputed task.
 
 ## What remains
 
