@@ -32,7 +32,8 @@ final class CanonicalTextTest {
           "sql_version",
           "former_release",
           "high_cardinality_keys",
-          "constant_distance");
+          "constant_distance",
+          "is_single_task");
 
   @Test
   void classifiesEveryFieldOfFormattedMessages() {
