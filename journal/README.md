@@ -95,6 +95,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [DELETE, UPDATE and REPLACE WHERE on Delta tables](row-changes.md)
 - [MERGE as one join](merge.md)
 - [Patterns, malformed records, load keys and single files](file-loading.md)
+- [Delta: statistics, deletion vectors and the features of other engines](delta-features.md)
+- [ALTER TABLE, RESTORE, OPTIMIZE and VACUUM](table-commands.md)
 - [Delta: concurrent writers](delta-conflicts.md)
 - [Delta: deleting log files without losing the fence](delta-cleanup.md)
 - [Delta: a million files in bounded memory](delta-large-tables.md)

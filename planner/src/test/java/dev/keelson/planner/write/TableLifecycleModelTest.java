@@ -297,7 +297,8 @@ class TableLifecycleModelTest {
 
   /**
    * delta-rs 1.5 filters by the wrong column if a name is the physical name of another, also in
-   * tables of Spark. A volatile function keeps the filter out of its scan.
+   * tables of Spark. With a filter, it also misapplies deletion vectors once their property is off.
+   * A volatile function keeps the filter out of its scan.
    */
   private String formatDeltaRsCondition(String condition) throws SQLException {
     DeltaSnapshot snapshot = tables.readSnapshot("t");
