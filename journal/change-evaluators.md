@@ -78,6 +78,18 @@ each result equalled DuckDB's. Flink 2.2.1 ran once per layout, between those ru
 The flat ratio favors Keelson a little: its JVMs had already run the nested queries, and Flink's had not. Flink took about 1.35 times as long here as in an earlier run of one
 engine at a time; Keelson was not measured that way.
 
+## Billing queries
+
+The target of four times Flink DataStream was missed. Millions of events per CPU-second in the third job of a JVM, on 4 cores of a loaded machine:
+
+| Query | 6661d097 | This version | Flink DataStream, one run |
+|---|---|---|---|
+| Totals | 2.60; 2.41; 2.37 | 2.19; 2.30; 2.22 | 1.14 |
+| Deduplicated totals | 0.98; 1.01 | 0.89; 0.91 | 0.36 |
+
+Both are 8 to 10% below 6661d097, and the cause is not known. The second jobs of the totals had 2.16, 2.36 and 1.87 before, and 2.26, 2.16 and 1.76 after, and the decoder has
+the same share of the profile. The comparison needs an idle machine. LZ4 and the socket read alone take about 115 ns of the 220 ns that the target allows for the totals.
+
 ## What did not work, and what remains
 
 - Upserts beyond memory first went to the general operator. The state takes most of a task's share, so that was the usual case for wide rows, and cost 19% of q9. They now spill by key.

@@ -12,6 +12,7 @@ previous one ends, which is a chain of about 15 cycles per member, and strings t
 ## Design
 
 Three passes cover a group of 96 records. The first validates the syntax and stores a 64-bit token per requested value; each member's prefix predicts the next.
+It scans one member of all objects at a time, also inside a `ROW`, and finishes an object that deviates from the prediction by itself.
 The second converts tokens one field at a time. The third copies the well-formed records to the columns. A `ROW`, `ARRAY` or `MAP` is a node whose components have
 dense slots of their own, so a row that is mostly null costs nothing in the other records, and mixed event types need no list of shapes.
 
@@ -30,7 +31,7 @@ Rows with different letters are from different JVMs.
 | Version | Billing, 3 of 9 members | Bid, 2 of 7 | Bid, all | Nested bid, all |
 |---|---|---|---|---|
 | a: 6661d097 | 106; 132 | 147; 183 | 278; 355 | About 12,000 in a job |
-| a: this design, two masked words per prefix | 105; 127 | 115; 141 | 179; 246 | 260; 343 |
+| a: by record, two masked words per prefix | 105; 127 | 115; 141 | 179; 246 | 260; 343 |
 | a: three words per prefix. Kept | 110; 132 | 121; 150 | 182; 256 | 269; 356 |
 | b: two masked words | 111; 160 | 124; 169 | | |
 | b: the scan unrolled for the shape, as generated code would be. Not committed | 100; 137 | 104; 137 | | |
@@ -41,6 +42,19 @@ The unrolled scan was expected to halve the time. It saved 15 to 19%, or about 5
 
 Three words cost 4%. With two, the first name of over 12 characters took a branch that the compiler had pruned. The scan then ran unoptimized in all tasks for a
 while, and took 57% of a short q3.
+
+That benchmark was misleading. It repeated 3,000 to 6,000 records, whose branches the processor can learn, and the versions above scanned record by record.
+In a billing job they cost 10 to 20%: the ratio of JSON to LZ4 samples rose from 1.25 to 1.71. Scanning by member brought it back to 1.25.
+These are the sixth fastest and the median of 200 passes over 20,000 records:
+
+| Version | Billing, 3 of 9 members | Bid, 2 of 7 | Bid, all | Nested bid, all |
+|---|---|---|---|---|
+| c: 6661d097 | 123; 179 | 168; 231 | 324; 438 | |
+| c: by record | 142; 203 | 147; 200 | 239; 335 | 340; 483 |
+| c: by member | 121; 186 | 136; 190 | 220; 313 | 308; 437 |
+| d: 6661d097 | 117; 145 | 163; 192 | 317; 385 | |
+| d: by member | 117; 152 | 130; 158 | 211; 269 | 300; 368 |
+| d: by member, and milliseconds parsed from one word. Kept | 111; 144 | 127; 155 | 208; 257 | 288; 361 |
 
 With the decoder alone, extracting fields took 7 to 21% of the nested queries, because each access decoded all fields of the `ROW`. `ComponentKernel` and the hint
 reduced that to 3 to 4%; they were not measured separately.
