@@ -110,6 +110,8 @@ sealed interface Event {
       /** Has the effect of {@link #REWRITE}. */
       UPDATE,
       /** Has the effect of {@link #REWRITE}. */
+      MERGE,
+      /** Has the effect of {@link #REWRITE}. */
       REPLACE_WHERE,
       /** Removes the row of one append that has {@link LedgerRow#DELETABLE_ID}. */
       DELETE
@@ -120,6 +122,9 @@ sealed interface Event {
   record CommitOutcome(
       long endMicros, long jobNumber, JobState state, String table, boolean isPublished)
       implements Event {}
+
+  /** The appends to the ledger whose views the catalog lists. */
+  record CatalogRead(long startMicros, long endMicros, List<Long> appendNumbers) implements Event {}
 
   /** A version of the ledger that removes data files. */
   record FileRemoval(long startMicros, long endMicros, String operation) implements Event {}

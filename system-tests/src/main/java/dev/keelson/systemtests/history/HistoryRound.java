@@ -149,7 +149,10 @@ final class HistoryRound {
       }
       users.startClient("resolution client", JOB_INTERVAL, resolutions::runJob);
       users.startClient("correction client", JOB_INTERVAL.multipliedBy(2), ledger::runCorrection);
+      users.startClient("catalog reader", JOB_INTERVAL.multipliedBy(2), _ -> ledger.readCatalog());
       Thread.sleep(duration);
+      ledger.waitForAppendAndCorrection();
+      ledger.readCatalog();
     }
   }
 

@@ -56,6 +56,11 @@ final class HistorySummary {
                     .formatted(
                         write.isExternal() ? "external " : "", write.kind(), write.state())));
     lines.put(
+        "catalog reads",
+        countByKey(
+            history.listEvents(Event.CatalogRead.class).stream(),
+            read -> read.appendNumbers().isEmpty() ? "empty" : "with views"));
+    lines.put(
         "ledger versions that remove files",
         countByKey(history.listEvents(FileRemoval.class).stream(), FileRemoval::operation));
     lines.put(

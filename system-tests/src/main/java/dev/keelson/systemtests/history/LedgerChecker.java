@@ -3,6 +3,7 @@ package dev.keelson.systemtests.history;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import dev.keelson.api.client.JobState;
+import dev.keelson.systemtests.history.Event.CatalogRead;
 import dev.keelson.systemtests.history.Event.Content;
 import dev.keelson.systemtests.history.Event.FileRemoval;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
@@ -64,7 +65,31 @@ final class LedgerChecker {
         result.add(Violation.create(Promise.COMPLETION, "%s had no conflicting writer", write));
       }
     }
+    history.listEvents(CatalogRead.class).stream()
+        .filter(read -> !hasViewsOfSuccessfulAppends(read))
+        .findFirst()
+        .ifPresent(
+            read ->
+                result.add(
+                    Violation.create(
+                        Promise.ATOMIC_OUTPUT,
+                        "%s contradicts the outcomes of the appends",
+                        read)));
     return result;
+  }
+
+  private boolean hasViewsOfSuccessfulAppends(CatalogRead read) {
+    Set<Long> unexpectedNumbers = new HashSet<>(read.appendNumbers());
+    for (LedgerWrite write : writesByNumber.values()) {
+      if (write.kind() == Kind.APPEND
+          && !write.isExternal()
+          && write.state() == JobState.SUCCEEDED
+          && !unexpectedNumbers.remove(write.number())
+          && write.endMicros() < read.startMicros()) {
+        return false;
+      }
+    }
+    return unexpectedNumbers.isEmpty();
   }
 
   /** The stream job's compaction can fail an overwrite, but never a correction. */

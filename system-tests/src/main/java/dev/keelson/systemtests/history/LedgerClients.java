@@ -1,17 +1,23 @@
 package dev.keelson.systemtests.history;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.systemtests.history.Event.CatalogRead;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
 import dev.keelson.systemtests.history.Event.LedgerWrite.Kind;
 import dev.keelson.systemtests.history.Event.Submission;
+import dev.keelson.systemtests.nemesis.Retries;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The writers of the ledger besides its stream job. Each method is one step of one client. */
 final class LedgerClients {
@@ -35,8 +41,44 @@ final class LedgerClients {
     if (random.nextInt(3) > 0) {
       runStatement(number, Kind.REWRITE, createRewriteStatement(number, random), random);
     } else {
-      runStatement(
-          number, Kind.APPEND, "INSERT INTO ledger " + LedgerRow.createAppendQuery(number), random);
+      runAppend(number, random);
+    }
+  }
+
+  /** Each append creates a view. It has a load key, so half of the appends are submitted twice. */
+  private void runAppend(long number, Random random) throws InterruptedException {
+    String script =
+        """
+        SET 'batch.load-key' = '%1$s-%2$d';
+        CREATE SCHEMA IF NOT EXISTS "%1$s";
+        CREATE OR REPLACE VIEW "%1$s"."%2$d" AS SELECT 1 AS n;
+        INSERT INTO ledger %3$s
+        """
+            .formatted(workload.getSchemaName(), number, LedgerRow.createAppendQuery(number));
+    long startMicros = history.getTimeMicros();
+    JobState state = runScript(Kind.APPEND, script, random);
+    long endMicros = history.getTimeMicros();
+    if (random.nextBoolean()) {
+      JobState repeatedState = runScript(Kind.APPEND, script, random);
+      if (state != JobState.SUCCEEDED) {
+        state = repeatedState;
+        endMicros = history.getTimeMicros();
+      }
+    }
+    if (state != null) {
+      recordWrite(new LedgerWrite(startMicros, endMicros, number, Kind.APPEND, false, state));
+    }
+  }
+
+  void readCatalog() throws InterruptedException {
+    long startMicros = history.getTimeMicros();
+    String query =
+        "SELECT table_name FROM information_schema.views WHERE table_schema = LOWER('%s')"
+            .formatted(workload.getSchemaName());
+    String jobId = client.submitJob(SubmitJobRequest.forScript(query), Submission.QUERY);
+    if (client.waitForEnd(jobId).state() == JobState.SUCCEEDED) {
+      List<Long> numbers = client.readResult(jobId).stream().map(row -> (long) row[0]).toList();
+      history.addEvent(new CatalogRead(startMicros, history.getTimeMicros(), numbers));
     }
   }
 
@@ -50,7 +92,15 @@ final class LedgerClients {
       return;
     }
     long number = lastNumber.incrementAndGet();
-    if (random.nextBoolean()) {
+    if (random.nextInt(3) == 0) {
+      String statement =
+          """
+          MERGE INTO ledger USING (%s) AS s ON ledger.append_number = s.append_number AND ledger.id = s.id
+          WHEN MATCHED THEN UPDATE SET *
+          """
+              .formatted(LedgerRow.createRewriteQuery(number, "ledger"));
+      runStatement(number, Kind.MERGE, statement, random);
+    } else if (random.nextBoolean()) {
       String statement =
           "UPDATE ledger SET rewrite_count = rewrite_count + 1, rewrite_number = " + number;
       runStatement(number, Kind.UPDATE, statement, random);
@@ -62,10 +112,36 @@ final class LedgerClients {
     }
   }
 
+  /** Most corrections conflict with a rewrite, so a short round might otherwise check none. */
+  void waitForAppendAndCorrection() throws InterruptedException {
+    waitForSuccess(EnumSet.of(Kind.APPEND));
+    waitForSuccess(EnumSet.complementOf(EnumSet.of(Kind.APPEND, Kind.REWRITE)));
+  }
+
+  private void waitForSuccess(Set<Kind> kinds) throws InterruptedException {
+    Retries.retryUntilPresent(
+        "a successful job of one of the kinds " + kinds,
+        () ->
+            history.listEvents(LedgerWrite.class).stream()
+                .filter(write -> kinds.contains(write.kind()) && !write.isExternal())
+                .filter(write -> write.state() == JobState.SUCCEEDED)
+                .findAny());
+  }
+
   private void runStatement(long number, Kind kind, String statement, Random random)
       throws InterruptedException {
     long startMicros = history.getTimeMicros();
-    String jobId = client.submitJob(workload.createLedgerRequest(statement), Submission.LEDGER);
+    JobState state = runScript(kind, statement, random);
+    if (state != null) {
+      recordWrite(
+          new LedgerWrite(startMicros, history.getTimeMicros(), number, kind, false, state));
+    }
+  }
+
+  /** Returns the job's last state, or null if the job is lost. */
+  private @Nullable JobState runScript(Kind kind, String script, Random random)
+      throws InterruptedException {
+    String jobId = client.submitJob(workload.createLedgerRequest(script), Submission.LEDGER);
     if (kind != Kind.APPEND) {
       client.expectError(jobId, ErrorCode.SINK_CONFLICT);
     }
@@ -73,11 +149,7 @@ final class LedgerClients {
       Thread.sleep(random.nextInt(500));
       client.endJob(jobId, JobState.CANCELLED);
     }
-    JobState state = client.waitForEnd(jobId).state();
-    if (state != null) {
-      recordWrite(
-          new LedgerWrite(startMicros, history.getTimeMicros(), number, kind, false, state));
-    }
+    return client.waitForEnd(jobId).state();
   }
 
   /** Lets the other engine append, rewrite or compact, with a snapshot that is up to 1 s old. */

@@ -195,6 +195,10 @@ final class Workload {
     return SubmitJobRequest.forScript(script.toString());
   }
 
+  String getSchemaName() {
+    return prefix;
+  }
+
   SubmitJobRequest createLedgerRequest(String statement) {
     return SubmitJobRequest.forScript(ledger.createStatement(services) + statement);
   }

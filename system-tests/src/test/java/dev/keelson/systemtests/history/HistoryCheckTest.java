@@ -32,6 +32,7 @@ final class HistoryCheckTest {
             "SUCCEEDED",
             "ABANDONED",
             "through Keelson",
+            "with views",
             "epoch STALE_EPOCH",
             "attempt STALE_EPOCH",
             "Keelson REWRITE")

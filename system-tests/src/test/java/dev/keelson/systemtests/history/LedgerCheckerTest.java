@@ -67,6 +67,24 @@ final class LedgerCheckerTest {
   }
 
   @Test
+  void rejectsMissingViewOnlyAfterItsAppendHasSucceeded() {
+    history.addEvent(new Event.CatalogRead(5, 6, List.of()));
+    history.addEvent(new Event.CatalogRead(20, 21, List.of(1L)));
+    assertThat(new LedgerChecker(history).findViolations()).isEmpty();
+
+    history.addEvent(new Event.CatalogRead(30, 31, List.of()));
+    assertViolation("contradicts the outcomes");
+  }
+
+  @Test
+  void rejectsViewOfCancelledAppend() {
+    addWrite(20, 2, Kind.APPEND, JobState.CANCELLED);
+    history.addEvent(new Event.CatalogRead(22, 23, List.of(1L, 2L)));
+
+    assertViolation("contradicts the outcomes");
+  }
+
+  @Test
   void rejectsDuplicateRows() {
     addVersion(22, new AppendedRows(1, 0, 0), new AppendedRows(1, 0, 0));
 
