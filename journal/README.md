@@ -142,6 +142,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 
 - [Verifying the night run](verification.md)
 - [The history check](history-check.md)
+- [Differential fuzzing of scripts and streams](differential-fuzzing.md)
 - [Checking concurrent writers and publishers from outside](history-check-publishers.md)
 - [The soak test](soak.md)
 - [Trying the documentation as a new operator](operator-trial.md)
