@@ -38,3 +38,17 @@ Milliseconds from `EXPLAIN ANALYZE`, in single runs at a quarter of the size, on
 | `claims` | Final aggregation | 1,527 | 871 |
 
 Whole jobs gained much less than these operators. The workers' CPU time fell by 7 to 34% for seven workloads, and not at all for `history`, `auctions` and `hot-key`.
+
+## Jobs that were not profiled
+
+`trips` and `subscriptions` were never profiled. The figures are the workers' CPU-seconds in three alternating rounds, at a quarter of the size, on 2 workers of 2 slots
+and at a load average of 40 to 75. The later build also has the other changes of its time, such as sub-partitions. All outputs equal DuckDB's.
+
+| Job | Run | 6661d097 | f7ef20c3 |
+|---|---|---|---|
+| `trips` | Cold | 22.6, 19.3, 20.5 | 19.4, 18.1, 21.6 |
+| | Warm | 10.4, 8.7, 9.8 | 8.1, 7.5, 9.6 |
+| `subscriptions` | First, after `trips` | 15.8, 14.4, 16.0 | 18.0, 13.8, 19.6 |
+| | Warm | 13.0, 12.2, 12.4 | 12.9, 11.6, 17.0 |
+
+Warm, `trips` gained 2 to 22% per round, and `subscriptions` nothing. Neither has been measured on an idle machine.

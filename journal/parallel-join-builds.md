@@ -21,3 +21,5 @@ Plans are compressed before they are encrypted, in chunks. The last gathering st
 starts at an eighth of its memory, and at most at 512 MB.
 
 The default compilation thresholds together with `AlwaysPreTouch` gave no clear gain: TPC-DS took 257 and 221 ms in its first two passes, against 282 and about 225 ms.
+
+The effect of these changes on 32 cores has not been measured.
