@@ -46,6 +46,9 @@ and took commits of 3 million rows. PostgreSQL 15 shared 4, and took 400,000. Th
 | Binary `COPY` with that key | 949; 989; 929 | 966; 870; 929 |
 | Upserts of stored keys | 83; 92; 87 | 93; 101; 92 |
 
+A whole job at 3 million rows/s, `stream-run --kafka-sink` with one broker for input and output, did not finish its 40 s of input within 90 s in any of three runs. Whether the job, the broker or the benchmark's
+single verifying consumer fell behind is unknown.
+
 For stored keys, a trial on 16,000 hot rows took 13.5 microseconds per row, 11.6 with binary arrays, and 7.5 without the server's hash of the new row. Both changes were kept, but that gain did not carry over to a
 large table, where it is about 7%. The cause was not isolated.
 

@@ -41,8 +41,15 @@ The last row includes the new JSON decoder. The store's changes landed together,
 mostly because sets of numbers are now flushed and merged column by column; the first profile was at a steady rate, and the second over a backlog. The guess was a third of the former cost per key. It was wrong because sorting, gathering and
 probing wait for memory, and no method has over 7% now.
 
-Random updates of 8M keys of 100 bytes, on one worker of 640 MB with four cores of a loaded machine, at a 1 s interval, one run each: 31,000 rows/s with 6661d097 and 131,000 with 8bfb178b while a script
-evicted the state files from the page cache, and 220,000 and 356,000 without that. The longest gap between commits fell from 4.1 to 0.7 s.
+A job then updated 1M random groups among 12M of 100 bytes, on one worker of 640 MB with 4 cores of that machine and its disk, at a 1 s interval. A Kafka benchmark on tmpfs ran on the other cores, beside the later commit only.
+
+| Thousands of rows per second | 6661d097 | 78c30d9a |
+|---|---|---|
+| State files in the page cache | 242; 243; 255 | 376; 384; 331 |
+| Evicted from it five times a second | 27; 28; 29 | 104; 125; 115 |
+| The longest gap between commits then, s | 4.4; 4.8; 3.4 | 1.0; 1.0; 1.4 |
+
+That is 4.1 times, and misses the target of 5. It equals the request rate that the shared machine's disk reached from one thread; this machine's was not measured.
 
 ## Three million events per second
 
