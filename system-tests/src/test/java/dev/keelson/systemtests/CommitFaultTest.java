@@ -16,6 +16,7 @@ import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStores;
+import dev.keelson.systemtests.harness.LargePlans;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.StorageProxy;
@@ -309,7 +310,7 @@ class CommitFaultTest {
   @Test
   void newLeaderWaitsWithACauseForAPlanThatIsInStorage() throws Exception {
     List<String> workerIds = List.of("worker-1", "worker-2");
-    String text = "x".repeat(600_000);
+    String text = LargePlans.createLiteralText();
     cluster.pauseNodes(workerIds);
     String jobId =
         client.submitJob(SubmitJobRequest.forScript("SELECT '%s' AS text".formatted(text)));

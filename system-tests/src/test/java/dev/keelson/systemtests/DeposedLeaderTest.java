@@ -7,6 +7,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.node.MemorySize;
+import dev.keelson.systemtests.harness.LargePlans;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.harness.StorageProxy.Breakpoint;
 import dev.keelson.systemtests.harness.StorageProxy.Phase;
@@ -75,7 +76,7 @@ class DeposedLeaderTest extends ServiceClusterFixture {
               table
                   + "CREATE TABLE numbers WITH ('connector' = 'range', 'end' = '1000000');"
                   + "INSERT INTO ids SELECT id FROM numbers; SELECT '%s' AS text"
-                      .formatted("x".repeat(600_000)));
+                      .formatted(LargePlans.createLiteralText()));
       Breakpoint planWrite =
           storage.addBreakpoint(
               "PUT", "cluster/log/(?!%s)".formatted(streamJobId), Phase.BEFORE_WRITE);

@@ -40,7 +40,7 @@ record CsvDownload(LeaderConnection connection, String path, Duration responseTi
     Page firstPage =
         connection
             .sendAndDecode(
-                path + "?segment=0&format=" + (hasHeader ? "CSV_HEADER" : "CSV"),
+                path + "?segment=0&pageFormat=" + (hasHeader ? "CSV_HEADER" : "CSV"),
                 null,
                 responseTimeout,
                 CsvDownload::decodePage)
@@ -88,7 +88,7 @@ record CsvDownload(LeaderConnection connection, String path, Duration responseTi
 
   private Page fetchPage(int segmentIndex, @Nullable Page previous) {
     String query =
-        "?format=CSV&segment="
+        "?pageFormat=CSV&segment="
             + segmentIndex
             + (previous == null
                 ? ""

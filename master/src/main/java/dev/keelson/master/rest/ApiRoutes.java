@@ -141,13 +141,13 @@ final class ApiRoutes {
     ResultReader.PageFormat format =
         Enums.getIfPresent(
                 ResultReader.PageFormat.class,
-                request.http().findParameter("format").orElse("JSON"))
+                request.http().findParameter("pageFormat").orElse("JSON"))
             .toJavaUtil()
             .orElseThrow(
                 () ->
                     new RequestRefusedException(
                         Reason.INVALID_REQUEST,
-                        "format is unknown; expected JSON, CSV or CSV_HEADER"));
+                        "pageFormat is unknown; expected JSON, CSV or CSV_HEADER"));
     Leader leader = masters.getLeader();
     ResultReader.EncodedPage page =
         leader

@@ -78,7 +78,7 @@ paths:
           in: query
           description: Restricts the pages to one of the result's consecutive parts, so that several can be read at once. A pageToken applies only to its segment.
           schema: { type: integer, minimum: 0 }
-        - name: format
+        - name: pageFormat
           in: query
           description: CSV is RFC 4180, with an empty field for NULL. CSV_HEADER puts the column names before the page's rows.
           schema: { type: string, enum: [JSON, CSV, CSV_HEADER], default: JSON }
