@@ -382,6 +382,20 @@ class TableStatementTest {
   }
 
   @Test
+  void refusesRestoreOfExpiredFile() {
+    String table = "CREATE TABLE e WITH ('connector' = 'delta', 'path' = 'e');";
+    String expiringTable = table.replace(");", ", 'vacuum.retention' = '1ms');");
+    tables.runScript(table + "INSERT INTO e SELECT 1 AS id");
+    tables.runScript(table + "INSERT OVERWRITE e SELECT 2 AS id");
+
+    assertThatThrownBy(() -> tables.runScript(expiringTable + "RESTORE TABLE e TO VERSION AS OF 0"))
+        .hasMessageContaining("has expired");
+    tables.runScript(expiringTable + "INSERT OVERWRITE e SELECT * FROM e FOR VERSION AS OF 0");
+
+    assertThat(tables.readRows(table + "SELECT * FROM e")).containsExactly("1");
+  }
+
+  @Test
   void refusesRestoreDuringVacuum() {
     Set<String> pinNames = new HashSet<>();
     TablePins pins =

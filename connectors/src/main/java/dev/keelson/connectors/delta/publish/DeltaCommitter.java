@@ -274,7 +274,9 @@ public final class DeltaCommitter implements SinkCommitter {
     List<TableCommand> commands = target.definition().getCommandsList();
     return switch (TableCommands.getGroup(commands.getFirst())) {
       case ALTER -> new MetadataChange(snapshot, commands);
-      case RESTORE -> new RestoreChange(target, snapshot, commands.getFirst().getRestoredVersion());
+      case RESTORE ->
+          new RestoreChange(
+              target, snapshot, rewrittenFiles, commands.getFirst().getRestoredVersion());
       case MAINTENANCE -> new RewriteChange(target, log, fileVerifier, commit);
     };
   }

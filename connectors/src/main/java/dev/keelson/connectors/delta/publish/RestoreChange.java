@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * Its result does not depend on the versions in between, so it has no conflicts with changes of
  * rows.
  */
-record RestoreChange(DeltaTarget target, DeltaSnapshot snapshot, long version)
+record RestoreChange(
+    DeltaTarget target, DeltaSnapshot snapshot, RewrittenFiles rewrittenFiles, long version)
     implements TableChange {
   private static final int PARALLEL_FILE_COUNT = 1024;
 
@@ -34,6 +35,29 @@ record RestoreChange(DeltaTarget target, DeltaSnapshot snapshot, long version)
           ErrorCode.SINK_CONFLICT, "an unfinished VACUUM may be deleting that version's files");
     }
     writeEntries(_ -> {});
+    try (DeltaLog log = target.openLog()) {
+      log.loadVersion(version).ifPresent(this::checkFilesUnexpired);
+    }
+  }
+
+  /** Fencing does not stop a deletion, so a paused publisher may still delete an expired file. */
+  private void checkFilesUnexpired(DeltaSnapshot restored) {
+    DeltaVacuum vacuum = new DeltaVacuum(target, snapshot, rewrittenFiles, Long.MAX_VALUE);
+    try (FingerprintMap restoredKeys =
+        new FingerprintMap(target.context().createMemoryReservation(), 0)) {
+      restored.getFiles().forEachFile(file -> restoredKeys.addKey(file.getKey()));
+      snapshot
+          .getFiles()
+          .forEachAction(
+              action -> {
+                if (vacuum.isExpired(action) && restoredKeys.containsKey(action.getKey())) {
+                  throw createError(
+                      ErrorCode.SINK_CONFLICT,
+                      "that version's file %s has expired, so a cleanup may be deleting it. Copy the rows with INSERT OVERWRITE ... FOR VERSION AS OF %d"
+                          .formatted(action.uri(), version));
+                }
+              });
+    }
   }
 
   @Override
