@@ -78,6 +78,40 @@ each result equalled DuckDB's. Flink 2.2.1 ran once per layout, between those ru
 The flat ratio favors Keelson a little: its JVMs had already run the nested queries, and Flink's had not. Flink took about 1.35 times as long here as in an earlier run of one
 engine at a time; Keelson was not measured that way.
 
+### Alternating runs
+
+Against that earlier Flink run, the ratios above are about 3.7, so they established neither target (4 nested, 5 flat). Commit b2e3a6c4 therefore alternated with Flink, query by query, on the same
+4 cores and after the same warm-up. Two such benchmarks per layout, with different query orders, ran at once beside the join benchmark below. A timeout of 450 s left eight
+queries with one pair; two Keelson runs without a Flink run are omitted (nested q14, 1,150; flat q22, 1,578). Keelson's results equalled DuckDB's. Flink used heap state only.
+
+| Query | Nested: Keelson | Flink | Ratio | Flat: Keelson | Flink | Ratio |
+|---|---|---|---|---|---|---|
+| q0 | 2,485; 1,672 | 7,895; 7,968 | 3.9 | 1,810; 1,510 | 6,155; 5,315 | 3.5 |
+| q1 | 1,680; 2,383 | 7,438; 7,670 | 3.8 | 1,538; 1,775 | 5,880; 6,445 | 3.7 |
+| q2 | 725; 718 | 4,730; 4,495 | 6.4 | 468; 418 | 2,418; 2,517 | 5.6 |
+| q3 | 707; 795 | 4,350; 4,995 | 6.2 | 192; 202 | 647; 778 | 3.6 |
+| q4 | 1,223; 1,165 | 10,220; 8,865 | 8.0 | 1,000; 935 | 7,877; 6,707 | 7.5 |
+| q5 | 1,157; 1,178 | 6,328; 6,170 | 5.4 | 780; 960 | 4,770; 5,305 | 5.8 |
+| q7 | 2,528; 1,867 | 10,360; 9,115 | 4.5 | 2,033; 1,592 | 7,862; 7,030 | 4.1 |
+| q8 | 870; 732 | 4,050; 5,535 | 5.9 | 250; 340 | 697; 900 | 2.7 |
+| q9 | 2,918; 2,367 | 16,310; 13,808 | 5.7 | 3,785; 2,790 | 16,522; 11,343 | 4.2 |
+| q10 | 1,890; 2,230 | 6,782; 8,885 | 3.8 | 1,547; 1,630 | 5,690; 7,070 | 4.0 |
+| q11 | 1,205; 932 | 7,843; 6,035 | 6.5 | 968; 627 | 5,845; 3,955 | 6.2 |
+| q13 | 1,308; 1,405 | 6,588; 8,955 | 5.7 | 1,282; 1,345 | 4,673; 5,105 | 3.7 |
+| q14 | 1,285 | 6,195 | 4.8 | 1,125; 930 | 4,288; 3,623 | 3.9 |
+| q15 | 903; 898 | 5,680; 6,228 | 6.6 | 610; 763 | 3,375; 3,745 | 5.2 |
+| q16 | 2,242 | 9,695 | 4.3 | 2,385; 1,782 | 8,758; 7,537 | 3.9 |
+| q17 | 978; 1,182 | 6,395; 8,215 | 6.7 | 795; 892 | 3,928; 5,477 | 5.5 |
+| q18 | 2,808 | 11,265 | 4.0 | 1,922; 1,700 | 8,312; 6,735 | 4.1 |
+| q19 | 4,005 | 15,475 | 3.9 | 2,587; 4,560 | 9,865; 13,145 | 3.3 |
+| q20 | 3,433 | 12,317 | 3.6 | 1,995; 2,310 | 10,440; 12,085 | 5.2 |
+| q21 | 2,528 | 8,012 | 3.2 | 1,747 | 5,610 | 3.2 |
+| q22 | 1,703 | 8,287 | 4.9 | 1,652 | 6,002 | 3.6 |
+| Geometric mean (worse pairs; better pairs) | | | 4.97 (4.72; 5.23) | | | 4.28 (4.08; 4.48) |
+
+The nested target is met, and the flat one is missed. Flink still took 1.18 to 1.19 times as long as in the earlier run, which chose the faster of heap and RocksDB state.
+Against that run the ratios are 4.20 and 3.59.
+
 ## Billing queries
 
 The target of four times Flink DataStream was missed. Millions of events per CPU-second in the third job of a JVM, on 4 cores of a loaded machine:
@@ -87,8 +121,31 @@ The target of four times Flink DataStream was missed. Millions of events per CPU
 | Totals | 2.60; 2.41; 2.37 | 2.19; 2.30; 2.22 | 1.14 |
 | Deduplicated totals | 0.98; 1.01 | 0.89; 0.91 | 0.36 |
 
-Both are 8 to 10% below 6661d097, and the cause is not known. The second jobs of the totals had 2.16, 2.36 and 1.87 before, and 2.26, 2.16 and 1.76 after, and the decoder has
-the same share of the profile. The comparison needs an idle machine. LZ4 and the socket read alone take about 115 ns of the 220 ns that the target allows for the totals.
+Both were 8 to 10% below 6661d097, and the decoder seemed to have the same share of the profile. LZ4 and the socket read alone take about 115 ns of the 220 ns that the target allows for the totals.
+
+The comparison was repeated in three alternating runs on a 32-core EPYC machine that ran only five benchmarks, each on 6 cores of its own, with the workers on 4.
+These are thousands of events per CPU-second in the four jobs of each cluster. All totals were correct.
+
+| Query | 6661d097 | b2e3a6c4 | Change of the mean, jobs 2 to 4 |
+|---|---|---|---|
+| Totals, 30M events | 1636/2634/2809/2941; 1639/2618/3077/3058; 1335/2331/2473/2967 | 1592/2479/2459/2825; 1396/2280/2634/2783; 1484/2735/2825/2947 | -4% |
+| With a profiler | 1383/2935/2938/2838; 1518/2747/2755/2796; 1371/2335/2437/2712 | 1476/2377/2918/2609; 1421/2094/2203/2408; 1553/2588/2650/2667 | -8% |
+| Deduplicated, 15M events | 479/942/958/1227; 565/903/1081/1147; 476/858/904/1110 | 593/1105/1031/1118; 552/886/943/947; 584/1124/1142/1176 | +4% |
+| With a profiler | 485/882/1049/1206; 510/916/988/1248; 536/945/899/1033 | 551/1049/1128/1329; 501/887/953/989; 611/1018/1154/1376 | +8% |
+
+The timings alone do not decide it, because the third pair of the totals favors the new version. The profiles do: the totals lost about 6% [in the decoder](json-decoder.md#regression-on-the-billing-records).
+The deduplicated totals did not regress, since their other work became cheaper by more than that.
+
+## Joins beside 6661d097
+
+Single cold runs of `benchmarks/stream-operators` on a loaded machine were up to 20% slower. That was noise. These are worker CPU-seconds for 2M orders, in five jobs on each of three alternating
+clusters on the EPYC machine. The first inner join includes the JVM's warm-up.
+
+| Join | 6661d097 | b2e3a6c4 |
+|---|---|---|
+| Inner | 14.4/6.2/5.3/5.6/4.8; 9.5/5.1/4.8/4.8/4.7; 12.9/5.4/5.3/5.0/4.9 | 11.6/5.5/5.2/4.8/4.3; 11.6/5.4/4.3/4.4/4.3; 9.6/4.6/4.3/4.1/3.5 |
+| Interval | 8.2/8.9/9.2/7.5/8.0; 8.2/7.8/9.8/9.0/8.7; 10.5/9.2/8.4/7.3/7.6 | 7.4/6.4/6.7/8.5/8.3; 9.0/7.1/7.3/6.9/6.3; 6.0/6.5/7.0/6.3/5.3 |
+| Left | 5.2/5.7/6.3/6.6/5.9; 4.8/4.7/5.0/5.2/5.2; 4.6/4.2/3.6/5.4/5.4 | 4.7/4.0/4.3/4.3/3.9; 4.7/4.6/4.4/4.3/4.3; 5.1/4.0/4.3/3.4/4.2 |
 
 ## What did not work, and what remains
 

@@ -59,6 +59,30 @@ These are the sixth fastest and the median of 200 passes over 20,000 records:
 With the decoder alone, extracting fields took 7 to 21% of the nested queries, because each access decoded all fields of the `ROW`. `ComponentKernel` and the hint
 reduced that to 3 to 4%; they were not measured separately.
 
+## Regression on the billing records
+
+The parity on the Xeon does not hold in a job on an EPYC machine, where the depot totals [lost about 6%](change-evaluators.md#billing-queries). These are async-profiler samples of the workers in the third and
+fourth job of three alternating runs. Both versions decompress the same events, so the ratio to LZ4 removes most of the machine's noise.
+
+| Samples | 6661d097 | b2e3a6c4 |
+|---|---|---|
+| Totals: all | 4,995; 5,218; 5,625 | 5,213; 6,242; 5,484 |
+| JSON decoder | 1,681; 1,692; 1,837 | 1,937; 2,402; 2,044 |
+| Its integer scan (`scanIntegers`, then `skipShortInteger`) | 553; 568; 641 | 654; 896; 787 |
+| Its string scan | 637; 621; 620 | 378; 455; 390 |
+| Its remainder | 491; 503; 576 | 905; 1,051; 867 |
+| LZ4 | 1,255; 1,270; 1,364 | 1,245; 1,399; 1,284 |
+| JSON to LZ4 | 1.34; 1.33; 1.35 | 1.56; 1.72; 1.59 |
+| Deduplicated totals: JSON to LZ4 | 1.35; 1.42; 1.41 | 1.73; 1.84; 1.89 |
+
+The decoder was a third of the totals, and costs 21% more relative to LZ4, which accounts for the whole loss. The two scans together cost the same as before. The increase is in the
+remainder: record set-up, prefix checks, conversion and the copy to the columns. Inlining moves samples between these methods, so that division is less certain than the sum.
+
+It is not fixed, and no change was tried. The first candidate is to convert top-level scalar fields directly into their columns, without the third pass, and to remove malformed records afterwards.
+The second is to pass the predicted delimiter to `skipShortInteger`, as 6661d097 did, instead of testing two. Judge them by the ratio to LZ4 in a job, because the microbenchmark missed a loss twice.
+
+Two other methods are new in the profiles. `CpuProbe` had 1 to 5% of the samples in three of six. `ResponseLimit.tryAllocate` has under 2%, and `pollNetwork` lost about as much.
+
 ## Differences in classification
 
 The comparison with Jackson on 330,000 random records found one, and reading the old code another. Both records were accepted and are now malformed:
