@@ -52,6 +52,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The cost of a shuffled row](shuffle-speed.md)
 - [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md)
 - [Sub-partitions: splitting large partitions at their sources](sub-partitions.md)
+- [The ranges of a partition on few workers](range-placement.md)
 - [The size of output files](output-files.md)
 - [The cost per pair of workers: proxies against confinement](two-level-exchange.md)
 

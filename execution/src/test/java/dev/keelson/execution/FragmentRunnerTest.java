@@ -51,7 +51,7 @@ class FragmentRunnerTest {
   private long taskMemoryBytes = UNLIMITED_BYTES;
   private final SharedJoinBuilds sharedBuilds = new SharedJoinBuilds(memoryManager);
   private final List<Integer> readLeaves = new CopyOnWriteArrayList<>();
-  private final LeafReader leafReader =
+  private LeafReader leafReader =
       (nodeIndex, output) -> {
         readLeaves.add(nodeIndex);
         output.addBatch(ROWS);
@@ -181,6 +181,34 @@ class FragmentRunnerTest {
     readLeaves.clear();
     assertThat(runTask(fragment, reader)).containsExactly(2L, 2L, 2L, 2L);
     assertThat(readLeaves.contains(1)).isEqualTo(!isShared);
+  }
+
+  // With 1 MiB the join spills. A stored view needs the joined rows of each pass within that pass.
+  @ParameterizedTest
+  @CsvSource({"512, false", "512, true", "1, false", "1, true"})
+  void buildsAnUnsharedTableOnceForAllPasses(long taskMebibytes, boolean isStored) {
+    taskMemoryBytes = taskMebibytes << 20;
+    long[] keys = LongStream.range(0, 200_000).map(index -> 1 + (index << 40)).toArray();
+    RowBatch buildRows = new RowBatch(keys.length, new LongColumn(keys.length, keys, null));
+    leafReader =
+        (nodeIndex, output) -> {
+          readLeaves.add(nodeIndex);
+          RowBatches.emitInPieces(nodeIndex == 0 ? ROWS : buildRows, output);
+        };
+    PlanNode store =
+        createNode(List.of(), 2)
+            .setExchangeWrite(ExchangeWriteNode.newBuilder().setPartitionCount(1))
+            .build();
+
+    List<Object> events =
+        runTwoPasses(SCAN, SCAN, createJoin(0, 1, true), isStored ? store : createResult(2));
+
+    assertThat(readLeaves).containsExactly(1, 0, 0);
+    assertThat(events)
+        .isEqualTo(
+            isStored || taskMebibytes > 1
+                ? List.of(1L, "pass", 1L, "end")
+                : List.of("pass", 1L, 1L, "end"));
   }
 
   @Test

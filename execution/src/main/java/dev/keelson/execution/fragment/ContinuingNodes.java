@@ -7,8 +7,8 @@ import java.util.BitSet;
 
 /**
  * Finds the nodes whose operators stay open between the passes of a task: its outputs, and the
- * projections, unions and partial aggregations that lead only to them. Each pass creates the other
- * operators again.
+ * projections, unions, partial aggregations and broadcast joins that lead only to them. The other
+ * operators emit all their rows in each pass.
  */
 final class ContinuingNodes {
   private ContinuingNodes() {}
@@ -23,6 +23,8 @@ final class ContinuingNodes {
       // A stored view records the pass of each row.
       if (!continuingNodes.get(index) || node.getExchangeWrite().getPartitionCount() == 1) {
         node.getInputNodesList().forEach(endingNodes::set);
+      } else if (node.hasJoin()) {
+        endingNodes.set(node.getInputNodes(1));
       }
     }
     return continuingNodes;
@@ -31,6 +33,7 @@ final class ContinuingNodes {
   private static boolean canContinue(PlanNode node) {
     return switch (node.getKindCase()) {
       case EXCHANGE_WRITE, SINK, RESULT, PROJECT, UNION -> true;
+      case JOIN -> node.getJoin().getIsBuildShared();
       case AGGREGATE ->
           node.getAggregate().getStep() == AggregateNode.Step.PARTIAL
               || node.getAggregate().getStep() == AggregateNode.Step.PARTIAL_MERGE;

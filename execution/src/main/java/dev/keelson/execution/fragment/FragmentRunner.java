@@ -135,6 +135,11 @@ public final class FragmentRunner implements AutoCloseable {
     if (passCount > 1) {
       ContinuingNodes.findNodes(fragment).stream()
           .forEach(index -> nodes.get(index).continuesAfterPass = true);
+      // A broadcast join has the same table in every pass.
+      nodes.forEach(
+          node ->
+              node.outlivesPass =
+                  node.continuesAfterPass || node.plan.getJoin().getIsBuildShared());
     }
     while (passIndex < passCount - 1) {
       runLeaves(leafReaders.apply(passIndex));
@@ -143,7 +148,10 @@ public final class FragmentRunner implements AutoCloseable {
       passIndex++;
       activateNodes();
     }
-    nodes.forEach(node -> node.continuesAfterPass = false);
+    for (RunningNode node : nodes) {
+      node.outlivesPass = false;
+      node.continuesAfterPass = false;
+    }
     runToCompletion(leafReaders.apply(passIndex));
   }
 

@@ -41,6 +41,8 @@ final class RunningNode implements BatchConsumer {
   // Whether a call to the operator is on the stack.
   boolean isExecuting;
   // Whether the operator stays open after the current pass.
+  boolean outlivesPass;
+  // Whether its inputs, other than a join's build input, do too.
   boolean continuesAfterPass;
 
   RunningNode(Fragment fragment, int index, OperatorContext context, NodeTimer timer) {
@@ -197,14 +199,15 @@ final class RunningNode implements BatchConsumer {
   }
 
   void finishOutput() {
-    if (BuiltInOperators.isBuiltIn(plan)) {
+    if (BuiltInOperators.isBuiltIn(plan) && !outlivesPass) {
       // The consumers finish next, and may need this operator's memory.
       closeOperator();
     }
     List<Edge> edges = List.copyOf(consumers);
     consumers.clear();
     for (Edge edge : edges) {
-      if (edge.consumer().continuesAfterPass) {
+      boolean isBuildInput = edge.consumer().plan.hasJoin() && edge.inputIndex() == 1;
+      if (edge.consumer().continuesAfterPass && !isBuildInput) {
         continue;
       }
       timer.switchTo(edge.consumer().index);

@@ -113,7 +113,7 @@ public final class JoinOperator implements Operator {
 
   @Override
   public boolean isInputNeeded(int inputIndex) {
-    return inputIndex != BUILD_INPUT || !hasSharedTable;
+    return inputIndex != BUILD_INPUT || !(hasSharedTable || isBuildFinished);
   }
 
   @Override
@@ -261,6 +261,16 @@ public final class JoinOperator implements Operator {
       prober.emitUnmatchedBuildRows();
     } else if (spilledJoin != null) {
       spilledJoin.joinPartitions();
+    }
+  }
+
+  /** Opens the probe input again if it has ended. The build rows stay. */
+  @Override
+  public void finishPass() {
+    openInputCount = 1;
+    if (spilledJoin != null) {
+      buildBuffer.clear();
+      reservation.resize(0);
     }
   }
 

@@ -33,6 +33,7 @@ final class ScheduledStage {
   private final long estimatedRowCount;
   final List<ScheduledStage> broadcastProducers = new ArrayList<>();
   final BroadcastHolders broadcastHolders = new BroadcastHolders();
+  final RangeQueue.Membership rangeMembership = new RangeQueue.Membership();
   final OutputTracker outputs;
   // The workers that know the current sources of `outputs`.
   final BitSet sourceRecipients = new BitSet();

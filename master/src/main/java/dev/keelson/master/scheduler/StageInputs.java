@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,11 +90,11 @@ final class StageInputs {
    * tasks of one partition are consecutive.
    */
   ByteString findUnneededSubPartitions(ScheduledTask task) {
-    ExchangeSlice slice = getFirstSlice(task.index);
-    int count = slice.getMapEnd() == 0 ? 0 : getSubPartitionCount(slice.getNodeIndex());
-    if (count <= slice.getPartitionEnd() - slice.getPartitionStart()) {
+    if (findSharedPartition(task).isEmpty()) {
       return ByteString.EMPTY;
     }
+    ExchangeSlice slice = getFirstSlice(task.index);
+    int count = getSubPartitionCount(slice.getNodeIndex());
     int offset = slice.getPartitionStart() & -count;
     BitSet indexes = new BitSet();
     for (int step : new int[] {-1, 1}) {
@@ -110,6 +111,23 @@ final class StageInputs {
       }
     }
     return ByteString.copyFrom(indexes.toByteArray());
+  }
+
+  /** Returns the partition of which {@code task} reads only a range, if any. */
+  OptionalInt findSharedPartition(ScheduledTask task) {
+    ExchangeSlice slice = getFirstSlice(task.index);
+    int count = slice.getMapEnd() == 0 ? 0 : getSubPartitionCount(slice.getNodeIndex());
+    return count <= slice.getPartitionEnd() - slice.getPartitionStart()
+        ? OptionalInt.empty()
+        : OptionalInt.of(slice.getPartitionStart() / count);
+  }
+
+  /** Estimates the input of all ranges of the shared partition of {@code task}. */
+  long estimatePartitionBytes(ScheduledTask task) {
+    ExchangeSlice slice = getFirstSlice(task.index);
+    return estimateBytes(task)
+        * getSubPartitionCount(slice.getNodeIndex())
+        / (slice.getPartitionEnd() - slice.getPartitionStart());
   }
 
   private ExchangeSlice getFirstSlice(int taskIndex) {

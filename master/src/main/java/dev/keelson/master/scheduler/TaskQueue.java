@@ -1,11 +1,13 @@
 package dev.keelson.master.scheduler;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The runnable tasks of one stage that run for the same reason. */
@@ -22,11 +24,13 @@ final class TaskQueue {
   // Tasks by the worker that holds their input. No deque in it is empty.
   private final LinkedHashMap<ScheduledWorker, Deque<ScheduledTask>> localTasks =
       new LinkedHashMap<>();
+  private final RangeQueue ranges;
   private int size;
 
   TaskQueue(ScheduledStage stage, AttemptReason reason) {
     this.stage = stage;
     this.reason = reason;
+    this.ranges = new RangeQueue(stage.rangeMembership);
   }
 
   int getSize() {
@@ -34,6 +38,15 @@ final class TaskQueue {
   }
 
   void addTask(ScheduledTask task, @Nullable ScheduledWorker inputHolder, boolean isLarge) {
+    size++;
+    // Reruns are few and urgent, so they spread over all workers.
+    if (inputHolder == null && !isLarge && reason == AttemptReason.FIRST_RUN) {
+      OptionalInt partition = stage.inputs.findSharedPartition(task);
+      if (partition.isPresent()) {
+        ranges.addTask(task, partition.getAsInt());
+        return;
+      }
+    }
     Deque<ScheduledTask> tasks =
         inputHolder == null
             ? unplacedTasks
@@ -43,12 +56,12 @@ final class TaskQueue {
     } else {
       tasks.addLast(task);
     }
-    size++;
   }
 
   /** Removes the tasks that can run anywhere. */
   List<ScheduledTask> removeUnplacedTasks() {
-    List<ScheduledTask> tasks = List.copyOf(unplacedTasks);
+    List<ScheduledTask> tasks = new ArrayList<>(unplacedTasks);
+    ranges.drainTasks(tasks);
     unplacedTasks.clear();
     size -= tasks.size();
     return tasks;
@@ -61,7 +74,7 @@ final class TaskQueue {
 
   /** Returns a worker that holds the input of a task, unless some task can run anywhere. */
   @Nullable ScheduledWorker findInputHolder() {
-    return unplacedTasks.isEmpty() && !localTasks.isEmpty()
+    return unplacedTasks.isEmpty() && ranges.isEmpty() && !localTasks.isEmpty()
         ? localTasks.firstEntry().getKey()
         : null;
   }
@@ -78,6 +91,8 @@ final class TaskQueue {
       task = pollLocalTask(worker, true);
     } else if (!unplacedTasks.isEmpty()) {
       task = unplacedTasks.removeFirst();
+    } else if (!ranges.isEmpty()) {
+      task = ranges.removeTask(worker);
     } else if (allowsRemoteInput && !localTasks.isEmpty()) {
       task = pollLocalTask(localTasks.firstEntry().getKey(), false);
     } else {

@@ -3,12 +3,13 @@ package dev.keelson.master.simulator;
 import static dev.keelson.master.simulator.JobShape.RANGES_PER_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.protocol.control.Assignment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Stages whose tasks read ranges of 40 partitions, each of which takes 48 s in all. */
@@ -18,15 +19,26 @@ class SubPartitionSimulationTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 4, 10, 1);
   private final List<Assignment> assignments = new ArrayList<>();
 
-  /** The sources keep a split from the first read of its partition until the last. */
+  /**
+   * The sources keep a split from the first read of its partition until the last. A partition has
+   * 1.2 times a worker's task memory, so it needs two workers.
+   */
   @Test
-  void assignsTheRangesOfAPartitionTogether() {
-    cluster.waitForSuccess(submitJob(cluster));
+  void assignsTheRangesOfAPartitionToFewWorkersAndKeepsFewSplits() {
+    SimulatedJob job = submitJob(cluster);
+    cluster.waitForProgress(job, 0.6);
 
-    List<Integer> order =
-        assignments.stream().map(first -> first.getAttempt().getTaskIndex()).distinct().toList();
-    assertThat(IntStream.range(0, TASK_COUNT).map(index -> Math.abs(order.get(index) - index)))
-        .allMatch(distance -> distance < 2 * cluster.hosts.size());
+    Multiset<Integer> openPartitions = HashMultiset.create();
+    for (int taskIndex :
+        assignments.stream().map(first -> first.getAttempt().getTaskIndex()).distinct().toList()) {
+      int partition = taskIndex / RANGES_PER_PARTITION;
+      openPartitions.setCount(
+          partition, (openPartitions.count(partition) + 1) % RANGES_PER_PARTITION);
+      assertThat(openPartitions.elementSet()).hasSizeLessThanOrEqualTo(cluster.hosts.size() / 2);
+    }
+    assertThat(cluster.hosts)
+        .map(SubPartitionSimulationTest::countPartitions)
+        .allMatch(count -> count >= 2 && count <= 3);
     assertThat(assignments).allMatch(assignment -> assignment.getSliceHintsCount() == 0);
   }
 
@@ -53,6 +65,16 @@ class SubPartitionSimulationTest {
       assertThat(BitSet.valueOf(rerun.getUnneededSubPartitions().toByteArray()))
           .isEqualTo(survivingTasks.get(firstTask, firstTask + RANGES_PER_PARTITION));
     }
+  }
+
+  private static long countPartitions(SimulatedHost host) {
+    return host.outputs.values().stream()
+        .flatMap(List::stream)
+        .map(output -> output.result.getAttempt())
+        .filter(attempt -> attempt.getStage().getStageId() == 1)
+        .map(attempt -> attempt.getTaskIndex() / RANGES_PER_PARTITION)
+        .distinct()
+        .count();
   }
 
   /** Also records the assignments of stage 1. */

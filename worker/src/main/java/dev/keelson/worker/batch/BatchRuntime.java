@@ -405,6 +405,7 @@ public final class BatchRuntime implements AutoCloseable {
       }
     }
     slots.assignSlots(queue, System.nanoTime());
+    splitter.setActiveJobs(slots.getJobIds());
     services.memoryManager().setJobWeights(slots.getMemoryWeights());
     if (!isTimeSliceScheduled && slots.isContended()) {
       isTimeSliceScheduled = true;

@@ -75,6 +75,11 @@ final class SlotPool {
     return runningTasks.size();
   }
 
+  /** Returns a view of the ids of the jobs with tasks that have started or wait for a slot. */
+  Set<String> getJobIds() {
+    return jobs.keySet();
+  }
+
   int getSuspendedTaskCount() {
     return suspendedTasks.size() - readAheadTasks.size();
   }

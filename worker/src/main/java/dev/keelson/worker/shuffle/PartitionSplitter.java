@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -73,6 +75,9 @@ public final class PartitionSplitter implements AutoCloseable {
   private final Executor deletionExecutor;
   private final BooleanSupplier sharesCore;
   private final ThreadPoolExecutor threads;
+  // For the splits that are throttled, so that they do not delay the others.
+  private final ThreadPoolExecutor recoveryThreads;
+  private volatile Set<String> activeJobIds = Set.of();
   private final AtomicLong progressCount = new AtomicLong();
   private final AtomicLong splitCount = new AtomicLong();
 
@@ -96,7 +101,13 @@ public final class PartitionSplitter implements AutoCloseable {
         Math.clamp(budget.getSplitBufferBytes() / threadCount, MIN_RUN_BYTES, MAX_RUN_BYTES);
     this.deletionExecutor = deletionExecutor;
     this.sharesCore = sharesCore;
-    this.threads =
+    this.threads = createThreads(threadCount);
+    this.recoveryThreads = createThreads(threadCount);
+    services.eventLoop().scheduleRepeatedly(TICK_INTERVAL, this::handleTick);
+  }
+
+  private static ThreadPoolExecutor createThreads(int threadCount) {
+    ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
@@ -105,8 +116,15 @@ public final class PartitionSplitter implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             body -> new TaskThread(body, "worker-splitter"),
             new ThreadPoolExecutor.DiscardPolicy());
-    threads.allowCoreThreadTimeOut(true);
-    services.eventLoop().scheduleRepeatedly(TICK_INTERVAL, this::handleTick);
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  /** Names the jobs with tasks that run or wait for a slot on this worker. */
+  public void setActiveJobs(Set<String> jobIds) {
+    if (!activeJobIds.equals(jobIds)) {
+      activeJobIds = Set.copyOf(jobIds);
+    }
   }
 
   /** Returns a counter that changes while some split advances. */
@@ -199,7 +217,11 @@ public final class PartitionSplitter implements AutoCloseable {
   }
 
   private void execute(Runnable job) {
-    threads.execute(
+    execute(threads, job);
+  }
+
+  private void execute(Executor executor, Runnable job) {
+    executor.execute(
         () -> {
           if (sharesCore.getAsBoolean()) {
             ((TaskThread) Thread.currentThread()).lowerPriority();
@@ -229,6 +251,7 @@ public final class PartitionSplitter implements AutoCloseable {
   public void close() {
     removeStages(_ -> true);
     threads.close();
+    recoveryThreads.close();
   }
 
   /** One partition of some outputs, divided into sub-partitions. */
@@ -264,16 +287,30 @@ public final class PartitionSplitter implements AutoCloseable {
               .map(
                   groups ->
                       CompletableFuture.supplyAsync(
-                          () -> splitGroups(read, groups), PartitionSplitter.this::execute))
+                          () -> splitGroups(read, groups),
+                          job -> execute(isRepeated() ? recoveryThreads : threads, job)))
               .toList();
       return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
           .thenApply(
               _ -> SliceData.concatenate(parts.stream().map(CompletableFuture::join).toList()));
     }
 
+    /** Returns whether some ranges have run, so that this split reads rows which no task needs. */
+    private boolean isRepeated() {
+      return storedIndexes.cardinality() < key.partition().partitioning().getSubPartitionCount();
+    }
+
+    private boolean delaysOtherJobs() {
+      String jobId = key.partition().stage().getJobId();
+      return isRepeated() && activeJobIds.stream().anyMatch(other -> !other.equals(jobId));
+    }
+
     private SliceData splitGroups(SliceRead read, List<SliceData> groups) {
+      RecoveryThrottle throttle =
+          new RecoveryThrottle(this::delaysOtherJobs, System::nanoTime, LockSupport::parkNanos);
       try {
-        return new SplitWriter(read, storedIndexes, store, maxRunBytes, this::recordProgress)
+        return new SplitWriter(
+                read, storedIndexes, store, maxRunBytes, () -> recordProgress(throttle))
             .splitGroups(groups);
       } catch (RuntimeException | OutOfMemoryError e) {
         if (!store.isClosed() && !threads.isShutdown()) {
@@ -284,7 +321,8 @@ public final class PartitionSplitter implements AutoCloseable {
       }
     }
 
-    private void recordProgress() {
+    private void recordProgress(RecoveryThrottle throttle) {
+      throttle.pauseIfDue();
       if (store.isClosed() || threads.isShutdown()) {
         throw new CancellationException();
       }
