@@ -16,6 +16,7 @@ final class KeelsonEngine implements QueryEngine {
   private final KeelsonClient client;
   private final String addJarStatement;
   private List<StageStatus> lastStages = List.of();
+  private final List<FixedCost> fixedCosts = new ArrayList<>();
   private final StringBuilder declarations = new StringBuilder();
 
   KeelsonEngine(KeelsonClient client, Path dataDirectory) {
@@ -39,7 +40,9 @@ final class KeelsonEngine implements QueryEngine {
   @Override
   public List<String> queryValues(String sql) {
     String script = declarations + (sql.contains("CREATE FUNCTION") ? addJarStatement : "") + sql;
+    long startNanos = System.nanoTime();
     String jobId = client.submitJob(SubmitJobRequest.forScript(script));
+    double submissionSeconds = (System.nanoTime() - startNanos) / 1e9;
     JobStatus status = client.waitForJob(jobId, _ -> {});
     if (status.state() != JobState.SUCCEEDED) {
       throw new IllegalStateException(
@@ -51,7 +54,14 @@ final class KeelsonEngine implements QueryEngine {
         jobId,
         page ->
             page.rows().forEach(row -> row.forEach(value -> values.add(String.valueOf(value)))));
+    fixedCosts.add(
+        FixedCost.computeCost(
+            submissionSeconds, (System.nanoTime() - startNanos) / 1e9, lastStages));
     return values;
+  }
+
+  List<FixedCost> getFixedCosts() {
+    return fixedCosts;
   }
 
   /** Returns the stages of the last query. */

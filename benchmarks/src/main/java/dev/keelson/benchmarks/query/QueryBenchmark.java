@@ -165,6 +165,9 @@ public final class QueryBenchmark implements Callable<Integer> {
     if (hasFailure) {
       return 1;
     }
+    if (printsStages) {
+      output.println(FixedCost.formatMeans(keelson.getFixedCosts()));
+    }
     printSeconds("geometric-mean", Arrays.stream(meanLogarithms).map(Math::exp).toArray());
     return 0;
   }

@@ -1,0 +1,38 @@
+package dev.keelson.benchmarks.query;
+
+import dev.keelson.api.client.StageStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * The parts of a query's time in which none of its stages runs.
+ *
+ * @param resultSeconds from the end of the last stage until the client has all rows
+ */
+record FixedCost(double submissionSeconds, double stageGapSeconds, double resultSeconds) {
+  static FixedCost computeCost(
+      double submissionSeconds, double totalSeconds, List<StageStatus> stages) {
+    double gapSeconds = 0;
+    double endSeconds = 0;
+    for (StageStatus stage :
+        stages.stream().sorted(Comparator.comparing(StageStatus::startSeconds)).toList()) {
+      gapSeconds += Math.max(0, stage.startSeconds() - endSeconds);
+      endSeconds = Math.max(endSeconds, stage.endSeconds());
+    }
+    return new FixedCost(
+        submissionSeconds, gapSeconds, totalSeconds - submissionSeconds - endSeconds);
+  }
+
+  static String formatMeans(List<FixedCost> costs) {
+    return "mean ms outside stages: submission %.1f, between stages %.1f, result %.1f"
+        .formatted(
+            computeMeanMillis(costs, FixedCost::submissionSeconds),
+            computeMeanMillis(costs, FixedCost::stageGapSeconds),
+            computeMeanMillis(costs, FixedCost::resultSeconds));
+  }
+
+  private static double computeMeanMillis(List<FixedCost> costs, ToDoubleFunction<FixedCost> part) {
+    return 1000 * costs.stream().mapToDouble(part).average().orElse(0);
+  }
+}
