@@ -16,6 +16,7 @@ final class InterceptingStore extends ForwardingStore {
   private final AtomicReference<Runnable> afterPut = new AtomicReference<>(() -> {});
   private final AtomicReference<Runnable> afterListing = new AtomicReference<>(() -> {});
   private final AtomicReference<Runnable> beforeWrite = new AtomicReference<>(() -> {});
+  private final AtomicReference<Runnable> beforeDeletion = new AtomicReference<>(() -> {});
   private String writtenUriSuffix = "";
   private boolean losesReply;
 
@@ -38,6 +39,10 @@ final class InterceptingStore extends ForwardingStore {
   void runBeforeNextWrite(String uriSuffix, Runnable action) {
     writtenUriSuffix = uriSuffix;
     beforeWrite.set(action);
+  }
+
+  void runBeforeNextBulkDeletion(Runnable action) {
+    beforeDeletion.set(action);
   }
 
   void loseNextReply() {
@@ -75,6 +80,12 @@ final class InterceptingStore extends ForwardingStore {
   public ObjectUpload createUpload(String uri) {
     interceptWrite(uri);
     return super.createUpload(uri);
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    beforeDeletion.getAndSet(() -> {}).run();
+    super.deleteObjects(uris);
   }
 
   private void interceptWrite(String uri) {

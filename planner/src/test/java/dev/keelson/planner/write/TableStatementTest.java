@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,8 @@ class TableStatementTest {
           VACUUM t; VACUUM t RETAIN 0 HOURS | use two scripts
           RESTORE TABLE t TO VERSION AS OF 2 | its latest is 1
           SELECT * FROM t FOR TIMESTAMP AS OF TIMESTAMP '2001-01-01 00:00:00' | starts with version 0
+          SELECT * FROM t FOR TIMESTAMP AS OF TIMESTAMP '2999-01-01 00:00:00' | may still get another version
+          RESTORE TABLE t TO TIMESTAMP AS OF TIMESTAMP '2999-01-01 00:00:00' | may still get another version
           SELECT * FROM t FOR TIMESTAMP AS OF 'yesterday' | The time is
           CREATE TABLE u PARTITIONED BY (p) WITH ('connector' = 'delta', 'path' = 't', 'delta.appendOnly' = 'true'); INSERT INTO u TABLE t | ALTER TABLE
           """)
@@ -150,15 +153,36 @@ class TableStatementTest {
   }
 
   @Test
+  void refusesRecentTimeAfterLatestVersion() throws IOException {
+    Instant commitTime = Instant.now().minusSeconds(120).truncatedTo(ChronoUnit.SECONDS);
+    for (int version = 0; version <= 1; version++) {
+      setCommitTime(version, commitTime.minusSeconds(1 - version));
+    }
+    String query = "SELECT id FROM t FOR TIMESTAMP AS OF '%s'";
+
+    assertThat(readRows(query.formatted(commitTime))).hasSize(5);
+    assertThatThrownBy(() -> readRows(query.formatted(commitTime.plusSeconds(60))))
+        .hasMessageContaining("may still get another version");
+
+    for (int version = 0; version <= 1; version++) {
+      setCommitTime(version, Instant.EPOCH.plusSeconds(version));
+    }
+    assertThat(readRows(query.formatted(commitTime.minusSeconds(7200)))).hasSize(5);
+  }
+
+  private void setCommitTime(int version, Instant time) throws IOException {
+    Path commit = getCommitPath(version);
+    Files.writeString(
+        commit,
+        Files.readString(commit)
+            .replaceFirst("\"timestamp\":\\d+", "\"timestamp\":" + time.toEpochMilli()));
+  }
+
+  @Test
   void readsVersionByNumberAndTime() throws IOException {
     runScript("ALTER TABLE t RENAME name TO label; ALTER TABLE t ADD n INT");
     for (int version = 0; version <= 2; version++) {
-      Path commit = getCommitPath(version);
-      long timeMillis = Instant.parse("2020-01-01T1%d:00:00Z".formatted(version)).toEpochMilli();
-      Files.writeString(
-          commit,
-          Files.readString(commit)
-              .replaceFirst("\"timestamp\":\\d+", "\"timestamp\":" + timeMillis));
+      setCommitTime(version, Instant.parse("2020-01-01T1%d:00:00Z".formatted(version)));
     }
 
     assertThat(

@@ -11,11 +11,18 @@ import dev.keelson.protocol.plan.TableVersion;
 import dev.keelson.spi.TablePins;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
 /** Finds an earlier version of a Delta table. */
 public final class TimeTravel {
+  /**
+   * A writer takes a commit's time before it creates the version. This covers the longest commit
+   * and the difference between two clocks.
+   */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofHours(1);
+
   private TimeTravel() {}
 
   /**
@@ -87,7 +94,25 @@ public final class TimeTravel {
                       .map(millis -> " of " + Instant.ofEpochMilli(millis))
                       .orElse("")));
     }
+    if (low > latest.getVersion()) {
+      checkLatestIsFinal(files, latest, timeMillis);
+    }
     return low - 1;
+  }
+
+  /** Throws if a later run could select a later version than {@code latest} for the same time. */
+  private static void checkLatestIsFinal(
+      DeltaLogFiles files, DeltaSnapshot latest, long timeMillis) {
+    if (timeMillis > System.currentTimeMillis() - MAX_COMMIT_DELAY.toMillis()
+        && !findCommitMillis(files, latest.getVersion()).equals(Optional.of(timeMillis))) {
+      throw createError(
+          latest,
+          "may still get another version up to %s. A time after the latest version must be at least %d minutes ago; use VERSION AS OF %d"
+              .formatted(
+                  Instant.ofEpochMilli(timeMillis),
+                  MAX_COMMIT_DELAY.toMinutes(),
+                  latest.getVersion()));
+    }
   }
 
   private static Optional<Long> findCommitMillis(DeltaLogFiles files, long version) {

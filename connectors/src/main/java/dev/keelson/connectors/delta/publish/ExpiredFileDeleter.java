@@ -12,6 +12,7 @@ import dev.keelson.storage.ChunkBuffer;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 final class ExpiredFileDeleter implements AutoCloseable {
   private final DeltaTarget target;
   private final DeltaLog log;
+  private final FileIntents intents;
   private final ReferencedFiles retainedFiles;
   private final ChunkBuffer<String> deletions =
       new ChunkBuffer<>(ObjectStore.DELETION_CHUNK_SIZE, this::deleteChunk);
@@ -32,6 +34,7 @@ final class ExpiredFileDeleter implements AutoCloseable {
   ExpiredFileDeleter(DeltaTarget target, DeltaLog log) {
     this.target = target;
     this.log = log;
+    intents = new FileIntents(target);
     checkedVersion = log.getSnapshot().getVersion();
     retainedFiles =
         new ReferencedFiles(target.tableUri(), target.context().createMemoryReservation());
@@ -66,6 +69,7 @@ final class ExpiredFileDeleter implements AutoCloseable {
 
   void flushDeletions() {
     deletions.flush();
+    intents.removeFinishedDeletions();
   }
 
   @Override
@@ -74,10 +78,37 @@ final class ExpiredFileDeleter implements AutoCloseable {
   }
 
   private void deleteChunk(List<String> candidates) {
-    retainLaterFiles();
+    ObjectStore store = target.getStore();
+    String intentUri = intents.recordDeletion(candidates);
+    try {
+      retainRestoredFiles();
+    } catch (KeelsonException e) {
+      store.deleteObject(intentUri);
+      throw e;
+    }
     List<String> uris = candidates.stream().distinct().filter(this::isDeletable).toList();
-    target.getStore().deleteObjects(uris);
+    // After a failure the intent stays, because the request can still take effect.
+    store.deleteObjects(uris);
+    store.deleteObject(intentUri);
     uris.stream().map(ObjectUris::getParentUri).distinct().forEach(this::deleteEmptyDirectories);
+  }
+
+  /** Throws if a RESTORE that has not seen this deletion's intent can still commit. */
+  private void retainRestoredFiles() {
+    Map<String, Long> versionsByIntentUri = intents.listRestores();
+    retainLaterFiles();
+    versionsByIntentUri.forEach(
+        (uri, version) -> {
+          if (version == checkedVersion + 1) {
+            throw new KeelsonException(
+                ErrorCode.INPUT_CHANGED,
+                "A RESTORE that is creating version %d may need the expired files"
+                    .formatted(version));
+          }
+          if (version <= checkedVersion) {
+            target.getStore().deleteObject(uri);
+          }
+        });
   }
 
   /** A RESTORE after the snapshot, or a restored backup, can make a removed file live again. */

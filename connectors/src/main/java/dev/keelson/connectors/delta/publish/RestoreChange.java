@@ -10,9 +10,11 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.metadata.ReferencedFiles;
 import dev.keelson.connectors.delta.schema.MetadataActions;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.storage.ChunkBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -34,13 +36,13 @@ record RestoreChange(
       throw createError(
           ErrorCode.SINK_CONFLICT, "an unfinished VACUUM may be deleting that version's files");
     }
-    writeEntries(_ -> {});
+    writeChanges(_ -> {});
     try (DeltaLog log = target.openLog()) {
       log.loadVersion(version).ifPresent(this::checkFilesUnexpired);
     }
   }
 
-  /** Fencing does not stop a deletion, so a paused publisher may still delete an expired file. */
+  /** Other engines and earlier releases delete an expired file without {@link FileIntents}. */
   private void checkFilesUnexpired(DeltaSnapshot restored) {
     DeltaVacuum vacuum = new DeltaVacuum(target, snapshot, rewrittenFiles, Long.MAX_VALUE);
     try (FingerprintMap restoredKeys =
@@ -51,10 +53,7 @@ record RestoreChange(
           .forEachAction(
               action -> {
                 if (vacuum.isExpired(action) && restoredKeys.containsKey(action.getKey())) {
-                  throw createError(
-                      ErrorCode.SINK_CONFLICT,
-                      "that version's file %s has expired, so a cleanup may be deleting it. Copy the rows with INSERT OVERWRITE ... FOR VERSION AS OF %d"
-                          .formatted(action.uri(), version));
+                  throw createExpiryError(action.uri());
                 }
               });
     }
@@ -62,6 +61,16 @@ record RestoreChange(
 
   @Override
   public void writeEntries(Consumer<JsonNode> output) {
+    String intentUri = new FileIntents(target).recordRestore(snapshot.getVersion() + 1);
+    try {
+      writeChanges(output);
+    } catch (KeelsonException e) {
+      target.getStore().deleteObject(intentUri);
+      throw e;
+    }
+  }
+
+  private void writeChanges(Consumer<JsonNode> output) {
     if (snapshot.getTableMetadata().isEnabled(DeltaMetadata.APPEND_ONLY)) {
       throw createError(ErrorCode.SINK_CONFLICT, "it has delta.appendOnly set");
     }
@@ -86,21 +95,58 @@ record RestoreChange(
 
       forEachDifference(
           snapshot, restored, file -> output.accept(file.createRemoveEntry(true, false)));
+      addRestoredFiles(restored, output);
+    }
+  }
+
+  private void addRestoredFiles(DeltaSnapshot restored, Consumer<JsonNode> output) {
+    try (ReferencedFiles knownFiles = createFileSet();
+        FingerprintMap deletedNames =
+            new FingerprintMap(target.context().createMemoryReservation(), 0)) {
+      snapshot.getFiles().forEachAction(knownFiles::addFiles);
+      // A deletion removes its intent after its files, so this precedes the checks of the files.
+      new FileIntents(target)
+          .forEachDeletion(
+              (_, uris) -> uris.forEach(uri -> deletedNames.addKey(ReferencedFiles.hashName(uri))));
       ChunkBuffer<FileAction> addedFiles =
           new ChunkBuffer<>(
               PARALLEL_FILE_COUNT,
               files -> {
-                ParallelRequests.runInParallel(
+                List<String> uris =
                     files.stream()
                         .flatMap(file -> file.listUris(target.tableUri()).stream())
                         .distinct()
-                        .toList(),
-                    this::checkExists);
+                        .toList();
+                ParallelRequests.runInParallel(uris, this::checkExists);
+                uris.forEach(uri -> checkRetained(uri, knownFiles, deletedNames));
                 files.forEach(file -> output.accept(file.createAddAction(true).createEntry()));
               });
       forEachDifference(restored, snapshot, addedFiles);
       addedFiles.flush();
     }
+  }
+
+  private ReferencedFiles createFileSet() {
+    return new ReferencedFiles(target.tableUri(), target.context().createMemoryReservation());
+  }
+
+  private void checkRetained(String uri, ReferencedFiles knownFiles, FingerprintMap deletedNames) {
+    if (deletedNames.containsKey(ReferencedFiles.hashName(uri))) {
+      throw createError(
+          ErrorCode.SINK_CONFLICT,
+          "a cleanup has begun to delete that version's file %s".formatted(uri));
+    }
+    // The sweeps of uncommitted files delete one that has lost its tombstone, without an intent.
+    if (!knownFiles.containsName(uri)) {
+      throw createExpiryError(uri);
+    }
+  }
+
+  private KeelsonException createExpiryError(String uri) {
+    return createError(
+        ErrorCode.SINK_CONFLICT,
+        "that version's file %s has expired, so a cleanup may be deleting it. Copy the rows with INSERT OVERWRITE ... FOR VERSION AS OF %d"
+            .formatted(uri, version));
   }
 
   @Override
