@@ -155,6 +155,16 @@ public sealed interface TableSource {
       return false;
     }
 
+    /**
+     * Returns whether the readers also delete rows. Each batch then has a further, last BIGINT
+     * column: 1 inserts the row, and -1 deletes an equal row that was inserted earlier. The changes
+     * between two barriers may come in any order. The engine stores no rows for such a source, and
+     * its WATERMARK bounds no state.
+     */
+    default boolean emitsRetractions() {
+      return false;
+    }
+
     /** Returns the positions at which a new job starts. They are logged before any read. */
     Map<String, ByteString> resolveStartPositions();
 

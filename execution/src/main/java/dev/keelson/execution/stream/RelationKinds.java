@@ -46,7 +46,9 @@ public final class RelationKinds {
             node.getStream().getIncremental().getIsOutputChanging()
                 ? Kind.CHANGING
                 : Kind.APPEND_ONLY;
-        case SOURCE, DEAD_LETTER, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
+        case SOURCE ->
+            node.getStream().getSource().getIsChanging() ? Kind.CHANGING : Kind.APPEND_ONLY;
+        case DEAD_LETTER, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
         case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
       };
     }

@@ -161,7 +161,13 @@ public final class StateDescriber {
         if (source.hasTimeColumn()) {
           description.putTimeColumns(source.getSourceId(), source.getTable().getWatermarkColumn());
         }
-        yield describeTable(source.getTable(), source.getColumnsList());
+        Derivation table = describeTable(source.getTable(), source.getColumnsList());
+        yield source.getIsChanging()
+            ? Derivation.combineInputs(
+                table.rows(),
+                Nodes.concatenate(table.columns(), List.of(Term.createTerm("weight", List.of()))),
+                List.of(table))
+            : table;
       }
       case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(node.getStream(), inputs);
       case MINI_BATCH -> inputs.getFirst();

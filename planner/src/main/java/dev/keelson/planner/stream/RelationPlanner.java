@@ -19,6 +19,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SortNode;
+import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TypeDescriptor;
@@ -171,11 +172,13 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
 
   private StreamRelation planScan(ScanNode scan) {
     LogicalNode source = Objects.requireNonNull(sourceNodes.get(scan.getTable().getName()));
-    List<Integer> sourceColumns = source.getOperator().getStream().getSource().getColumnsList();
-    return new StreamRelation(
-        source.selectColumns(scan.getColumnsList().stream().map(sourceColumns::indexOf).toList()),
-        false,
-        null);
+    SourceNode reader = source.getOperator().getStream().getSource();
+    return new StreamRelation(source, reader.getIsChanging(), null)
+        .addProject(
+            List.of(),
+            scan.getColumnsList().stream()
+                .map(column -> source.getColumn(reader.getColumnsList().indexOf(column)))
+                .toList());
   }
 
   private StreamRelation planProject(LogicalNode node) {

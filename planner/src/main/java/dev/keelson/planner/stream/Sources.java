@@ -9,6 +9,7 @@ import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.NodeAnalysis;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -87,7 +88,11 @@ final class Sources {
   OptionalInt findTimeColumn(LogicalNode scan) {
     int column =
         scan.getOperator().getScan().getColumnsList().indexOf(findWatermarkColumn(getTable(scan)));
-    return column >= 0 && isUnbounded(scan) ? OptionalInt.of(column) : OptionalInt.empty();
+    return column >= 0
+            && tables.getSource(scan) instanceof TableSource.Unbounded table
+            && !table.emitsRetractions()
+        ? OptionalInt.of(column)
+        : OptionalInt.empty();
   }
 
   /**
@@ -112,7 +117,10 @@ final class Sources {
           scans.forEach(scan -> columns.addAll(scan.getOperator().getScan().getColumnsList()));
           SourceNode.Builder source = SourceNode.newBuilder().setSourceId(name).setTable(table);
           int timeColumn = findWatermarkColumn(table);
-          if (retentionMicros.isPresent() && columns.contains(timeColumn)) {
+          source.setIsChanging(getUnboundedTable(name).emitsRetractions());
+          if (retentionMicros.isPresent()
+              && columns.contains(timeColumn)
+              && !source.getIsChanging()) {
             if (keepsLateRecords) {
               addUnreadColumns(source.getTableBuilder(), columns);
             }
@@ -133,6 +141,9 @@ final class Sources {
               columns.stream()
                   .map(column -> source.getTable().getColumns(column).getType())
                   .toList();
+          if (source.getIsChanging()) {
+            types = Nodes.concatenate(types, List.of(Expressions.BIGINT));
+          }
           nodes.put(
               name,
               LogicalNode.create(PlanNode.newBuilder().setStream(operator), types).setName(name));
