@@ -7,13 +7,10 @@ import com.google.common.net.InternetDomainName;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -21,7 +18,6 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Creates a cluster's certificates with the JDK's {@code keytool}, and loads them for clients. */
 public final class TlsCertificates {
@@ -90,17 +86,8 @@ public final class TlsCertificates {
 
   /** Returns a context that trusts only the authority in the PEM file {@code certificateFile}. */
   public static SSLContext createClientContext(Path certificateFile) throws IOException {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
-      Certificate authority = CertificateFactory.getInstance("X.509").generateCertificate(input);
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      trustStore.setCertificateEntry("authority", authority);
-      TrustManagerFactory trustManagers =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trustManagers.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return context;
+    try {
+      return TlsFiles.createHttpClientContext(certificateFile);
     } catch (GeneralSecurityException e) {
       throw CommandException.createUsageError(
           "%s is not a PEM certificate: %s".formatted(certificateFile, e.getMessage()));

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -77,6 +78,7 @@ public final class GarbageCollector {
   private final SweepSchedule expirySweeps;
   private final Set<String> resweptJobIds = ConcurrentHashMap.newKeySet();
   private long nextScanMillis;
+  private Predicate<JobRecord> isResultInUse = _ -> false;
 
   /**
    * Creates a collector.
@@ -111,6 +113,11 @@ public final class GarbageCollector {
             maxHistoryJobCount,
             Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_QUERY_HISTORY_BYTE);
     this.requestArchive = new RequestArchive(context);
+  }
+
+  /** Keeps the matching queries in the history. It must precede the first pass. */
+  public void retainResults(Predicate<JobRecord> isInUse) {
+    isResultInUse = isInUse;
   }
 
   /** Sweeps ended jobs again, because a worker that still ran them has returned. Thread-safe. */
@@ -198,6 +205,7 @@ public final class GarbageCollector {
     List<JobRecord> queries =
         context.state().getJobs().listJobs().stream()
             .filter(job -> JobRecords.isFinished(job) && JobRecords.isQuery(job))
+            .filter(isResultInUse.negate())
             .toList();
     Sweep.Builder sweep = Sweep.newBuilder();
     for (JobRecord job : queryHistory.listExpiredJobs(queries, nowMillis)) {

@@ -152,6 +152,7 @@ final class CommitManager {
       List<WriteManifest> manifests = new ArrayList<>();
       for (SinkOutput output : outputsBySinkIndex.getOrDefault(sinkIndex, List.of())) {
         writes.addAllPendingWrites(output.getPendingWritesList());
+        writes.setChangedRowCount(writes.getChangedRowCount() + output.getChangedRowCount());
         manifests.addAll(output.getManifestsList());
       }
       writes.addAllManifests(

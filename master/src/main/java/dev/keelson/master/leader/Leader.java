@@ -101,6 +101,7 @@ public final class Leader {
     statusReporter = core.getStatusReporter();
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
     resultReader = new ResultReader(context);
+    garbageCollector.retainResults(resultReader.getLeases()::isLeased);
   }
 
   void start() {

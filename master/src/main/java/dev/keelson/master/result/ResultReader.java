@@ -2,22 +2,17 @@ package dev.keelson.master.result;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import dev.keelson.api.client.ApiJson;
 import dev.keelson.api.client.JobState;
-import dev.keelson.api.client.ResultPage;
-import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.ResultFile;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.formats.io.RangeInput;
@@ -27,6 +22,7 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.control.ResultOutput;
+import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.storage.ObjectMetadata;
@@ -75,12 +71,20 @@ public final class ResultReader {
       Runnable memoryReleaser) {}
 
   /** With {@code segmentIndex}, the pages cover only that one of the result's consecutive parts. */
-  public record PageRequest(String pageToken, PageFormat format, OptionalInt segmentIndex) {
+  public record PageRequest(
+      String pageToken,
+      PageFormat format,
+      OptionalInt segmentIndex,
+      Function<List<Field>, JsonPageWriter> jsonWriterFactory) {
     public static final String FIRST_TOKEN = "0-0";
+
+    public PageRequest(String pageToken, PageFormat format, OptionalInt segmentIndex) {
+      this(pageToken, format, segmentIndex, ResultPageWriter::new);
+    }
   }
 
   public enum PageFormat {
-    /** A {@link ResultPage}. */
+    /** What the request's {@link JsonPageWriter} writes. */
     JSON,
     CSV,
     /** The column names, and then rows as in CSV. */
@@ -90,6 +94,7 @@ public final class ResultReader {
   private final ObjectStore store;
   private final Function<JobRecord, BatchCommit> commitReader;
   private final ResultMemory memory;
+  private final ResultLeases leases = new ResultLeases(Ticker.systemTicker());
   // The cursors at the ends of recent pages, so that the next page need not skip from the start.
   private final Cache<String, Cursor> cursorsByJobAndToken;
 
@@ -111,6 +116,17 @@ public final class ResultReader {
             .<String, Cursor>weigher(
                 (_, cursor) -> Ints.saturatedCast(cursor.estimateRetainedBytes()))
             .build();
+  }
+
+  public ResultLeases getLeases() {
+    return leases;
+  }
+
+  /** Returns how many rows the succeeded batch {@code job} has inserted, deleted or updated. */
+  public long readChangedRowCount(JobRecord job) {
+    return commitReader.apply(job).getSinksList().stream()
+        .mapToLong(SinkWrites::getChangedRowCount)
+        .sum();
   }
 
   public EncodedPage readPage(JobRecord job, PageRequest request) throws IOException {
@@ -164,13 +180,16 @@ public final class ResultReader {
       }
       PageBuffer buffer = new PageBuffer(reservation);
       if (format == PageFormat.JSON) {
-        encodeJson(columns, cursor, buffer);
+        encodeJson(request.jsonWriterFactory().apply(columns), cursor, buffer);
       } else {
         encodeCsv(columns, format == PageFormat.CSV_HEADER, cursor, buffer);
       }
       String nextPageToken = cursor.formatToken();
       if (nextPageToken != null) {
         cursorsByJobAndToken.put(cacheKeyPrefix + nextPageToken, cursor);
+      }
+      if (nextPageToken != null || !pageToken.equals(PageRequest.FIRST_TOKEN)) {
+        leases.renewLease(job.getJobId());
       }
       page = ByteString.copyFrom(buffer.chunks);
       return new EncodedPage(
@@ -221,49 +240,22 @@ public final class ResultReader {
     writer.flushBuffer();
   }
 
-  private static void encodeJson(List<Field> columns, Cursor cursor, PageBuffer page)
+  private static void encodeJson(JsonPageWriter writer, Cursor cursor, PageBuffer page)
       throws IOException {
     JsonGenerator json = JSON.createGenerator(page);
-    json.writeStartObject();
-    json.writeFieldName("columns");
-    json.writeRawValue(
-        ApiJson.format(
-            columns.stream()
-                .map(column -> new ResultPage.ResultColumn(column.name(), column.type().toString()))
-                .toList()));
-    json.writeArrayFieldStart("rows");
+    writer.writeStart(json);
     long headerBytes = page.byteCount;
     RowBatch batch;
     while (page.byteCount < TARGET_PAGE_BYTES + headerBytes
         && (batch = cursor.findBatch(page.reservation)) != null) {
       page.setOtherBytes(cursor.blockBytes + estimateTextBytes(batch, cursor.rowIndex));
       json.writeStartArray();
-      for (int index = 0; index < columns.size(); index++) {
-        writeValue(json, columns.get(index).type(), batch.getColumn(index), cursor.rowIndex);
-      }
+      writer.writeValues(json, batch, cursor.rowIndex);
       json.writeEndArray();
       cursor.advanceRow();
     }
-    json.writeEndArray();
-    json.writeStringField("nextPageToken", cursor.formatToken());
-    json.writeEndObject();
+    writer.writeEnd(json, cursor.formatToken());
     json.close();
-  }
-
-  private static void writeValue(JsonGenerator json, DataType type, Column column, int rowIndex)
-      throws IOException {
-    if (!type.fields().isEmpty()
-        && column instanceof BytesColumn values
-        && !values.isNull(rowIndex)) {
-      json.writeRawValue("\"");
-      NestedValues.writeText(
-          type,
-          new ByteReader(values.getData(), values.getStart(rowIndex), values.getEnd(rowIndex)),
-          new JsonEscapingWriter(json));
-      json.writeRaw('"');
-    } else {
-      json.writeString(ColumnValues.getText(type, column, rowIndex));
-    }
   }
 
   /** Returns the heap that formatting the largest value of a row takes. */

@@ -26,7 +26,12 @@ public final class BearerTokens {
 
   /** Returns {@link Role#ANONYMOUS} if the token is missing or is not one of the cluster's. */
   public Role getRole(ServerRequest request) {
-    byte[] header = request.findHeader("Authorization").orElse("").getBytes(UTF_8);
+    return getRole(request.findHeader("Authorization").orElse(""));
+  }
+
+  /** Like {@link #getRole(ServerRequest)}, for the value of an {@code Authorization} header. */
+  public Role getRole(String authorization) {
+    byte[] header = authorization.getBytes(UTF_8);
     Role role = Role.ANONYMOUS;
     for (Map.Entry<Role, byte[]> entry : headersByRole.entrySet()) {
       if (MessageDigest.isEqual(header, entry.getValue())) {

@@ -53,6 +53,11 @@ public final class ServerRequest {
     return Optional.ofNullable(head.headers().get(name));
   }
 
+  /** Returns the values of a header that may be repeated. */
+  public List<String> listHeaders(String name) {
+    return head.headers().getAll(name);
+  }
+
   /** Returns the body. A read blocks, and so must not run on the I/O thread. */
   public InputStream getBody() {
     return body;

@@ -3,8 +3,17 @@ package dev.keelson.protocol.transport;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * The PEM files of a node: its certificate, its unencrypted PKCS #8 key, and the certificate of the
@@ -44,6 +53,23 @@ public record TlsFiles(Path certificateFile, Path privateKeyFile, Path authority
           .build();
     } catch (SSLException | IllegalArgumentException e) {
       throw createLoadError(e);
+    }
+  }
+
+  /** Returns a context that trusts only the authority in the PEM file {@code certificateFile}. */
+  public static SSLContext createHttpClientContext(Path certificateFile)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      Certificate authority = CertificateFactory.getInstance("X.509").generateCertificate(input);
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      trustStore.setCertificateEntry("authority", authority);
+      TrustManagerFactory trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context;
     }
   }
 

@@ -7,11 +7,15 @@ import dev.keelson.execution.Operator;
 import dev.keelson.protocol.control.SinkOutput;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SinkNode;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.RowIds;
 import dev.keelson.spi.WriteManifests;
 import dev.keelson.spi.write.SinkWriter;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Stages a task's rows with a connector, and passes on the pending writes at the end. */
 final class SinkOperator implements Operator {
@@ -33,6 +37,7 @@ final class SinkOperator implements Operator {
   private final SinkWriter writer;
   private final MemoryReservation writerMemory;
   private long inputBytes;
+  private long changedRowCount;
 
   SinkOperator(
       ConnectorContext context,
@@ -51,7 +56,18 @@ final class SinkOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     inputBytes += batch.getRetainedBytes();
+    changedRowCount += countChangedRows(batch);
     writer.addBatch(batch);
+  }
+
+  /** An updated row counts where its old version is removed. */
+  private long countChangedRows(RowBatch batch) {
+    if (sink.getSink().getMode() != SinkDefinition.Mode.ROW_CHANGES || sink.hasRowRemoval()) {
+      return batch.getRowCount();
+    }
+    IntPredicate isUpdated =
+        RowIds.getUpdateFlags(batch, sink.getSink().getTable().getColumnsCount());
+    return IntStream.range(0, batch.getRowCount()).filter(isUpdated.negate()).count();
   }
 
   @Override
@@ -79,6 +95,7 @@ final class SinkOperator implements Operator {
                 Math.min(MAX_INLINE_TASK_BYTES, MAX_INLINE_STAGE_BYTES / stage.getTaskCount()));
     return SinkOutput.newBuilder()
         .setSinkIndex(sink.getSinkIndex())
+        .setChangedRowCount(changedRowCount)
         .addAllPendingWrites(writes.getPendingWritesList())
         .addAllManifests(writes.getManifestsList())
         .build();
