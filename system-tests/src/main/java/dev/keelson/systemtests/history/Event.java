@@ -72,8 +72,14 @@ sealed interface Event {
     /** A batch job of the {@link ResolutionClient}. */
     static final long RESOLUTION = -100;
 
+    /** A batch job of a {@link StatementClient}. */
+    static final long STATEMENT = -101;
+
     boolean isBatchJob() {
-      return batchNumber >= QUERY || batchNumber == LEDGER || batchNumber == RESOLUTION;
+      return batchNumber >= QUERY
+          || batchNumber == STATEMENT
+          || batchNumber == LEDGER
+          || batchNumber == RESOLUTION;
     }
   }
 
@@ -125,6 +131,16 @@ sealed interface Event {
 
   /** The appends to the ledger whose views the catalog lists. */
   record CatalogRead(long startMicros, long endMicros, List<Long> appendNumbers) implements Event {}
+
+  /** A successful script, and what {@link SchemaModel#formatResults} expects after it. */
+  record SchemaWrite(
+      long startMicros, long endMicros, String schemaName, String kind, List<String> results)
+      implements Event {}
+
+  /** The result of one of the {@link SchemaModel#QUERY_TEMPLATES}. */
+  record SchemaRead(
+      long startMicros, long endMicros, String schemaName, int queryIndex, String result)
+      implements Event {}
 
   /** A version of the ledger that removes data files. */
   record FileRemoval(long startMicros, long endMicros, String operation) implements Event {}

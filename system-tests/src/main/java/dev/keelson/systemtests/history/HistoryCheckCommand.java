@@ -2,6 +2,7 @@ package dev.keelson.systemtests.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.cli.KeelsonCommand;
 import dev.keelson.cli.client.ConnectionOptions;
@@ -62,9 +63,21 @@ import picocli.CommandLine.Spec;
 public final class HistoryCheckCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 20;
 
+  enum Scenario {
+    SINKS,
+    STATEMENTS
+  }
+
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description =
+          "SINKS runs batch and stream jobs on all kinds of sinks. STATEMENTS runs corrections, DDL and maintenance on tables of the catalog.")
+  private Scenario scenario = Scenario.SINKS;
 
   @Option(names = "--seconds", paramLabel = "N", description = "The duration of the load.")
   private long totalSeconds = 120;
@@ -182,7 +195,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
           "--seconds is %d and --round-seconds is %d; expected at least 1"
               .formatted(totalSeconds, roundSeconds));
     }
-    if (connection.hasCluster() && (data == null || bootstrapServers == null || jdbcUrl == null)) {
+    if (connection.hasCluster()
+        && scenario == Scenario.SINKS
+        && (data == null || bootstrapServers == null || jdbcUrl == null)) {
       throw CommandException.createUsageError(
           "An existing cluster needs --data, --kafka and --postgres");
     }
@@ -213,11 +228,16 @@ public final class HistoryCheckCommand implements Callable<Integer> {
               services, "history_" + Long.toHexString(new Random().nextLong()), extraTableCount);
       output.printf("Round %d of %d with seed %d starts.%n", round, roundCount, seed);
       History history = new History();
-      new HistoryRound(history, client, workload, !skipStaleWriter, seeds.nextLong())
-          .recordHistory(
-              Duration.ofSeconds(totalSeconds).dividedBy(roundCount),
-              createNemeses(cluster, client, history),
-              directory);
+      Duration duration = Duration.ofSeconds(totalSeconds).dividedBy(roundCount);
+      List<Nemesis> nemeses = createNemeses(cluster, client, history);
+      switch (scenario) {
+        case SINKS ->
+            new HistoryRound(history, client, workload, !skipStaleWriter, seeds.nextLong())
+                .recordHistory(duration, nemeses, directory);
+        case STATEMENTS ->
+            new StatementRound(history, client, workload.getSchemaName(), seeds.nextLong())
+                .recordHistory(duration, nemeses);
+      }
       if (cluster != null) {
         AccessProber.probeAccess(cluster.getLocalCluster(), services, history);
       }
@@ -233,7 +253,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
         return 1;
       }
 
-      workload.deleteTables();
+      if (scenario == Scenario.SINKS) {
+        workload.deleteTables();
+      }
     }
     output.println("PASSED: no violation.");
     return 0;
@@ -257,7 +279,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
             Set.of(),
             kafka == null ? null : new PublisherFaults(cluster, client, kafka),
             drainListener));
-    nemeses.add(new ServerNemesis(kafka, postgres));
+    if (scenario == Scenario.SINKS) {
+      nemeses.add(new ServerNemesis(kafka, postgres));
+    }
     return nemeses;
   }
 
@@ -275,12 +299,12 @@ public final class HistoryCheckCommand implements Callable<Integer> {
   }
 
   private Services startServices() throws IOException {
-    if (bootstrapServers == null) {
+    if (bootstrapServers == null && scenario == Scenario.SINKS) {
       kafka = register(KafkaServer.start());
       bootstrapServers = kafka.getBootstrapServers();
     }
     String password = System.getenv().getOrDefault(KafkaBillingEndpoints.PASSWORD_VARIABLE, "");
-    if (jdbcUrl == null) {
+    if (jdbcUrl == null && scenario == Scenario.SINKS) {
       postgres = register(PostgresServer.start());
       jdbcUrl = postgres.getJdbcUrl();
       password = PostgresServer.PASSWORD;
@@ -290,8 +314,8 @@ public final class HistoryCheckCommand implements Callable<Integer> {
         data == null
             ? ObjectUris.toUri(directory.toAbsolutePath().resolve("data"))
             : ObjectUris.resolveUri(data, Path.of("").toAbsolutePath()),
-        bootstrapServers,
-        jdbcUrl,
+        Strings.nullToEmpty(bootstrapServers),
+        Strings.nullToEmpty(jdbcUrl),
         databaseUser,
         password);
   }

@@ -33,6 +33,7 @@ final class HistoryChecker {
     violations.addAll(new EventTimeChecker(history).findViolations());
     violations.addAll(new RejectionChecker(history).findViolations());
     violations.addAll(new LedgerChecker(history).findViolations());
+    violations.addAll(new StatementChecker(history).findViolations());
     checkCommitOutcomes(history, violations);
     checkOperations(history, violations);
     checkQueries(history, violations);

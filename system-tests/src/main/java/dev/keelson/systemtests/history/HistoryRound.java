@@ -1,16 +1,12 @@
 package dev.keelson.systemtests.history;
 
-import com.google.common.base.Throwables;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.KeelsonClient;
-import dev.keelson.examples.nightrun.PeriodicTask;
 import dev.keelson.systemtests.history.Event.ClientFailure;
 import dev.keelson.systemtests.history.Event.Content;
-import dev.keelson.systemtests.history.Event.Fault;
 import dev.keelson.systemtests.history.Event.Quiescence;
 import dev.keelson.systemtests.nemesis.Nemesis;
 import dev.keelson.systemtests.nemesis.Retries;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,8 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Runs the workload on new tables for a given time, lets it settle, and records the history. */
@@ -42,10 +36,6 @@ final class HistoryRound {
   private final boolean hasStaleWriter;
   private final Random seeds;
   private final List<SinkReader> readers = new ArrayList<>();
-
-  private interface Step {
-    void run(Random random) throws Exception;
-  }
 
   HistoryRound(
       History history, KeelsonClient client, Workload workload, boolean hasStaleWriter, long seed) {
@@ -69,7 +59,7 @@ final class HistoryRound {
         ExternalDeltaWriter externalWriter =
             new ExternalDeltaWriter(
                 workload.getServices().store(), workload.getLedger().location(), directory);
-        ClientGroup observers = new ClientGroup()) {
+        ClientGroup observers = new ClientGroup(history, seeds)) {
       for (SinkTable table : workload.listTables()) {
         SinkReader reader = createReader(table, clusterId, directory);
         readers.add(reader);
@@ -107,7 +97,7 @@ final class HistoryRound {
       EventAppender appender,
       ExternalDeltaWriter externalWriter)
       throws InterruptedException, SQLException {
-    try (ClientGroup users = new ClientGroup()) {
+    try (ClientGroup users = new ClientGroup(history, seeds)) {
       users.startClient(
           "appender",
           Duration.ofMillis(100),
@@ -141,12 +131,7 @@ final class HistoryRound {
               "stale writer", Duration.ofSeconds(5), _ -> StaleWriter.publishStaleCommit(reader));
         }
       }
-      for (Nemesis nemesis : nemeses) {
-        users.startClient(
-            nemesis.getClass().getSimpleName(),
-            Duration.ZERO,
-            random -> injectFault(nemesis, random));
-      }
+      nemeses.forEach(users::startNemesis);
       users.startClient("resolution client", JOB_INTERVAL, resolutions::runJob);
       users.startClient("correction client", JOB_INTERVAL.multipliedBy(2), ledger::runCorrection);
       users.startClient("catalog reader", JOB_INTERVAL.multipliedBy(2), _ -> ledger.readCatalog());
@@ -189,17 +174,6 @@ final class HistoryRound {
         "external writer",
         Duration.ofSeconds(4),
         random -> ledger.writeExternally(externalWriter, random));
-  }
-
-  private void injectFault(Nemesis nemesis, Random random)
-      throws IOException, InterruptedException {
-    long startMicros = history.getTimeMicros();
-    nemesis
-        .injectFault(random)
-        .ifPresent(
-            fault ->
-                history.addEvent(
-                    new Fault(startMicros, history.getTimeMicros(), fault.kind(), fault.target())));
   }
 
   private static boolean hasAllEvents(PrefixModel model, SinkReader reader, long eventCount) {
@@ -256,53 +230,11 @@ final class HistoryRound {
     return !history.listEvents(ClientFailure.class).isEmpty();
   }
 
-  private void runStep(String name, Step step) {
+  private void runStep(String name, ClientGroup.Step step) {
     try {
       step.run(seeds);
     } catch (Exception e) {
-      recordFailure(name, e);
-    }
-  }
-
-  private void recordFailure(String name, Exception failure) {
-    history.addEvent(
-        new ClientFailure(
-            history.getTimeMicros(), name, Throwables.getStackTraceAsString(failure)));
-  }
-
-  /** Clients that repeat their step until the group is closed or the step throws. */
-  private final class ClientGroup implements AutoCloseable {
-    private final List<PeriodicTask> tasks = new ArrayList<>();
-    private final CountDownLatch closed = new CountDownLatch(1);
-
-    void waitUnlessClosed(Duration duration) throws InterruptedException {
-      var _ = closed.await(duration.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    void startClient(String name, Duration interval, Step step) {
-      Random random = new Random(seeds.nextLong());
-      tasks.add(
-          new PeriodicTask(
-              name,
-              interval,
-              () -> {
-                try {
-                  if (closed.getCount() == 0) {
-                    Thread.sleep(READ_INTERVAL);
-                  } else {
-                    step.run(random);
-                  }
-                } catch (Exception e) {
-                  recordFailure(name, e);
-                  throw e;
-                }
-              }));
-    }
-
-    @Override
-    public void close() {
-      closed.countDown();
-      tasks.forEach(PeriodicTask::close);
+      ClientGroup.recordFailure(history, name, e);
     }
   }
 }

@@ -73,6 +73,10 @@ final class HistorySummary {
                         outcome.state(),
                         outcome.isPublished() ? "with" : "without",
                         outcome.table())));
+    lines.put(
+        "successful scripts",
+        countByKey(history.listEvents(Event.SchemaWrite.class).stream(), Event.SchemaWrite::kind));
+    lines.put("schema reads", history.listEvents(Event.SchemaRead.class).size());
     lines.put("input transactions", history.listEvents(InputTransaction.class).size());
     lines.put(
         "highest attempt by epoch",
@@ -103,6 +107,7 @@ final class HistorySummary {
                   lagMicros[lagMicros.length / 2] / 1000, lagMicros[lagMicros.length - 1] / 1000));
     }
     return lines.entrySet().stream()
+        .filter(line -> !line.getValue().equals(Map.of()))
         .map(line -> "  %s: %s%n".formatted(line.getKey(), line.getValue()))
         .collect(Collectors.joining());
   }

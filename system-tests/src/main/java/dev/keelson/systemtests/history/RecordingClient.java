@@ -1,9 +1,11 @@
 package dev.keelson.systemtests.history;
 
+import com.google.common.base.Preconditions;
 import dev.keelson.api.client.ClientException;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
+import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.systemtests.history.Event.EndRequest;
@@ -128,6 +130,23 @@ final class RecordingClient {
           List<double[]> rows = new ArrayList<>();
           client.readResult(jobId, page -> page.rows().forEach(row -> rows.add(parseRow(row))));
           return rows;
+        });
+  }
+
+  /** Returns all rows of {@code query} as one page. */
+  ResultPage runQuery(String query) throws InterruptedException {
+    String jobId = submitJob(SubmitJobRequest.forScript(query), Submission.QUERY);
+    StatusRead end = waitForEnd(jobId);
+    Preconditions.checkState(end.state() == JobState.SUCCEEDED, "%s ended with %s", query, end);
+    return Retries.retryRequest(
+        "the result of job " + jobId,
+        () -> {
+          List<ResultPage> pages = new ArrayList<>();
+          client.readResult(jobId, pages::add);
+          return new ResultPage(
+              pages.getFirst().columns(),
+              pages.stream().flatMap(page -> page.rows().stream()).toList(),
+              null);
         });
   }
 
