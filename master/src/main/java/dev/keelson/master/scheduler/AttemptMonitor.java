@@ -1,5 +1,8 @@
 package dev.keelson.master.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.keelson.protocol.control.Assignment;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,6 +16,9 @@ final class AttemptMonitor {
   // The limits while slots are idle, so that a backup delays no other task.
   private static final double MIN_EARLY_STRAGGLER_SECONDS = 1;
   private static final double EARLY_STRAGGLER_FACTOR = 1.5;
+  // If more workers than this still wait for storage, the storage is slow, and not they.
+  private static final double MAX_LATE_READER_SHARE = 0.02;
+  private static final int MIN_LATE_READER_LIMIT = 2;
   // A small job does not wait until a silent worker is suspect, because a backup costs next to
   // nothing.
   private static final long SMALL_JOB_STRAGGLER_MILLIS = 200;
@@ -67,6 +73,7 @@ final class AttemptMonitor {
                 .mapToInt(worker -> Math.max(0, worker.getSlotCount() - worker.slotAttempts.size()))
                 .sum()
             / 2;
+    Set<ScheduledStage> congestedStages = findStorageBoundStages();
     for (ScheduledWorker worker : workers.getUsableWorkers()) {
       Iterator<Attempt> queue = worker.slotAttempts.iterator();
       for (int slot = 0; slot < worker.getSlotCount() && queue.hasNext(); slot++) {
@@ -75,13 +82,28 @@ final class AttemptMonitor {
           attempt.startMillis = nowMillis;
         }
         double runSeconds = (nowMillis - attempt.startMillis) / 1e3;
-        if (isStraggler(attempt.task, runSeconds, earlyBackupCount > 0)) {
+        boolean isBackupFree =
+            earlyBackupCount > 0 && !congestedStages.contains(attempt.task.stage);
+        if (isStraggler(attempt.task, runSeconds, isBackupFree)) {
           earlyBackupCount--;
           markSlow(attempt);
           workers.recordRunTime(worker, attempt.task, runSeconds);
         }
       }
     }
+  }
+
+  /** Returns the stages whose backups would take bandwidth from the attempts that they back up. */
+  private Set<ScheduledStage> findStorageBoundStages() {
+    Multiset<ScheduledStage> readerCounts = HashMultiset.create();
+    for (ScheduledWorker worker : workers.getUsableWorkers()) {
+      if (!worker.slotAttempts.isEmpty() && worker.slotAttempts.getFirst().task.stage.readsAhead) {
+        readerCounts.add(worker.slotAttempts.getFirst().task.stage);
+      }
+    }
+    double maxCount =
+        Math.max(MIN_LATE_READER_LIMIT, MAX_LATE_READER_SHARE * workers.getUsableWorkers().size());
+    return Sets.filter(readerCounts.elementSet(), stage -> readerCounts.count(stage) > maxCount);
   }
 
   /** Gives each late task of a small job one backup attempt, which needs no idle slot. */
@@ -133,7 +155,7 @@ final class AttemptMonitor {
         && task.countPossibleCrashes() == 0;
   }
 
-  private static boolean isStraggler(ScheduledTask task, double runSeconds, boolean hasIdleSlot) {
+  private static boolean isStraggler(ScheduledTask task, double runSeconds, boolean isBackupFree) {
     StageStatistics statistics = task.stage.statistics;
     if (runSeconds <= MIN_EARLY_STRAGGLER_SECONDS
         || !allowsBackup(task)
@@ -142,7 +164,7 @@ final class AttemptMonitor {
     }
     double expectedSeconds = task.estimateRunSeconds();
     return runSeconds > Math.max(MIN_STRAGGLER_SECONDS, STRAGGLER_FACTOR * expectedSeconds)
-        || (hasIdleSlot
+        || (isBackupFree
             && runSeconds
                 > EARLY_STRAGGLER_FACTOR * (expectedSeconds + statistics.getMeanFetchSeconds())
             // Otherwise the backup would recompute input that the running attempt has fetched.

@@ -95,11 +95,21 @@ record MovePolicy(NetworkCosts costs, int clusterSlotCount, long nowMillis) {
     // An attempt that overtook the queue has probably started.
     return attempt.priority >= Dispatcher.NORMAL_PRIORITY
         && !mayHaveRunLong(attempt)
+        && !isReadingAhead(attempt)
         // Each move can add a worker on which the task starts and that it crashes.
         && task.formerWorker == null
         && task.countPossibleCrashes() == 0
         && task.isOutstanding()
         && (task.canDownload() || task.findUnavailableInput() == null);
+  }
+
+  /** Moving such an attempt would read its input twice from the storage that limits the stage. */
+  private static boolean isReadingAhead(Attempt attempt) {
+    return attempt.task.stage.readsAhead
+        && attempt.worker.slotAttempts.stream()
+            .limit(2L * attempt.worker.getSlotCount())
+            .takeWhile(other -> other.task.stage.equals(attempt.task.stage) && !other.isSlow)
+            .anyMatch(attempt::equals);
   }
 
   /**

@@ -58,6 +58,8 @@ final class ScheduledStage {
   int @Nullable [] prefetchMissingCounts;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
+  // Whether a worker has reported that the tasks wait for storage, and therefore read ahead.
+  boolean readsAhead;
   // See EarlyReadPolicy.
   boolean allowsEarlyReads;
 

@@ -111,6 +111,22 @@ class PlacementSimulationTest {
     cluster.waitForSuccess(job);
   }
 
+  // A slow storage server delays many workers, and further requests would delay them more.
+  @ParameterizedTest
+  @CsvSource({"true, 6, 0, 2", "true, 2, 2, 6", "false, 6, 6, 18"})
+  void repeatsLateReadsOfStorageOnlyIfFewWorkersAreLate(
+      boolean readsAhead, int lateWorkerCount, int minRepeatedCount, int maxRepeatedCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);
+    cluster.reportsReadAhead = readsAhead;
+    cluster.chooseLiveHosts(lateWorkerCount).forEach(host -> host.slowdownFactor = 2.2);
+    List<Assignment> assignments = new ArrayList<>();
+    cluster.assignmentListener = assignments::add;
+
+    cluster.waitForSuccess(cluster.submitJob(JobShape.createChain(1, 40, 3_000), NO_CHECKPOINTS));
+
+    assertThat(assignments.size() - 40).isBetween(minRepeatedCount, maxRepeatedCount);
+  }
+
   @Test
   void spreadsShortTasksOverWorkersThatRunAnotherJob() {
     SimulatedCluster cluster = new SimulatedCluster(1, 2, 10, 1);

@@ -38,6 +38,7 @@ final class SimulatedCluster {
   long planReadMillis;
   // Workers report this fetch time per source. A simulated fetch takes no time.
   long reportedRequestMicros;
+  boolean reportsReadAhead;
   Consumer<Assignment> assignmentListener = _ -> {};
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();

@@ -536,6 +536,7 @@ final class SimulatedWorker extends SimulatedProcess {
             .setRunTimeMicros(durationMillis * 1000)
             .setFetchTimeMicros(cluster.reportedRequestMicros * requestCount)
             .setFetchRequestCount(requestCount)
+            .setReadsAhead(cluster.reportsReadAhead)
             .setHasRunSinks(!run.assignment.getSkipsSinks());
     List<PlanNode> nodes = run.stage.getFragment().getNodesList();
     for (int index = 0; index < nodes.size(); index++) {

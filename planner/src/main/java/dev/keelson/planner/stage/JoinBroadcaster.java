@@ -54,8 +54,23 @@ final class JoinBroadcaster {
           && !JoinInputs.skipColumnSelection(node.getInput(1 - inputIndex))
               .getOperator()
               .hasExchangeRead()) {
-        placer.requestStorage(node.getInput(inputIndex));
+        storeInput(inputIndex);
       }
+    }
+  }
+
+  /** Stores a placed input, so that a later step can decide on its broadcast. */
+  void storeInput(int inputIndex) {
+    LogicalNode input = node.getInput(inputIndex);
+    placer.requestStorage(input);
+    if (JoinInputs.hasFixedWidthRows(input) && !inputs.getJoin().getHasPagedInput()) {
+      PageRouting.predictRouting(
+              plan,
+              sizing,
+              inputs.getPlacement(inputIndex),
+              Joins.getKeyColumns(inputs.getJoin(), inputIndex),
+              2 * inputs.estimateRows(1 - inputIndex))
+          .ifPresent(routing -> placer.requestPageRouting(input, routing));
     }
   }
 
@@ -224,11 +239,11 @@ final class JoinBroadcaster {
             mayBroadcastPay(inputIndex))) {
       return false;
     }
-    LogicalNode exchange =
-        pages.createExchange(
-            sizing.choosePageTaskCount(rowCount, RowEstimator.estimateRowBytes(read)));
-    placer.assumeSize(exchange);
-    node.replaceWith(pages.createJoin(exchange, plan.getLayout(read).getSourceRowCount()));
+    node.replaceWith(
+        pages.createJoin(
+            plan,
+            placer,
+            sizing.choosePageTaskCount(rowCount, RowEstimator.estimateRowBytes(read))));
     return true;
   }
 

@@ -11,12 +11,10 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.ExchangeStatistics;
-import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.JoinPagesNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SortNode;
-import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -42,6 +40,8 @@ final class JoinPages {
   /** Blocks need fewer bits than the whole range, if the values are skewed or follow the keys. */
   private static final double MIN_WIDTH_FRACTION = 0.3;
 
+  static final String STAGE_NAME = "join pages";
+
   private final LogicalNode probe;
   private final LogicalNode read;
   private final JoinNode join;
@@ -63,11 +63,7 @@ final class JoinPages {
     this.types = TypeCodec.decodeTypes(read.getTypes());
     this.bounds = RowBounds.decodeBounds(types, statistics.getValueBounds(), 0);
     this.rowCount = (double) statistics.getRowCount();
-    this.keyOrder =
-        Nodes.listRange(0, join.getBuildKeyColumnsCount()).stream()
-            .sorted(
-                Comparator.comparingLong(index -> bounds.getSpan(join.getBuildKeyColumns(index))))
-            .toList();
+    this.keyOrder = orderKeys(join.getBuildKeyColumnsList(), bounds);
     keyOrder.forEach(index -> columns.add(join.getBuildKeyColumns(index)));
     BitSet usedColumns = Expressions.findColumns(join.getResidualCondition());
     join.getOutputColumnsList().forEach(usedColumns::set);
@@ -76,29 +72,51 @@ final class JoinPages {
         .forEach(column -> Nodes.findOrAdd(columns, column - probe.getColumnCount()));
   }
 
+  /** Returns positions in {@code keyColumns}, with that of the minor key last. */
+  static List<Integer> orderKeys(List<Integer> keyColumns, RowBounds bounds) {
+    return Nodes.listRange(0, keyColumns.size()).stream()
+        .sorted(Comparator.comparingLong(index -> bounds.getSpan(keyColumns.get(index))))
+        .toList();
+  }
+
   /** Returns a low estimate of the table's size, or nothing if pages do not suit the join. */
   OptionalDouble estimateTableBytes() {
     if (keyOrder.isEmpty()
         || join.getNullsMatchList().contains(true)
-        || listKeyColumns().stream().anyMatch(column -> !isOrderedAsLong(types.get(column)))
         || columns.stream().anyMatch(column -> types.get(column).getLayout() == ColumnLayout.BYTES)
-        || !Coercions.isInteger(types.get(listKeyColumns().getLast()))
-        || bounds.getSpan(listKeyColumns().getLast()) < MIN_MINOR_KEY_SPAN
         || listPayloadWords().size() > PageFormat.MAX_WORD_COUNT) {
       return OptionalDouble.empty();
     }
+    double rowBits = listPayloadWords().stream().mapToInt(RowBounds.WordRange::bitCount).sum();
+    return estimateKeyBytes(listKeyColumns(), types, bounds, rowCount).stream()
+        .map(keyBytes -> keyBytes + rowCount * MIN_WIDTH_FRACTION * rowBits / Byte.SIZE)
+        .findAny();
+  }
+
+  /**
+   * Returns the size of a table without values, or nothing if pages do not suit the ordered keys.
+   */
+  static OptionalDouble estimateKeyBytes(
+      List<Integer> keyColumns, List<DataType> types, RowBounds bounds, double rowCount) {
+    if (keyColumns.stream().anyMatch(column -> !isOrderedAsLong(types.get(column)))
+        || !Coercions.isInteger(types.get(keyColumns.getLast()))
+        || bounds.getSpan(keyColumns.getLast()) < MIN_MINOR_KEY_SPAN) {
+      return OptionalDouble.empty();
+    }
+    double keyCount = countPossibleKeys(keyColumns, bounds);
+    // The ranges come from a sample, so unique keys can seem slightly too many.
+    return keyCount < 0.9 * rowCount || keyCount > MAX_POSSIBLE_KEYS_PER_ROW * rowCount
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(keyCount * BYTES_PER_POSSIBLE_KEY);
+  }
+
+  static double countPossibleKeys(List<Integer> keyColumns, RowBounds bounds) {
     double keyCount = 1;
-    for (int column : listKeyColumns()) {
+    for (int column : keyColumns) {
       long span = bounds.getSpan(column);
       keyCount *= span < 0 ? Double.POSITIVE_INFINITY : span + 1.0;
     }
-    // The ranges come from a sample, so unique keys can seem slightly too many.
-    if (keyCount < 0.9 * rowCount || keyCount > MAX_POSSIBLE_KEYS_PER_ROW * rowCount) {
-      return OptionalDouble.empty();
-    }
-    double rowBits = listPayloadWords().stream().mapToInt(RowBounds.WordRange::bitCount).sum();
-    return OptionalDouble.of(
-        keyCount * BYTES_PER_POSSIBLE_KEY + rowCount * MIN_WIDTH_FRACTION * rowBits / Byte.SIZE);
+    return keyCount;
   }
 
   private static boolean isOrderedAsLong(DataType type) {
@@ -116,60 +134,48 @@ final class JoinPages {
         .toList();
   }
 
-  /** Returns an exchange that gives all rows of a page to one of {@code taskCount} tasks. */
-  LogicalNode createExchange(int taskCount) {
-    List<Expression> values = columns.stream().map(read::getColumn).toList();
-    List<Expression> pageKey = new ArrayList<>(values.subList(0, keyOrder.size()));
-    List<Expression> conditions =
-        pageKey.stream()
-            .map(key -> Expressions.createCall(BuiltInScalar.IS_NOT_NULL, Expressions.BOOLEAN, key))
-            .toList();
-    Expression minorKey = Expressions.createCast(pageKey.removeLast(), Expressions.BIGINT);
-    pageKey.add(applyFunction(BuiltInScalar.BITAND, minorKey, -1L << PageFormat.PAGE_SHIFT));
-    Expression hash = Expressions.createCall(BuiltInScalar.HASH64, Expressions.BIGINT, pageKey);
-    Expression partition =
-        applyFunction(
-            BuiltInScalar.MOD,
-            applyFunction(BuiltInScalar.BITAND, hash, Integer.MAX_VALUE),
-            taskCount);
-    return RangePartitioning.addRangeExchange(
-        read.addProject(conditions, Nodes.concatenate(values, List.of(partition)))
-            .setName("join pages"),
-        taskCount);
+  /** Returns the join of the probe input with the stored pages. */
+  LogicalNode createJoin(RemainingPlan plan, NodePlacer placer, int taskCount) {
+    LogicalNode rows =
+        PageRouting.findRoutedRows(plan, read, listKeyColumns())
+            .map(routed -> sortRows(routed, listKeyColumns()).selectColumns(columns))
+            .orElseGet(
+                () -> {
+                  List<Integer> keyColumns = Nodes.listRange(0, keyOrder.size());
+                  LogicalNode exchange =
+                      PageRouting.addExchange(read.selectColumns(columns), keyColumns, taskCount);
+                  placer.assumeSize(exchange);
+                  return sortRows(exchange, keyColumns);
+                });
+    return joinPages(rows, plan.getLayout(read).getSourceRowCount());
   }
 
-  private static Expression applyFunction(BuiltInScalar function, Expression value, long operand) {
-    return Expressions.createCall(
-        function,
-        Expressions.BIGINT,
-        value,
-        Expressions.createLiteral(operand, Expressions.BIGINT));
+  private static LogicalNode sortRows(LogicalNode rows, List<Integer> keyColumns) {
+    SortNode.Builder sort = SortNode.newBuilder();
+    keyColumns.forEach(column -> sort.addKeys(Nodes.createSortKey(column)));
+    return LogicalNode.create(PlanNode.newBuilder().setSort(sort), rows.getTypes(), rows);
   }
 
-  /** Returns the join of the probe input with the stored pages of {@code exchange}. */
-  LogicalNode createJoin(LogicalNode exchange, double sourceRowCount) {
+  private LogicalNode joinPages(LogicalNode sortedRows, double sourceRowCount) {
     JoinPagesNode.Builder format =
         JoinPagesNode.newBuilder()
             .setKeyCount(keyOrder.size())
             .setEstimatedRowCount(rowCount)
             .setSourceRowCount(sourceRowCount);
     listPayloadWords().forEach(range -> format.addBases(range.minimum()));
-    SortNode.Builder sort = SortNode.newBuilder();
-    Nodes.listRange(0, keyOrder.size())
-        .forEach(column -> sort.addKeys(Nodes.createSortKey(column)));
+
     LogicalNode pages =
         LogicalNode.create(
                 PlanNode.newBuilder().setPageEncode(format),
                 PageFormat.listPageTypes(keyOrder.size()).stream()
                     .map(TypeCodec::encodeType)
                     .toList(),
-                LogicalNode.create(
-                    PlanNode.newBuilder().setSort(sort), exchange.getTypes(), exchange))
-            .setName(exchange.getName());
+                sortedRows)
+            .setName(STAGE_NAME);
     LogicalNode decoder =
         LogicalNode.create(
             PlanNode.newBuilder().setPageDecode(format),
-            exchange.getTypes(),
+            sortedRows.getTypes(),
             Exchanges.addUnpartitionedExchange(pages));
     JoinNode.Builder pagedJoin =
         Joins.remapBuildColumns(join, probe.getColumnCount(), columns::indexOf)

@@ -72,7 +72,7 @@ final class JoinPlacer {
       }
     }
     if (candidate.isPresent()) {
-      placer.requestStorage(node.getInput(candidate.getAsInt()));
+      broadcaster.storeInput(candidate.getAsInt());
     } else {
       shuffler.shuffleInputs();
     }

@@ -5,6 +5,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.RowEstimator;
 import java.util.List;
+import java.util.Optional;
 
 /** Inserts the exchanges that bring the matching rows of a join to the same tasks. */
 final class JoinShuffler {
@@ -25,20 +26,33 @@ final class JoinShuffler {
   }
 
   /**
-   * With one key and a fixed partition count, the shuffle of a large table does not depend on the
-   * blocked input. It can then use the slots that earlier stages leave idle.
+   * The shuffle of a large table need not wait for the blocked input if that input's partitioning
+   * is predictable, as it always is with one key and a fixed partition count. It can then use the
+   * slots that earlier stages leave idle.
    */
   void shuffleTableEarly() {
     int inputIndex = inputs.getSmallerInput();
     LogicalNode input = node.getInput(inputIndex);
-    if (sizing.hasFixedPartitionCount()
-        && inputs.getJoin().getProbeKeyColumnsCount() == 1
-        && placer.placeNode(input).filter(found -> found.getGroup().isUnpartitioned()).isPresent()
-        && placer.estimateRetainedFraction(input) == 1
-        && !inputs.isMeasured(inputIndex)
-        && !sizing.isLikelyBroadcast(
+    if (placer.placeNode(input).filter(found -> found.getGroup().isUnpartitioned()).isEmpty()
+        || placer.estimateRetainedFraction(input) != 1
+        || inputs.isMeasured(inputIndex)
+        || sizing.isLikelyBroadcast(
             inputs.estimateRows(inputIndex), input, inputs.estimateRows(1 - inputIndex))) {
+      return;
+    }
+    if (sizing.hasFixedPartitionCount() && inputs.getJoin().getProbeKeyColumnsCount() == 1) {
       addExchange(inputIndex, List.of(0), choosePartitionCount());
+      return;
+    }
+    Optional<Placement> other = placer.predictPlacement(node.getInput(1 - inputIndex));
+    if (other.isPresent() && other.get().getGroup().isPartitioned()) {
+      other
+          .get()
+          .keys()
+          .findPositions(Joins.getKeyColumns(inputs.getJoin(), 1 - inputIndex))
+          .ifPresent(
+              keyIndexes ->
+                  addExchange(inputIndex, keyIndexes, other.get().getGroup().getPartitionCount()));
     }
   }
 

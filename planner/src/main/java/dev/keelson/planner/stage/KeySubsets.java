@@ -33,16 +33,19 @@ final class KeySubsets {
   private final LogicalPlan.Consumers consumers;
   private final List<Integer> highCardinalityKeys;
   private final Predicate<Edge> isShuffledJoinInput;
+  private final Predicate<Edge> isSmallerJoinInput;
   private final List<Demand> demands = new ArrayList<>();
   private int visitedEdgeCount;
 
   KeySubsets(
       LogicalPlan.Consumers consumers,
       List<Integer> highCardinalityKeys,
-      Predicate<Edge> isShuffledJoinInput) {
+      Predicate<Edge> isShuffledJoinInput,
+      Predicate<Edge> isSmallerJoinInput) {
     this.consumers = consumers;
     this.highCardinalityKeys = highCardinalityKeys;
     this.isShuffledJoinInput = isShuffledJoinInput;
+    this.isSmallerJoinInput = isSmallerJoinInput;
   }
 
   /**
@@ -93,7 +96,8 @@ final class KeySubsets {
             new Demand(
                 remainingKeys,
                 isOwnPartitioning || !Collections.disjoint(remainingKeys, highCardinalityKeys)));
-      } else if (!operator.hasJoin() && !operator.hasProject()) {
+      } else if (operator.hasJoin() ? isSmallerJoinInput.test(edge) : !operator.hasProject()) {
+        // A join that broadcasts its smaller input has the partitioning of the other.
         continue;
       }
       if (!remainingKeys.isEmpty()) {

@@ -35,6 +35,7 @@ final class NodePlacer {
   private final Map<LogicalNode, Optional<Placement>> placements = new HashMap<>();
   private final Set<LogicalNode> exchangesWithAssumedSize = new HashSet<>();
   private final Set<LogicalNode> nodesToStore = new HashSet<>();
+  private final Map<LogicalNode, ExchangeLayout.PageRouting> pageRoutings = new HashMap<>();
 
   NodePlacer(RemainingPlan plan, Sizing sizing) {
     this.plan = plan;
@@ -114,6 +115,42 @@ final class NodePlacer {
   /** Asks that {@code node} be stored in this step, so that the next one knows its size. */
   void requestStorage(LogicalNode node) {
     nodesToStore.add(node);
+  }
+
+  /** Asks that the stage which stores {@code node} also divide its rows by join page. */
+  void requestPageRouting(LogicalNode node, ExchangeLayout.PageRouting routing) {
+    pageRoutings.put(node, routing);
+  }
+
+  Optional<ExchangeLayout.PageRouting> findPageRouting(LogicalNode node) {
+    return Optional.ofNullable(pageRoutings.get(node));
+  }
+
+  /**
+   * Returns the placement that {@code node} will have if the joins that block it broadcast their
+   * smaller inputs, and no other exchange is necessary.
+   */
+  Optional<Placement> predictPlacement(LogicalNode node) {
+    return placeNode(node)
+        .or(
+            () ->
+                switch (node.getKind()) {
+                  case JOIN -> {
+                    int inputIndex = 1 - new JoinInputs(this, plan, sizing, node).getSmallerInput();
+                    yield predictPlacement(node.getInput(inputIndex))
+                        .map(input -> input.mapThrough(node, inputIndex));
+                  }
+                  case PROJECT, AGGREGATE, WINDOW, TOP_RANK ->
+                      predictPlacement(node.getInput(0))
+                          .filter(
+                              input ->
+                                  node.getOperator().hasProject()
+                                      || input
+                                          .keys()
+                                          .isCoveredBy(getGroupingColumns(node.getOperator())))
+                          .map(input -> input.mapThrough(node, 0));
+                  default -> Optional.empty();
+                });
   }
 
   /** Records that the stages which read {@code exchange} can be planned before it is measured. */

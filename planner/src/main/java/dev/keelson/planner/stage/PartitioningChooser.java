@@ -92,7 +92,8 @@ final class PartitioningChooser {
         new KeySubsets(
             consumers,
             consumer.getOperator().getAggregate().getHighCardinalityKeysList(),
-            this::isShuffledJoinInput);
+            this::isShuffledJoinInput,
+            this::isSmallerJoinInput);
     return findPartitionedJoin(consumer, keys, 0)
         .or(
             () ->
@@ -111,6 +112,11 @@ final class PartitioningChooser {
         && (other.equals(edge.getInput()) || JoinInputs.hasKnownSize(other))
         && !sizing.isLikelyBroadcast(
             placer.estimateRows(other), other, placer.estimateRows(edge.getInput()));
+  }
+
+  private boolean isSmallerJoinInput(Edge edge) {
+    return 2 * placer.estimateRows(edge.getInput())
+        < placer.estimateRows(edge.consumer().getInput(1 - edge.inputIndex()));
   }
 
   private Optional<Preference> findPartitionedJoin(LogicalNode node, HashKeys keys, int depth) {

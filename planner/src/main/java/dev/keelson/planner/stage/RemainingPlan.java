@@ -38,7 +38,7 @@ public final class RemainingPlan {
   private final Map<LogicalNode, List<PinnedSplit>> splits;
   private final Map<LogicalNode, ExchangeLayout> layouts = new HashMap<>();
   private final Map<ExchangeId, ExchangeStatistics> statistics = new HashMap<>();
-  private final StageOptions options;
+  private StageOptions options;
   private Analysis.@Nullable Builder analysis;
   private int nextStageId;
   private int assumedSizeCount;
@@ -69,6 +69,11 @@ public final class RemainingPlan {
         plan.layouts.put(node, nodeState.getLayout());
       }
       plan.splits.put(node, nodeState.getSplitsList());
+      if (node.getOperator().hasScan()
+          && plan.getLeafRowCount(node) > plan.options.getMaxTableRowCount()) {
+        plan.options =
+            plan.options.toBuilder().setMaxTableRowCount(plan.getLeafRowCount(node)).build();
+      }
     }
     statistics.forEach(entry -> plan.statistics.put(entry.getExchange(), entry));
     return plan;

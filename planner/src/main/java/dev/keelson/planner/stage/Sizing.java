@@ -39,6 +39,14 @@ final class Sizing {
   /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
   private static final double MIN_LOCAL_TASK_ROWS = 4096;
 
+  /**
+   * A configured partition count suits the job's largest table. From this count on, a task reads at
+   * least a {@link #SMALL_PARTITION_DIVISOR}th of one partition of that table.
+   */
+  private static final int MIN_MERGED_PARTITION_COUNT = 256;
+
+  private static final double SMALL_PARTITION_DIVISOR = 12;
+
   /** A reducer sends a request to each worker, which takes as long as processing these rows. */
   private static final double MIN_ROWS_PER_REQUEST = 4096;
 
@@ -225,7 +233,16 @@ final class Sizing {
   }
 
   double getLocalTaskRows() {
-    return hasFixedPartitionCount() ? 0 : MIN_LOCAL_TASK_ROWS;
+    return hasFixedPartitionCount() && getMinFixedTaskRows() == 0 ? 0 : MIN_LOCAL_TASK_ROWS;
+  }
+
+  /** Returns the rows up to which a task reads several of the configured partitions, or 0. */
+  double getMinFixedTaskRows() {
+    int partitionCount = options.getFixedPartitionCount();
+    double rowCount = options.getMaxTableRowCount() / partitionCount / SMALL_PARTITION_DIVISOR;
+    return partitionCount >= MIN_MERGED_PARTITION_COUNT && rowCount >= MIN_LOCAL_TASK_ROWS / 2
+        ? Math.min(rowCount, CACHED_TASK_ROWS / 2)
+        : 0;
   }
 
   /** Aims at whole waves of tasks, so that no slot idles during the last one. */

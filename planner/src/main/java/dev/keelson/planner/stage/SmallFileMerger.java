@@ -103,6 +103,9 @@ record SmallFileMerger(NodePlacer placer, RemainingPlan plan, Sizing sizing) {
 
   private long estimateReducerCount(TaskGroup group) {
     long count = group.getBoundaries().length - 1L;
+    if (sizing.getMinFixedTaskRows() > 0) {
+      count = Math.clamp((long) (group.getRowCount() / sizing.getLocalTaskRows()), 1, count);
+    }
     return count
         * new SubPartitionSizing(sizing.getCluster())
             .chooseRangeCount(

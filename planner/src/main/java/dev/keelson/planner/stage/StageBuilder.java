@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,9 @@ final class StageBuilder {
    */
   private record Output(LogicalNode write, List<Edge> readers, Placement placement) {}
 
+  /** A further exchange with the rows of a stored node; see {@link PageRouting}. */
+  private record RoutedCopy(LogicalNode write, List<Integer> keyColumns) {}
+
   private final RemainingPlan plan;
   private final Sizing sizing;
   private final NodePlacer placer;
@@ -45,6 +49,8 @@ final class StageBuilder {
   private final LogicalPlan.Consumers consumers;
   private final Set<LogicalNode> computedNodes = new HashSet<>();
   private final List<Output> outputs = new ArrayList<>();
+  // By the write of a stored node.
+  private final Map<LogicalNode, RoutedCopy> routedCopies = new LinkedHashMap<>();
 
   StageBuilder(RemainingPlan plan, Sizing sizing, NodePlacer placer, TaskGroup group) {
     this.plan = plan;
@@ -87,6 +93,7 @@ final class StageBuilder {
       }
     }
     outputs.forEach(output -> roots.add(output.write()));
+    routedCopies.values().forEach(copy -> roots.add(copy.write()));
     return createStage(new LogicalPlan(roots));
   }
 
@@ -159,6 +166,18 @@ final class StageBuilder {
     Placement placement = placer.placeNode(node).orElseThrow();
     Placement stored = selection.equals(node) ? placement : placement.mapThrough(selection, 0);
     outputs.add(new Output(Exchanges.addUnpartitionedExchange(selection), readers, stored));
+    placer
+        .findPageRouting(node)
+        .ifPresent(
+            routing -> {
+              List<Integer> keyColumns =
+                  routing.getKeyColumnsList().stream().map(columns::indexOf).toList();
+              routedCopies.put(
+                  outputs.getLast().write(),
+                  new RoutedCopy(
+                      PageRouting.addExchange(selection, keyColumns, routing.getPartitionCount()),
+                      keyColumns));
+            });
   }
 
   private Stage createStage(LogicalPlan fragmentPlan) {
@@ -203,7 +222,7 @@ final class StageBuilder {
       ExchangeId id =
           ExchangeId.newBuilder().setStageId(stage.getStageId()).setNodeIndex(nodeIndex).build();
       ExchangeLayout layout =
-          createLayout(output, tasks)
+          createLayout(output, tasks, nodeIndexes)
               .setEstimatedRowCount(estimator.estimateRows(write))
               .setSourceRowCount(estimator.findSourceRows(write))
               .build();
@@ -224,7 +243,8 @@ final class StageBuilder {
     return new LogicalPlan(recursions).listNodes().stream().anyMatch(computedNodes::contains);
   }
 
-  private ExchangeLayout.Builder createLayout(Output output, TaskLayout tasks) {
+  private ExchangeLayout.Builder createLayout(
+      Output output, TaskLayout tasks, Map<LogicalNode, Integer> nodeIndexes) {
     ExchangeWriteNode write = output.write().getOperator().getExchangeWrite();
     ExchangeLayout.Builder layout =
         ExchangeLayout.newBuilder().setMapCount(tasks.getTasks().size());
@@ -258,6 +278,13 @@ final class StageBuilder {
       tasks.getSubPartitionings().values().stream()
           .findAny()
           .ifPresent(leaf -> layout.setSubPartitionCount(leaf.getSubPartitionCount()));
+    }
+    if (routedCopies.get(output.write()) instanceof RoutedCopy copy) {
+      layout
+          .getPageRoutingBuilder()
+          .setNodeIndex(nodeIndexes.getOrDefault(copy.write(), -1))
+          .setPartitionCount(copy.write().getOperator().getExchangeWrite().getPartitionCount())
+          .addAllKeyColumns(copy.keyColumns());
     }
     return layout
         .setKind(ExchangeLayout.Kind.STORED)

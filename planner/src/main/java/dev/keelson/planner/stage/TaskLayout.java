@@ -207,8 +207,12 @@ final class TaskLayout {
         new SubPartitionLayout(
             plan, new SubPartitionSizing(sizing.getCluster()), leaves, nodes, rangeRows);
     boolean hasSubPartitions = subPartitions.getSubPartitionCount() > 1;
-    boolean keepsTasks = sizing.hasFixedPartitionCount() || 4 * storedRows > rowCount;
-    findCuts(rangeRows, hasSubPartitions ? 0 : keepsTasks ? sizing.getLocalTaskRows() : taskRows)
+    if (4 * storedRows > rowCount) {
+      taskRows = sizing.getLocalTaskRows();
+    } else if (sizing.hasFixedPartitionCount()) {
+      taskRows = Math.min(taskRows, sizing.getMinFixedTaskRows());
+    }
+    findCuts(rangeRows, hasSubPartitions ? 0 : taskRows)
         .forEach(cut -> starts.add(allowedBoundaries[cut]));
     Map<Integer, Double> splitRangeRows = new HashMap<>();
     for (int partition : group.getSplitPartitions()) {

@@ -101,6 +101,19 @@ class LargeJobPlanTest {
         .isBetween(expectedFileCount * 9 / 10, expectedFileCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6e9, 1e9, 2000", "6e9, 2e7, 100", "6e9, 6000, 1", "600000, 6000, 2000"})
+  void mergesConfiguredPartitionsOnlyIfTheyAreFarSmallerThanThoseOfALargeTable(
+      double tableRowCount, double exchangeRowCount, int taskCount) {
+    List<Stage> stages =
+        planStages(
+            FIXED_PARTITIONS + "SELECT id / 3, COUNT(*) FROM numbers GROUP BY 1",
+            1,
+            input -> (long) (input.hasAggregate() ? exchangeRowCount : tableRowCount));
+
+    assertThat(stages.getLast().getTasksCount()).isEqualTo(taskCount);
+  }
+
   @Test
   void writesLargeFilesWithoutAFurtherStage() {
     assertThat(

@@ -161,6 +161,34 @@ class StagePlannerTest {
   }
 
   @Test
+  void shufflesATableBeforeThePartitionedInputOfItsJoinIsReady() {
+    JobResult job =
+        LocalJobRunner.runScript(
+            TABLES
+                + """
+            SET 'batch.join.broadcast.max-rows' = '100';
+            CREATE TABLE accounts (id BIGINT) WITH ('connector' = 'range', 'end' = '300000');
+            CREATE VIEW lines AS SELECT digit, account, MAX(id) OVER (PARTITION BY account) AS m FROM events;
+            SELECT CAST(SUM(m - a.id + n) AS BIGINT) FROM (
+              SELECT account, m + n AS m, RANK() OVER (PARTITION BY account ORDER BY n) AS n
+              FROM lines JOIN (SELECT digit, MIN(m) % 10 - digit AS n FROM lines GROUP BY digit) USING (digit)) l
+            JOIN accounts a ON l.account = a.id
+            """,
+            Map.of(),
+            directory,
+            CLUSTER,
+            0);
+
+    assertThat(
+            job.stages()
+                .subList(findStage(job, KindCase.WINDOW).getStageId() + 2, job.stages().size()))
+        .flatMap(stage -> stage.getFragment().getNodesList())
+        .noneMatch(node -> node.hasScan());
+    assertThat(countShuffles(job)).isEqualTo(3);
+    assertThat(job.getRows()).containsExactly(List.of(600_000L * 300_001));
+  }
+
+  @Test
   void finishesAnAggregateWhileTheOtherInputOfItsJoinIsBlocked() {
     JobResult job =
         runScript(

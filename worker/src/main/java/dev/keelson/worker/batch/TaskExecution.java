@@ -109,7 +109,8 @@ final class TaskExecution implements AttemptBody {
     result
         .setFetchTimeMicros(TimeUnit.NANOSECONDS.toMicros(fetchCost.nanos()))
         .setFetchRequestCount(fetchCost.requestCount())
-        .setFetchByteCount(fetchCost.byteCount());
+        .setFetchByteCount(fetchCost.byteCount())
+        .setReadsAhead(stageRuntime.benefitsFromReadAhead());
   }
 
   @Override
