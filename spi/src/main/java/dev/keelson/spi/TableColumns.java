@@ -63,4 +63,12 @@ public final class TableColumns {
                     ErrorCode.INVALID_SQL,
                     "Table %s has no column %s".formatted(table.getName(), name)));
   }
+
+  /** Returns the names of those of {@code columns} that match none of {@code storedNames}. */
+  public static List<String> listMissingNames(List<Field> columns, List<String> storedNames) {
+    return columns.stream()
+        .map(Field::name)
+        .filter(name -> findName(storedNames, name).isEmpty())
+        .toList();
+  }
 }

@@ -116,6 +116,14 @@ public interface TableSink {
     return Optional.empty();
   }
 
+  /**
+   * Returns the declared columns that the stored table lacks, if it exists and {@link
+   * SinkCommitter#addColumns} can add them. This may ask the server.
+   */
+  default List<String> listMissingColumns() {
+    return List.of();
+  }
+
   /** While a job is planned, returns the effects of its commit that the user may not expect. */
   default List<String> listWarnings() {
     return List.of();

@@ -67,6 +67,14 @@ public final class KeelsonClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns what {@code request} would do with the state of the job that it replaces or resumes.
+   * Changes nothing.
+   */
+  public EditReport checkEdit(SubmitJobRequest request) {
+    return connection.send("/edit-checks", request, SUBMISSION_TIMEOUT, EditReport.class);
+  }
+
   public List<JobStatus> listJobs() {
     return connection.send("/jobs", null, RESPONSE_TIMEOUT, JobList.class).jobs();
   }

@@ -1,9 +1,11 @@
 package dev.keelson.cli.client;
 
+import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.cli.output.OutputFormat;
+import dev.keelson.spi.option.ResumeOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -56,23 +59,50 @@ public final class RunCommand implements Callable<Integer> {
           "Continue from the last checkpoint of an ended stream job and take over its sinks.")
   private @Nullable String resumeJobId;
 
+  @Option(
+      names = "--replace",
+      paramLabel = "JOB_ID",
+      description = "Take over the state, offsets and sinks of a running stream job.")
+  private @Nullable String replacedJobId;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "With --replace or --resume: only print what is kept, changed, new and dropped.")
+  private boolean isDryRun;
+
+  @Option(
+      names = "--allow-new-state",
+      description = "Accept added aggregates and sinks, which count from now on.")
+  private boolean allowsNewState;
+
+  @Option(names = "--allow-dropped-state", description = "Accept removed aggregates and sinks.")
+  private boolean allowsDroppedState;
+
+  @Option(
+      names = "--allow-changed-input",
+      description = "Accept aggregates that keep their totals and get another formula.")
+  private boolean allowsChangedInput;
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {
     String script = ClientSession.readScript(scriptFile);
+    SubmitJobRequest request = createRequest(script);
+    if (replacedJobId != null && !connection.hasCluster()) {
+      throw ClientSession.createTemporaryClusterError("--replace needs");
+    }
     if ((detach || resumeJobId != null) && !connection.hasCluster()) {
       throw ClientSession.createTemporaryClusterError("--detach and --resume need");
     }
     String submittedRequestId = ClientSession.resolveRequestId(requestId, connection);
     try (ClientSession session =
         new ClientSession(connection, script + options.values(), spec.commandLine())) {
-      SubmittedJob submitted =
-          session.submitJob(
-              SubmitJobRequest.forScript(script)
-                  .withOptions(options)
-                  .withRequestId(submittedRequestId)
-                  .withResumeJobId(resumeJobId));
+      if (isDryRun) {
+        return printEdit(session.getClient().checkEdit(request));
+      }
+      SubmittedJob submitted = session.submitJob(request.withRequestId(submittedRequestId));
       if (detach) {
         spec.commandLine().getOut().println(submitted.jobId());
         return 0;
@@ -90,5 +120,53 @@ public final class RunCommand implements Callable<Integer> {
       errorOutput.println(JobReport.formatOutcome(job));
       return 0;
     }
+  }
+
+  private SubmitJobRequest createRequest(String script) {
+    Map<String, String> allOptions = new LinkedHashMap<>(options);
+    Map.of(
+            ResumeOptions.ALLOW_NEW_STATE,
+            allowsNewState,
+            ResumeOptions.ALLOW_DROPPED_STATE,
+            allowsDroppedState,
+            ResumeOptions.ALLOW_CHANGED_INPUT,
+            allowsChangedInput)
+        .forEach(
+            (option, isSet) -> {
+              if (isSet) {
+                allOptions.put(option.key(), "true");
+              }
+            });
+    if (resumeJobId != null && replacedJobId != null) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "Specify only one of --resume and --replace");
+    }
+    if (resumeJobId == null
+        && replacedJobId == null
+        && (isDryRun || allowsNewState || allowsDroppedState || allowsChangedInput)) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--dry-run and the --allow options need --replace or --resume");
+    }
+    SubmitJobRequest request = SubmitJobRequest.forScript(script).withOptions(allOptions);
+    return replacedJobId == null
+        ? request.withResumeJobId(resumeJobId)
+        : request.withReplacedJobId(replacedJobId);
+  }
+
+  /** Returns the exit status. */
+  private int printEdit(EditReport report) {
+    PrintWriter output = spec.commandLine().getOut();
+    report
+        .changes()
+        .forEach(change -> output.printf("%-8s %s%n", change.kind(), change.description()));
+    report
+        .addedColumns()
+        .forEach(column -> output.printf("%-8s the column %s%n", EditReport.Kind.NEW, column));
+    output.flush();
+    if (report.refusal() == null) {
+      return 0;
+    }
+    spec.commandLine().getErr().println("error: " + report.refusal());
+    return CommandLine.ExitCode.USAGE;
   }
 }

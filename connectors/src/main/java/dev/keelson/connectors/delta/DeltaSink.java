@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.Field;
 import dev.keelson.connectors.delta.command.CommandSource;
 import dev.keelson.connectors.delta.command.CommandWriter;
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
@@ -9,6 +10,7 @@ import dev.keelson.connectors.delta.metadata.DeltaCompatibility;
 import dev.keelson.connectors.delta.metadata.DeltaLog;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaProtocol;
+import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileActionCodec;
@@ -31,6 +33,7 @@ import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.RowRules;
 import dev.keelson.spi.SinkModes;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
@@ -134,6 +137,18 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
     JsonNode schema = createMetadata(snapshot).schema();
     ColumnProperties.checkNestedConstraints(schema, target);
     return ColumnProperties.adoptLengths(schema, resolved);
+  }
+
+  @Override
+  public List<String> listMissingColumns() {
+    try (DeltaLog log = target.openLog()) {
+      DeltaSnapshot snapshot = log.refreshSnapshot();
+      return snapshot.exists()
+          ? TableColumns.listMissingNames(
+              target.layout().columns(),
+              DeltaSchema.decodeColumns(snapshot.getSchema()).stream().map(Field::name).toList())
+          : List.of();
+    }
   }
 
   @Override

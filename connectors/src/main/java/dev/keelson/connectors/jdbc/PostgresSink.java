@@ -8,6 +8,7 @@ import dev.keelson.connectors.jdbc.publish.PostgresCommitter;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.plan.ReadSet;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.publish.FencingToken;
@@ -55,6 +56,17 @@ record PostgresSink(PostgresSinkDefinition definition) implements TableSink {
                         TableName.readDatabaseIdentity(session)))
             + ", with settings "
             + definition.database().getSettingsDigest());
+  }
+
+  @Override
+  public List<String> listMissingColumns() {
+    return runQuery(
+        session -> {
+          String name = resolveName(session).getQualifiedName();
+          return session.tableExists(name)
+              ? TableColumns.listMissingNames(definition.columns(), session.listColumnNames(name))
+              : List.of();
+        });
   }
 
   @Override

@@ -6,12 +6,16 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.stream.schema.StateSchemas;
 import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.execution.stream.state.KeyConversion;
+import dev.keelson.execution.stream.state.KeyGroupRange;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.execution.stream.state.RowListState;
 import dev.keelson.execution.stream.state.TimeExpiry;
+import dev.keelson.execution.stream.state.ValueLayouts;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.control.RowConversion;
 import dev.keelson.protocol.control.StateFile;
 import dev.keelson.protocol.control.StateSchema;
 import dev.keelson.protocol.control.StateTimes;
@@ -28,6 +32,7 @@ final class OperatorState implements AutoCloseable {
       StateSchema schema,
       List<DataType> keyTypes,
       List<DataType> rowTypes,
+      List<RowConversion> valueConversions,
       KeyedStateStore store) {}
 
   private final StreamNode node;
@@ -84,7 +89,8 @@ final class OperatorState implements AutoCloseable {
       List<DataType> keyTypes,
       List<DataType> rowTypes,
       List<AggregateCall> mergeCalls) {
-    return new RowListState(restoreStore(storeName, keyTypes, rowTypes, mergeCalls), rowTypes);
+    return new RowListState(
+        restoreStore(storeName, keyTypes, rowTypes, mergeCalls, true), rowTypes);
   }
 
   /** Throws unless the stores that the operator has opened are those of the checkpoint. */
@@ -103,25 +109,47 @@ final class OperatorState implements AutoCloseable {
       List<DataType> keyTypes,
       List<DataType> rowTypes,
       List<AggregateCall> mergeCalls) {
+    return restoreStore(storeName, keyTypes, rowTypes, mergeCalls, false);
+  }
+
+  private KeyedStateStore restoreStore(
+      String storeName,
+      List<DataType> keyTypes,
+      List<DataType> rowTypes,
+      List<AggregateCall> mergeCalls,
+      boolean hasLists) {
     StateSchema schema = StateSchemas.createSchema(storeName, keyTypes, rowTypes, mergeCalls);
     String id = formatStoreId(schema);
     List<StateFile> files = new ArrayList<>();
-    for (OperatorSnapshot restored : restoredStores) {
-      if (restored.getOperatorId().equals(id)) {
-        StateSchemas.verifySchema(restored, schema);
-        files.addAll(restored.getFilesList());
+    OperatorSnapshot restored = OperatorSnapshot.getDefaultInstance();
+    for (OperatorSnapshot part : restoredStores) {
+      if (part.getOperatorId().equals(id)) {
+        StateSchemas.verifySchema(part, schema);
+        files.addAll(part.getFilesList());
+        restored = part;
       }
     }
     KeyedStateStore store =
-        new KeyedStateStore(
-            environment.files(),
-            environment.keyGroups(),
-            files,
-            context.createReservation("The state of operator " + id),
-            environment.executor(),
-            environment.sizes());
-    stores.add(new NamedStore(schema, keyTypes, rowTypes, store));
+        createStore(id, environment.keyGroups(), restored.hasKeyConversion() ? List.of() : files);
+    store.setLayouts(new ValueLayouts(restored.getValueConversionsList(), keyTypes, hasLists));
+    stores.add(
+        new NamedStore(schema, keyTypes, rowTypes, restored.getValueConversionsList(), store));
+    if (restored.hasKeyConversion()) {
+      try (KeyedStateStore formerStore = createStore(id, KeyGroupRange.ofTask(0, 1), files)) {
+        KeyConversion.copyEntries(formerStore, restored.getKeyConversion(), keyTypes, store);
+      }
+    }
     return store;
+  }
+
+  private KeyedStateStore createStore(String id, KeyGroupRange keyGroups, List<StateFile> files) {
+    return new KeyedStateStore(
+        environment.files(),
+        keyGroups,
+        files,
+        context.createReservation("The state of operator " + id),
+        environment.executor(),
+        environment.sizes());
   }
 
   List<CompletableFuture<OperatorSnapshot>> takeSnapshots(long effectiveWatermarkMicros) {
@@ -133,7 +161,8 @@ final class OperatorState implements AutoCloseable {
     OperatorSnapshot.Builder snapshot =
         OperatorSnapshot.newBuilder()
             .setOperatorId(formatStoreId(named.schema()))
-            .setSchema(named.schema());
+            .setSchema(named.schema())
+            .addAllValueConversions(named.valueConversions());
     if (named.equals(stores.getFirst()) && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
       snapshot.setTimes(times.takeSnapshot(effectiveWatermarkMicros));
     }

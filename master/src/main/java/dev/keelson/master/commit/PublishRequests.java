@@ -126,6 +126,19 @@ public final class PublishRequests {
     return request.build();
   }
 
+  /** Returns the addition of {@code columns} to the sinks of a job that is not yet in the log. */
+  public static PublishRequest createColumnRequest(
+      LeaderContext context,
+      String jobId,
+      Submission submission,
+      List<PublishRequest.AddedColumns> columns) {
+    return createBuilder(context, submission)
+        .setOperation(PublishRequest.Operation.ADD_COLUMNS)
+        .setJobId(jobId)
+        .addAllAddedColumns(columns)
+        .build();
+  }
+
   /** Returns the deletion of what a finished job has staged for commits that were never decided. */
   public static PublishRequest createDeletionRequest(LeaderContext context, JobRecord job) {
     PublishRequest.Builder request =

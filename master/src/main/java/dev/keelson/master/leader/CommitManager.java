@@ -175,6 +175,14 @@ final class CommitManager {
     }
   }
 
+  /** Blocks. */
+  void addColumns(String jobId, Submission submission, List<PublishRequest.AddedColumns> columns) {
+    if (!columns.isEmpty()) {
+      callPublisher(
+          submission, PublishRequests.createColumnRequest(context, jobId, submission, columns));
+    }
+  }
+
   /** Deletes what a finished job has staged in its sinks. Blocks. */
   void deleteStagedData(JobRecord job) {
     // After a rotation of the key, a retry would keep the job in the history forever.

@@ -120,6 +120,13 @@ public final class EventLoop implements Executor {
     return events.isEmpty() ? timeoutMillis : 0;
   }
 
+  /** Throws {@link LeadershipLostException} once the epoch has ended. Thread-safe. */
+  void checkRunning() {
+    if (stopped) {
+      throw new LeadershipLostException(epoch);
+    }
+  }
+
   void stop() {
     stopped = true;
     pendingCalls.values().forEach(call -> call.cancel(false));

@@ -32,6 +32,7 @@ public final class JobManager {
   private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
   private final LeaderContext context;
+  private final StateMachines machines;
   private final EventLoop loop;
   private final JobExecutor executor;
   private final WorkerSessions sessions;
@@ -47,6 +48,7 @@ public final class JobManager {
       ReadIsolation readIsolation,
       ResourceGroups groups) {
     this.context = context;
+    this.machines = machines;
     this.loop = machines.loop();
     this.executor = executor;
     this.sessions = machines.sessions();
@@ -165,6 +167,11 @@ public final class JobManager {
                 batchJobs.addJob(jobId, new BatchJobManager.BatchJob(plan, steps, List.of()));
               }
             });
+  }
+
+  /** Returns a handover of the running stream job {@code jobId}. Any thread may call it. */
+  public JobHandover createHandover(String jobId, JobHandover.Steps steps) {
+    return new JobHandover(context, machines, streamJobs, jobId, steps);
   }
 
   void retireJob(JobRecord job) {

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import com.google.common.collect.Maps;
+import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -53,6 +54,7 @@ public final class JobSubmitter {
   private final StreamAdmission streamAdmission;
   private final CatalogAdmission catalogAdmission;
   private final SubmissionPlanner planner;
+  private final StreamEditor streamEditor;
 
   JobSubmitter(
       LeaderContext context,
@@ -73,6 +75,7 @@ public final class JobSubmitter {
     this.planner =
         new SubmissionPlanner(
             context, loop, workers, jobs.getCommits(), streamAdmission, readIsolation, planning);
+    this.streamEditor = new StreamEditor(context, jobs, streamAdmission, planner);
     this.limiter = new SubmissionLimiter(groups, context.state().getJobs());
   }
 
@@ -91,6 +94,24 @@ public final class JobSubmitter {
             request.requestId(), generation, () -> createJob(request, isClientDisconnected));
     checkSameRequest(request, job);
     return job.getJobId();
+  }
+
+  /** Returns what {@code request} would do with the job that it replaces or resumes. */
+  public EditReport checkEdit(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
+      throws InterruptedException {
+    try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options());
+        PlannedSubmission planned =
+            planner.planEdit(
+                request,
+                Instant.now(),
+                new SubmissionRequester(
+                    context,
+                    request.requestId(),
+                    digests.computeRequestDigest(request),
+                    permit.getGroup().name(),
+                    isClientDisconnected))) {
+      return streamEditor.checkEdit(planned);
+    }
   }
 
   private void checkSameRequest(SubmitJobRequest request, JobRecord job) {
@@ -222,7 +243,10 @@ public final class JobSubmitter {
       Consumer<Submission.Builder> editor)
       throws InterruptedException {
     Instant now = Instant.now();
-    try (PlannedSubmission planned = planner.planSubmission(request, now, requester)) {
+    try (PlannedSubmission planned =
+        request.replacesRunningJob()
+            ? planner.planEdit(request, now, requester)
+            : planner.planSubmission(request, now, requester)) {
       permit.updateGroup(planned.plan().getSettings().getOptionsMap());
       CatalogTransaction transaction = planned.catalogTransaction();
       if (catalogAdmission.findConflict(transaction).isPresent()
@@ -248,8 +272,21 @@ public final class JobSubmitter {
   /**
    * Returns false if the record has no effect, because the catalog or the resumed job has changed.
    */
-  private boolean tryLogSubmission(PlannedSubmission planned, Consumer<Submission.Builder> editor) {
-    Submission.Builder submission = planned.submission().toBuilder();
+  private boolean tryLogSubmission(PlannedSubmission planned, Consumer<Submission.Builder> editor)
+      throws InterruptedException {
+    if (planned.edit().isPresent()) {
+      streamEditor.replaceJob(
+          planned, submission -> logSubmission(planned, submission.toBuilder(), editor));
+    } else {
+      logSubmission(planned, planned.submission().toBuilder(), editor);
+    }
+    return context.state().getJobs().findJob(planned.jobId()).isPresent();
+  }
+
+  private void logSubmission(
+      PlannedSubmission planned,
+      Submission.Builder submission,
+      Consumer<Submission.Builder> editor) {
     editor.accept(submission);
     LogRecord.Builder record =
         LogRecord.newBuilder()
@@ -262,7 +299,6 @@ public final class JobSubmitter {
     } else {
       context.log().appendRecord(record);
     }
-    return context.state().getJobs().findJob(planned.jobId()).isPresent();
   }
 
   private void startJob(PlannedSubmission planned) {
@@ -275,7 +311,11 @@ public final class JobSubmitter {
                   context.log().appendRecord(DecisionLog.createStatusWarning(jobId, warning)));
       CreatedColumns.formatMessages(plan).forEach(message -> appendEvent(jobId, "INFO", message));
     } finally {
-      loop.execute(() -> jobs.startJob(jobId, plan, planned.steps(), planned.resumedCheckpoint()));
+      // The tasks of a replacement run since its trial.
+      if (planned.edit().isEmpty()) {
+        loop.execute(
+            () -> jobs.startJob(jobId, plan, planned.steps(), planned.resumedCheckpoint()));
+      }
     }
   }
 

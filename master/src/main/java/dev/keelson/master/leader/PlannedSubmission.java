@@ -1,11 +1,13 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A job that is planned and verified, and not yet in the log. Close it once it is in the log, or
@@ -14,6 +16,8 @@ import java.util.List;
  * @param steps the first step of a batch job, if the cluster's size is known and the job need not
  *     wait for the plan budget
  * @param resumedCheckpoint empty unless the job resumes another
+ * @param edit present if the job has yet to be adapted to the job that it replaces, and to be
+ *     verified
  * @param reservationReleaser releases the job id, the input pins and the plan budget
  */
 record PlannedSubmission(
@@ -23,6 +27,7 @@ record PlannedSubmission(
     JobPlan plan,
     List<PlanStep> steps,
     StreamCheckpoint resumedCheckpoint,
+    Optional<PlannedResume> edit,
     Runnable reservationReleaser)
     implements AutoCloseable {
   @Override

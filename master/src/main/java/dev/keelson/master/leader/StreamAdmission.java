@@ -13,6 +13,8 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.edit.SinkMapping;
+import dev.keelson.master.stream.edit.StateEdit;
 import dev.keelson.master.stream.resume.IncompatibleResumeException;
 import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeCompatibility;
@@ -25,9 +27,11 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
+import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.option.StreamOptions.RejectedRowPolicy;
@@ -60,17 +64,16 @@ final class StreamAdmission {
         : context
             .blobs()
             .readBlob(
-                getResumableJob(resumedJobId).getLastCommit().getContent(),
-                StreamCheckpoint.parser());
+                getResumableJob(request).getLastCommit().getContent(), StreamCheckpoint.parser());
   }
 
   boolean resumesUnchangedScript(SubmitJobRequest request) {
     String resumedJobId = request.resumeJobId();
     return resumedJobId != null
         && new RequestDigests(context.blobs().getKey())
-            .hasSameScript(request, getResumableJob(resumedJobId).getSubmission())
+            .hasSameScript(request, getResumableJob(request).getSubmission())
         && new CatalogAdmission(context)
-            .hasUnchangedDependencies(getResumableJob(resumedJobId).getSubmission());
+            .hasUnchangedDependencies(getResumableJob(request).getSubmission());
   }
 
   /** Plans {@code request}, which resumes {@code checkpoint}. */
@@ -87,10 +90,7 @@ final class StreamAdmission {
   }
 
   private Predecessor readPredecessor(SubmitJobRequest request, StreamCheckpoint checkpoint) {
-    return readPredecessor(
-        getResumableJob(requireNonNull(request.resumeJobId())),
-        checkpoint,
-        resumesUnchangedScript(request));
+    return readPredecessor(getResumableJob(request), checkpoint, resumesUnchangedScript(request));
   }
 
   /** Skips the failed attempts to reload a retained table. */
@@ -115,26 +115,60 @@ final class StreamAdmission {
     return new Predecessor(job, plan, checkpoint, isScriptUnchanged);
   }
 
-  /** Adds the resumed checkpoint to {@code submission}, and returns what the job is to run. */
-  ResumedStream addResumedCommit(
-      String jobId, PlannedResume resume, Submission.Builder submission) {
-    Predecessor predecessor = resume.stored();
-    String resumedJobId = predecessor.job().getJobId();
-    JobRecord resumed = getResumableJob(resumedJobId);
+  /**
+   * Compares the script of {@code resume} with its predecessor. Returns nothing if the script is
+   * unchanged, or if only whole operators can be compared because the predecessor's plan is lost.
+   */
+  Optional<StateEdit> findEdit(PlannedResume resume, Submission submission) {
+    Predecessor predecessor = resume.predecessor();
     if (!submission.getIsStream()) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "The script is a batch job; only a stream job can resume another");
     }
-    if (!ResumeCompatibility.hasSameSinks(submission.build(), predecessor)) {
-      throw new RequestRefusedException(
-          Reason.INVALID_REQUEST,
-          "The script writes %s; expected the sinks of job %s in the same order: %s"
-              .formatted(
-                  submission.getTableIdentitiesList(),
-                  resumedJobId,
-                  resumed.getSubmission().getTableIdentitiesList()));
+    JobSettings settings = resume.plan().getSettings();
+    boolean hasSameSinks = ResumeCompatibility.hasSameSinks(submission, predecessor);
+    boolean allowsNewState = ResumeOptions.ALLOW_NEW_STATE.getValue(settings);
+    if (predecessor.plan().isEmpty()
+        || predecessor.isPlanReconstructed()
+        || predecessor.isScriptUnchanged()) {
+      if (!hasSameSinks) {
+        throw new RequestRefusedException(
+            Reason.INVALID_REQUEST,
+            "The script writes %s; expected the sinks of job %s in the same order: %s"
+                .formatted(
+                    submission.getTableIdentitiesList(),
+                    predecessor.job().getJobId(),
+                    predecessor.job().getSubmission().getTableIdentitiesList()));
+      }
+      return Optional.empty();
     }
+    // A plain resume needs no consent to drop whole operators.
+    if (hasSameSinks
+        && !JobRecords.isLive(predecessor.job())
+        && !allowsNewState
+        && !ResumeOptions.ALLOW_CHANGED_INPUT.getValue(settings)
+        && ResumeCompatibility.isCompatible(resume.plan().getStream(), predecessor, true)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          StateEdit.compareJobs(
+              resume.plan(),
+              predecessor,
+              new SinkMapping(
+                  predecessor.job().getSubmission(), submission, hasSameSinks && !allowsNewState)));
+    } catch (IncompatibleResumeException e) {
+      throw createRefusal(predecessor, e);
+    }
+  }
+
+  /** Adds the resumed checkpoint to {@code submission}, and returns what the job is to run. */
+  ResumedStream addResumedCommit(
+      String jobId, PlannedResume resume, Submission.Builder submission) {
+    Predecessor predecessor = resume.stored();
+    JobRecord resumed = predecessor.job();
+    String resumedJobId = resumed.getJobId();
     ResumedStream stream = adaptStream(resume, submission);
     StreamCheckpoint checkpoint = stream.checkpoint();
     addStateDescription(stream.plan(), submission);
@@ -232,9 +266,19 @@ final class StreamAdmission {
     }
   }
 
-  private ResumedStream adaptStream(PlannedResume resume, Submission.Builder submission) {
+  /** Returns what the job is to run, or throws. It stores nothing. */
+  ResumedStream adaptStream(PlannedResume resume, Submission.Builder submission) {
+    Optional<StateEdit> edit = findEdit(resume, submission.build());
+    submission.addAllRetiredColumnIds(
+        edit.isPresent()
+            ? edit.get().listRetiredColumnIds()
+            : resume.stored().job().getSubmission().getRetiredColumnIdsList());
     try {
-      return resume.resumeJob(findTableOwner(resume.stored()), submission);
+      if (edit.flatMap(StateEdit::findMissingConsent).orElse(null) instanceof String reason) {
+        throw new IncompatibleResumeException(reason);
+      }
+      return resume.resumeJob(
+          findTableOwner(resume.stored()), submission, edit.map(StateEdit::createTransfer));
     } catch (IncompatibleResumeException e) {
       throw createRefusal(resume.stored(), e);
     }
@@ -244,8 +288,30 @@ final class StreamAdmission {
       Predecessor predecessor, IncompatibleResumeException cause) {
     return new RequestRefusedException(
         Reason.INVALID_REQUEST,
-        "The script cannot resume job %s: %s"
-            .formatted(predecessor.job().getJobId(), cause.getMessage()));
+        "The script cannot %s job %s: %s"
+            .formatted(
+                JobRecords.isLive(predecessor.job()) ? "replace" : "resume",
+                predecessor.job().getJobId(),
+                cause.getMessage()));
+  }
+
+  private JobRecord getResumableJob(SubmitJobRequest request) {
+    String jobId = requireNonNull(request.resumeJobId());
+    if (!request.replacesRunningJob()) {
+      return getResumableJob(jobId);
+    }
+    JobRecord job = StatusReporter.getJob(context, jobId);
+    if (!JobRecords.isStream(job) || !JobRecords.isLive(job)) {
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE,
+          "Job %s cannot be replaced: %s"
+              .formatted(
+                  jobId,
+                  findResumeRejectionReason(job)
+                      .orElseGet(
+                          () -> "it is %s; use --resume".formatted(JobRecords.getState(job)))));
+    }
+    return job;
   }
 
   private JobRecord getResumableJob(String jobId) {
@@ -276,12 +342,13 @@ final class StreamAdmission {
    * A sink learns its owner from the first commit, so the log must keep two owners apart until
    * then.
    */
-  private void checkStreamExclusivity(Submission submission) {
-    if (submission.hasResumedCommit()) {
+  void checkStreamExclusivity(Submission submission) {
+    if (submission.hasResumedCommit() && !submission.hasReplacedJobEnd()) {
       var _ = getResumableJob(submission.getResumedJobId());
     }
     for (JobRecord other : context.state().getJobs().listUnfinishedJobs()) {
       if (JobRecords.isStream(other)
+          && !other.getJobId().equals(submission.getResumedJobId())
           && !Collections.disjoint(
               JobRecords.listTableIdentities(other.getSubmission()),
               JobRecords.listTableIdentities(submission))) {

@@ -1,5 +1,7 @@
 package dev.keelson.master.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
 import dev.keelson.master.commit.LeaderContext;
@@ -51,6 +53,14 @@ final class StreamJobManager {
     long publicationTimeMillis;
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
+
+    /**
+     * The job is not yet in the log, so its first decision or its failure waits in {@code
+     * trialResult}.
+     */
+    boolean isTrial;
+
+    Optional<StreamAction> trialResult = Optional.empty();
   }
 
   private final LeaderContext context;
@@ -98,6 +108,26 @@ final class StreamJobManager {
       requestStop(jobId);
     }
     streamLoop.execute(this::runCoordinator);
+  }
+
+  /** Runs a job that is not in the log until it has the snapshots of one checkpoint, or fails. */
+  synchronized void startTrial(JobRecord job, JobPlan plan, StreamCheckpoint checkpoint) {
+    addJob(job, plan, checkpoint, false);
+    requireNonNull(jobs.get(job.getJobId())).isTrial = true;
+  }
+
+  /** Returns the {@code DecideCheckpoint} or the {@code FailJob} with which the trial has ended. */
+  synchronized Optional<StreamAction> findTrialResult(String jobId) {
+    return Optional.ofNullable(jobs.get(jobId)).flatMap(job -> job.trialResult);
+  }
+
+  /** Decides the checkpoint of a successful trial, whose job is now in the log. */
+  synchronized void finishTrial(String jobId) {
+    if (jobs.get(jobId) instanceof ManagedJob job) {
+      job.isTrial = false;
+      job.trialResult.ifPresent(this::performAction);
+      job.trialResult = Optional.empty();
+    }
   }
 
   private void warnAboutUnboundedState(String jobId, JobPlan plan) {
@@ -201,29 +231,48 @@ final class StreamJobManager {
 
   /** Returns the longest time in milliseconds until the next call. */
   synchronized long runCoordinator() {
-    for (StreamAction action : coordinator.advanceTime(loop.getNowMillis())) {
-      switch (action) {
-        case StreamAction.SendCommand send ->
-            sessions.sendWithoutDirectory(
-                send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
-        case StreamAction.DecideCheckpoint decision ->
-            executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
-        case StreamAction.LogFailures request ->
-            context
-                .log()
-                .startAppend(
-                    LogRecord.newBuilder()
-                        .setJobId(request.jobId())
-                        .setStreamFailures(request.failures()));
-        case StreamAction.FailJob failure ->
-            endJob(
-                failure.jobId(),
-                JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure()));
-        case StreamAction.StopJob stop ->
-            endJob(stop.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED));
-      }
-    }
+    coordinator.advanceTime(loop.getNowMillis()).forEach(this::performAction);
     return jobs.isEmpty() ? IDLE_TICK_MILLIS : StreamCoordinator.TICK_MILLIS;
+  }
+
+  private boolean tryHoldTrialResult(StreamAction action) {
+    String jobId =
+        switch (action) {
+          case StreamAction.DecideCheckpoint decision -> decision.jobId();
+          case StreamAction.FailJob failure -> failure.jobId();
+          default -> "";
+        };
+    if (jobs.get(jobId) instanceof ManagedJob job && job.isTrial) {
+      job.trialResult = Optional.of(action);
+      return true;
+    }
+    return false;
+  }
+
+  private void performAction(StreamAction action) {
+    if (tryHoldTrialResult(action)) {
+      return;
+    }
+    switch (action) {
+      case StreamAction.SendCommand send ->
+          sessions.sendWithoutDirectory(
+              send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
+      case StreamAction.DecideCheckpoint decision ->
+          executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
+      case StreamAction.LogFailures request ->
+          context
+              .log()
+              .startAppend(
+                  LogRecord.newBuilder()
+                      .setJobId(request.jobId())
+                      .setStreamFailures(request.failures()));
+      case StreamAction.FailJob failure ->
+          endJob(
+              failure.jobId(),
+              JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure()));
+      case StreamAction.StopJob stop ->
+          endJob(stop.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED));
+    }
   }
 
   private void decideCheckpoint(StreamAction.DecideCheckpoint action) throws InterruptedException {

@@ -38,6 +38,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.option.CommonOptions;
+import dev.keelson.spi.option.ResumeOptions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -83,10 +84,26 @@ final class SubmissionPlanner {
   PlannedSubmission planSubmission(
       SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester)
       throws InterruptedException {
+    return planSubmission(request, now, requester, false);
+  }
+
+  /**
+   * Plans a script that resumes another job, without adapting it to that job's checkpoint or
+   * verifying its sinks.
+   */
+  PlannedSubmission planEdit(
+      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester)
+      throws InterruptedException {
+    return planSubmission(request, now, requester, true);
+  }
+
+  private PlannedSubmission planSubmission(
+      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester, boolean isEdit)
+      throws InterruptedException {
     String jobId = context.jobIds().reserveId(now);
     PinnedTables.Session pins = context.pinnedTables().openSession();
     try {
-      return planSubmission(jobId, now, request, requester, pins);
+      return planSubmission(jobId, now, request, requester, pins, isEdit);
     } catch (InterruptedException | RuntimeException | Error e) {
       releaseReservations(jobId, pins);
       throw e;
@@ -98,7 +115,8 @@ final class SubmissionPlanner {
       Instant now,
       SubmitJobRequest request,
       PlanningSupervisor.Requester requester,
-      PinnedTables.Session pins)
+      PinnedTables.Session pins,
+      boolean isEdit)
       throws InterruptedException {
     // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
     // inherited publications.
@@ -166,10 +184,25 @@ final class SubmissionPlanner {
         .writeSinks(
             ConcurrentWriters.checkSinks(plan.getSinksList(), submission.build(), context),
             submission);
+    if (resume != null && isEdit) {
+      return new PlannedSubmission(
+          jobId,
+          submission.build(),
+          transaction,
+          plan,
+          steps,
+          checkpoint,
+          Optional.of(resume),
+          () -> releaseReservations(jobId, pins));
+    }
     if (resume != null) {
       ResumedStream resumed = streamAdmission.addResumedCommit(jobId, resume, submission);
       plan = plan.toBuilder().setStream(resumed.plan()).addAllWarnings(resumed.warnings()).build();
       checkpoint = resumed.checkpoint();
+      if (ResumeOptions.ALLOW_NEW_STATE.getValue(plan.getSettings())) {
+        commits.addColumns(
+            jobId, submission.build(), StreamEditor.listMissingColumns(context, plan));
+      }
     }
     commits.verifySinks(jobId, submission.build(), checkpoint);
     if (plan.hasComputedResults()) {
@@ -190,6 +223,7 @@ final class SubmissionPlanner {
         plan,
         steps,
         checkpoint,
+        Optional.empty(),
         () -> releaseReservations(jobId, pins));
   }
 
@@ -264,8 +298,7 @@ final class SubmissionPlanner {
         .build();
   }
 
-  private void storePlan(
-      String jobId, JobPlan plan, List<PlanStep> steps, Submission.Builder submission) {
+  void storePlan(String jobId, JobPlan plan, List<PlanStep> steps, Submission.Builder submission) {
     int maxInlineBytes =
         plan.hasStream()
             ? BlobStore.MAX_RETAINED_INLINE_BYTES

@@ -183,7 +183,7 @@ public final class WorkerManager {
     List<String> endedJobIds =
         listJobIds(registration)
             .distinct()
-            .filter(jobId -> !state.getJobs().isJobLive(jobId))
+            .filter(jobId -> !coordinator.hasJob(jobId) && !state.getJobs().isJobLive(jobId))
             .toList();
     if (!endedJobIds.isEmpty()) {
       sessions.sendEndedJobs(status.index(), endedJobIds);

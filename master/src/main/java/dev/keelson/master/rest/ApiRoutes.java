@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
 import dev.keelson.api.client.ClusterStatus;
+import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.JobList;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
@@ -40,6 +41,7 @@ final class ApiRoutes {
   List<Route> listRoutes() {
     return List.of(
         new Route("POST", "/api/v1/jobs", Role.SUBMITTER, this::submitJob),
+        new Route("POST", "/api/v1/edit-checks", Role.SUBMITTER, this::checkEdit),
         new Route(
             "GET",
             "/api/v1/jobs",
@@ -82,7 +84,13 @@ final class ApiRoutes {
         new Route("POST", "/api/v1/nodes/{id}/replace", Role.OPERATOR, this::replaceMaster));
   }
 
-  private SubmitJobResponse submitJob(Request request) throws IOException, InterruptedException {
+  private EditReport checkEdit(Request request) throws IOException, InterruptedException {
+    SubmitJobRequest body = readSubmission(request);
+    checkRequest(body.resumeJobId() != null, "resumeJobId is missing");
+    return masters.getLeader().getSubmitter().checkEdit(body, request.http()::isDisconnected);
+  }
+
+  private static SubmitJobRequest readSubmission(Request request) throws IOException {
     SubmitJobRequest body = request.readBody(SubmitJobRequest.class);
     // JSON can omit any property, whatever the record's annotations say.
     String requestId = Objects.requireNonNullElse(body.requestId(), "");
@@ -99,12 +107,19 @@ final class ApiRoutes {
     checkRequest(
         options.values().stream().allMatch(Objects::nonNull),
         "options has a null value; expected strings");
+    checkRequest(
+        body.resumeJobId() != null || !body.replacesRunningJob(),
+        "replace is true, but resumeJobId is missing");
+    return body.withOptions(options);
+  }
+
+  private SubmitJobResponse submitJob(Request request) throws IOException, InterruptedException {
+    SubmitJobRequest body = readSubmission(request);
     OptionalLong generation = parseGeneration(request);
     JobSubmitter submitter = masters.getLeader().getSubmitter();
     try {
       return new SubmitJobResponse(
-          submitter.submitJob(
-              body.withOptions(options), generation, request.http()::isDisconnected));
+          submitter.submitJob(body, generation, request.http()::isDisconnected));
     } finally {
       request
           .http()

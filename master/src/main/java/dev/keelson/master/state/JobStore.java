@@ -3,6 +3,7 @@ package dev.keelson.master.state;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.Garbage;
+import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
@@ -165,10 +166,15 @@ public final class JobStore implements StateComponent {
     if (predecessor == null && record.getSubmission().hasResumedCommit()) {
       return; // The resumed job has expired, so its state files are garbage.
     }
-    if (!catalog.tryBeginTransaction(record)) {
+    boolean isReplacement = record.getSubmission().hasReplacedJobEnd();
+    if ((predecessor != null && isReplacement && !canReplaceJob(predecessor, job))
+        || !catalog.tryBeginTransaction(record)) {
       return;
     }
     if (predecessor != null) {
+      if (isReplacement) {
+        predecessor = endReplacedJob(predecessor, record);
+      }
       putJob(predecessor.toBuilder().setSuccessorJobId(job.getJobId()).build());
       changeListener.accept(predecessor.getJobId());
       job =
@@ -181,6 +187,25 @@ public final class JobStore implements StateComponent {
     catalog.handleJobChange(job);
     putJob(job);
     changeListener.accept(job.getJobId());
+  }
+
+  private static boolean canReplaceJob(JobRecord job, JobRecord successor) {
+    return JobRecords.isLive(job)
+        && !job.getIsStopRequested()
+        && job.getPendingCommitsCount() == 0
+        && job.getLastCommit().getCheckpointId() == successor.getLastCommit().getCheckpointId();
+  }
+
+  private JobRecord endReplacedJob(JobRecord job, LogRecord submission) {
+    JobEvent.Builder event =
+        JobEvent.newBuilder()
+            .setLevel("INFO")
+            .setMessage("Replaced by job " + submission.getJobId());
+    updateJob(job, submission.toBuilder().setJobEvent(event).build());
+    updateJob(
+        findJob(job.getJobId()).orElseThrow(),
+        submission.toBuilder().setJobEnd(submission.getSubmission().getReplacedJobEnd()).build());
+    return findJob(job.getJobId()).orElseThrow();
   }
 
   @SuppressWarnings("ReferenceEquality") // JobTransitions returns its argument for no change.

@@ -38,6 +38,7 @@ final class JobTransitions {
             .setSubmission(
                 submission.toBuilder()
                     .clearResumedCommit()
+                    .clearReplacedJobEnd()
                     .clearCatalogTransaction()
                     .clearImmediateCommit()
                     .clearWarnings()

@@ -153,10 +153,11 @@ public final class CheckpointAssembler {
     Map<String, OperatorSnapshot.Builder> operators = new LinkedHashMap<>();
     for (TaskSnapshot snapshot : snapshots) {
       for (OperatorSnapshot part : snapshot.getOperatorsList()) {
-        // All tasks report the same schema, whose lists a merge would concatenate.
+        // All tasks report the same layouts, whose lists a merge would concatenate.
         operators
             .computeIfAbsent(part.getOperatorId(), _ -> OperatorSnapshot.newBuilder())
             .clearSchema()
+            .clearValueConversions()
             .mergeFrom(part);
       }
     }

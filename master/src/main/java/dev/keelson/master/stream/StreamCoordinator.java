@@ -54,6 +54,27 @@ public final class StreamCoordinator {
     updateJob(jobId, job -> job.requestStop(nowMillis));
   }
 
+  /**
+   * Makes the job take one more checkpoint, and then run no tasks until {@link #endSuspension}.
+   * Returns false if it is unknown, stopping or already suspending.
+   */
+  public synchronized boolean trySuspend(String jobId) {
+    return jobs.get(jobId) instanceof StreamJob job && job.trySuspend();
+  }
+
+  /** Returns whether the checkpoint of {@link #trySuspend} is decided. */
+  public synchronized boolean isSuspended(String jobId) {
+    return jobs.get(jobId) instanceof StreamJob job && job.isSuspended();
+  }
+
+  public synchronized void endSuspension(String jobId) {
+    updateJob(jobId, StreamJob::endSuspension);
+  }
+
+  public synchronized boolean hasJob(String jobId) {
+    return jobs.containsKey(jobId);
+  }
+
   /** Handles the first message of a control connection. The worker is then {@code ALIVE}. */
   public synchronized void handleRegistration(
       WorkerStatus worker, List<StreamReport> streamState, long nowMillis) {

@@ -115,6 +115,9 @@ final class StreamJob {
   /** The checkpoint after which the execution leaves a draining worker, or -1. */
   private long drainCheckpointId = -1;
 
+  /** The job runs no execution after its next checkpoint. A new leader does not know this. */
+  private boolean isSuspending;
+
   private @Nullable Failure failure;
 
   private @Nullable String lastRestartCause;
@@ -158,6 +161,31 @@ final class StreamJob {
     if (!isStopping()) {
       stopDeadlineMillis = nowMillis + STOP_TIMEOUT_MILLIS;
     }
+  }
+
+  /** Returns false if the job is already stopping or suspending. */
+  boolean trySuspend() {
+    if (isStopping() || isSuspending) {
+      return false;
+    }
+    isSuspending = true;
+    return true;
+  }
+
+  /** Returns whether the job has no tasks, and decides nothing until {@link #endSuspension}. */
+  boolean isSuspended() {
+    return isSuspending && !isStopping() && state == State.WAITING && hasFinalCheckpoint();
+  }
+
+  void endSuspension() {
+    isSuspending = false;
+    if (!isStopping()) {
+      finalCheckpointId = Long.MAX_VALUE;
+    }
+  }
+
+  private boolean hasFinalCheckpoint() {
+    return checkpoints.getCheckpoint().getCheckpointId() >= finalCheckpointId;
   }
 
   void handleRegistration(WorkerDescriptor worker, List<StreamReport> streamState, long nowMillis) {
@@ -284,6 +312,8 @@ final class StreamJob {
     updateFailures(nowMillis);
     if (failure != null || isReadyToStop(nowMillis)) {
       endJob();
+    } else if (isSuspending && hasFinalCheckpoint()) {
+      cancelExecution();
     } else if (execution != null) {
       advanceCheckpoint(execution, nowMillis);
     } else if (!checkpoints.isDeciding() && nowMillis >= startTimeMillis) {
@@ -326,9 +356,8 @@ final class StreamJob {
   }
 
   private boolean isReadyToStop(long nowMillis) {
-    return checkpoints.getCheckpoint().getCheckpointId() >= finalCheckpointId
-        || nowMillis >= stopDeadlineMillis
-        || (isStopping() && state == State.WAITING);
+    return isStopping()
+        && (hasFinalCheckpoint() || nowMillis >= stopDeadlineMillis || state == State.WAITING);
   }
 
   private void endJob() {
@@ -464,11 +493,12 @@ final class StreamJob {
     if (checkpoints.isIdle()
         && !checkpoints.isSinkBehind()
         && (isStopping()
+            || isSuspending
             || drainCheckpointId == checkpoints.getNextCheckpointId()
             || checkpoints.isBarrierDue(nowMillis))) {
       checkpoints.startBarrier(nowMillis);
       broadcastCommand(current, createBarrierCommand());
-      if (isStopping()) {
+      if (isStopping() || isSuspending) {
         finalCheckpointId = checkpoints.getNextCheckpointId();
       }
     }

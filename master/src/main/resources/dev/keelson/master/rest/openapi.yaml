@@ -36,6 +36,18 @@ paths:
           description: The jobs.
           content: { application/json: { schema: { $ref: "#/components/schemas/JobList" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/edit-checks:
+    post:
+      summary: Compare a script with the stream job of its resumeJobId, without changing anything.
+      x-role: SUBMITTER
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SubmitJobRequest" } } }
+      responses:
+        "200":
+          description: What a submission of the request would do.
+          content: { application/json: { schema: { $ref: "#/components/schemas/EditReport" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}:
     get:
       summary: Get the status of a job.
@@ -204,6 +216,19 @@ components:
         options: { type: object, additionalProperties: { type: string } }
         baseDirectory: { type: [string, "null"], description: Resolves the script's relative paths. }
         resumeJobId: { type: [string, "null"] }
+        replace: { type: [boolean, "null"], description: The job of resumeJobId is running and stops when the new job starts. }
+    EditReport:
+      type: object
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: { enum: [KEPT, CHANGED, NEW, DROPPED] }
+              description: { type: string }
+        addedColumns: { type: array, items: { type: string } }
+        refusal: { type: [string, "null"], description: Absent if the request's options suffice. }
     SubmitJobResponse:
       type: object
       properties:

@@ -3,6 +3,7 @@ package dev.keelson.master.simulator;
 import com.google.common.collect.MoreCollectors;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.commit.LeaderContext;
@@ -11,6 +12,7 @@ import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.WaitCauses;
 import dev.keelson.master.leader.ControlReceiver;
 import dev.keelson.master.leader.EventLoop;
+import dev.keelson.master.leader.JobHandover;
 import dev.keelson.master.leader.JobSummary;
 import dev.keelson.master.leader.LeaderCore;
 import dev.keelson.master.leader.LeaderEnvironment;
@@ -18,6 +20,7 @@ import dev.keelson.master.membership.Exclusion;
 import dev.keelson.master.membership.WorkerRegistry;
 import dev.keelson.master.membership.WorkerStatus;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
@@ -44,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Runs the real {@link LeaderCore} for one epoch, on a skewed clock and a simulated log. */
@@ -278,5 +282,66 @@ final class SimulatedLeader extends SimulatedProcess {
     } else if (JobRecords.isFinished(current) && !job.hasEnded()) {
       job.finishJob(current, cluster);
     }
+  }
+
+  /**
+   * Starts to hand {@code jobId} over to {@code successorId}. {@code errorListener} gets the cause
+   * if this leader gives that up.
+   */
+  void replaceJob(
+      String jobId,
+      String successorId,
+      JobPlan plan,
+      Submission.Builder submission,
+      Runnable sinkVerification,
+      Consumer<RuntimeException> errorListener) {
+    context.blobs().writeSinks(submission.build().getSinksList(), submission.clearSinks());
+    submission
+        .setRequestId(successorId)
+        .setResumedJobId(jobId)
+        .setPlan(context.blobs().writeEncryptedBlob(successorId, plan));
+    JobHandover.Steps steps =
+        new JobHandover.Steps() {
+          @Override
+          public JobHandover.Successor createSuccessor(JobRecord predecessor) {
+            return new JobHandover.Successor(
+                successorId,
+                submission.setResumedCommit(predecessor.getLastCommit()).build(),
+                plan,
+                context
+                    .blobs()
+                    .readBlob(predecessor.getLastCommit().getContent(), StreamCheckpoint.parser()));
+          }
+
+          @Override
+          public void verifySinks(JobHandover.Successor successor) {
+            sinkVerification.run();
+          }
+
+          @Override
+          public void logSubmission(Submission replacement) {
+            context
+                .log()
+                .appendRecord(
+                    LogRecord.newBuilder().setJobId(successorId).setSubmission(replacement));
+          }
+        };
+    pollHandover(core.getJobs().createHandover(jobId, steps), errorListener);
+  }
+
+  private void pollHandover(JobHandover handover, Consumer<RuntimeException> errorListener) {
+    postAction(
+        LOG_COMMIT_MILLIS,
+        () -> {
+          try {
+            if (!handover.advanceHandover()) {
+              pollHandover(handover, errorListener);
+              return;
+            }
+          } catch (KeelsonException | RequestRefusedException | LeadershipLostException e) {
+            errorListener.accept(e);
+          }
+          postAction(LOG_COMMIT_MILLIS, handover::close);
+        });
   }
 }

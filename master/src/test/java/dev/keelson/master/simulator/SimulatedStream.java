@@ -9,12 +9,13 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** A chain of resumed stream jobs, and the check of what their table shows. */
 final class SimulatedStream {
   private final SimulatedCluster cluster;
   private final JobPlan plan;
-  private int resumeCount;
+  private int successorCount;
 
   /** Submits the first job. */
   SimulatedStream(SimulatedCluster cluster, int parallelism) {
@@ -28,22 +29,36 @@ final class SimulatedStream {
         .setParallelism(parallelism)
         .addMaxStageParallelisms(SimulatedStreamWorker.PARTITION_COUNT);
     plan = builder.build();
-    cluster.leader.submitJob(getJobId(), plan, createSubmission());
+    cluster.leader.submitJob("stream-0", plan, createSubmission());
   }
 
   String getJobId() {
-    return "stream-" + resumeCount;
+    return getJob().getJobId();
   }
 
+  /** Returns the last job of the chain. */
   JobRecord getJob() {
-    return cluster.leader.state.getJobs().findJob(getJobId()).orElseThrow();
+    JobRecord job = cluster.leader.state.getJobs().findJob("stream-0").orElseThrow();
+    while (!job.getSuccessorJobId().isEmpty()) {
+      job = cluster.leader.state.getJobs().findJob(job.getSuccessorJobId()).orElseThrow();
+    }
+    return job;
+  }
+
+  void startReplacement(Runnable sinkVerification, Consumer<RuntimeException> errorListener) {
+    cluster.leader.replaceJob(
+        getJobId(),
+        "stream-" + ++successorCount,
+        plan,
+        createSubmission(),
+        sinkVerification,
+        errorListener);
   }
 
   void resumeJob() {
     JobRecord resumed = getJob();
-    resumeCount++;
     cluster.leader.submitJob(
-        getJobId(),
+        "stream-" + ++successorCount,
         plan,
         createSubmission()
             .setResumedJobId(resumed.getJobId())

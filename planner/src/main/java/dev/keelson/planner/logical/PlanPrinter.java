@@ -118,7 +118,7 @@ public final class PlanPrinter {
             call.hasFilterColumn() ? " FILTER $" + call.getFilterColumn() : "");
   }
 
-  private static String printExpression(Expression expression) {
+  public static String printExpression(Expression expression) {
     DataType type = TypeCodec.decodeType(expression.getType());
     if (expression.hasColumnIndex()) {
       return "$" + expression.getColumnIndex();

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,8 @@ public final class StateDescriber {
 
   private final StateDescription.Builder description = StateDescription.newBuilder();
 
+  private Optional<AggregationDescriber> aggregations = Optional.empty();
+
   private StateDescriber(StreamPlan plan) {
     this.plan = ExpressionNormalizer.normalizePlan(plan);
     this.kinds = new RelationKinds(plan);
@@ -72,6 +75,35 @@ public final class StateDescriber {
    * column whose type has changed equals the former column once it is cast to the former type.
    */
   public static StateDescription describeSuccessor(StreamPlan plan, StreamPlan previousPlan) {
+    return createForSuccessor(plan, previousPlan).describeStages();
+  }
+
+  /**
+   * As {@link #describeSuccessor}, but identifies each aggregate by itself. The digests are
+   * comparable only with other results of this method.
+   *
+   * @param formerDigests the digest in {@code previousPlan} of each aggregate whose formula has
+   *     changed
+   */
+  public static EditableState describeEditableState(
+      StreamPlan plan,
+      StreamPlan previousPlan,
+      Map<Aggregation.AggregateId, String> formerDigests) {
+    StateDescriber describer = createForSuccessor(plan, previousPlan);
+    AggregationDescriber aggregations =
+        new AggregationDescriber(
+            describer.kinds,
+            location ->
+                describer.derivationsByStage.get(location.stageId()).get(location.nodeIndex()),
+            formerDigests);
+    describer.aggregations = Optional.of(aggregations);
+    return new EditableState(
+        describer.describeStages(),
+        aggregations.getAggregationsById(),
+        aggregations.getAggregationIdsByBufferId());
+  }
+
+  private static StateDescriber createForSuccessor(StreamPlan plan, StreamPlan previousPlan) {
     StateDescriber describer = new StateDescriber(plan);
     previousPlan.getStagesList().stream()
         .flatMap(stage -> stage.getFragment().getNodesList().stream())
@@ -82,7 +114,7 @@ public final class StateDescriber {
                     : node.getStream().getSource().getTable())
         .forEach(
             table -> describer.formerColumnsByTable.put(table.getName(), table.getColumnsList()));
-    return describer.describeStages();
+    return describer;
   }
 
   private Derivation describeTable(TableDefinition table, List<Integer> columnIndexes) {
@@ -93,6 +125,7 @@ public final class StateDescriber {
   private StateDescription describeStages() {
     for (Stage stage : plan.getStagesList()) {
       List<Derivation> derivations = new ArrayList<>();
+      derivationsByStage.add(derivations);
       for (PlanNode node : stage.getFragment().getNodesList()) {
         derivations.add(
             describeNode(
@@ -100,7 +133,6 @@ public final class StateDescriber {
                 node,
                 node.getInputNodesList().stream().map(derivations::get).toList()));
       }
-      derivationsByStage.add(derivations);
     }
     for (Stage stage : plan.getStagesList()) {
       for (int nodeIndex = 0; nodeIndex < stage.getFragment().getNodesCount(); nodeIndex++) {
@@ -137,7 +169,9 @@ public final class StateDescriber {
         keyFilters.addFilters(node.getProject(), inputs.getFirst());
         yield StatelessDerivations.describeNode(node, inputs);
       }
-      case STREAM -> describeStreamNode(node, inputs);
+      case STREAM ->
+          describeStreamNode(
+              new PlanLocation(plan, stageId, derivationsByStage.get(stageId).size()), inputs);
       case SINK -> {
         description.putSinkDigests(
             node.getSink().getSinkIndex(), computeSinkDigest(inputs.getFirst()));
@@ -154,7 +188,8 @@ public final class StateDescriber {
     };
   }
 
-  private Derivation describeStreamNode(PlanNode node, List<Derivation> inputs) {
+  private Derivation describeStreamNode(PlanLocation location, List<Derivation> inputs) {
+    PlanNode node = location.getNode();
     return switch (node.getStream().getKindCase()) {
       case SOURCE -> {
         SourceNode source = node.getStream().getSource();
@@ -169,7 +204,7 @@ public final class StateDescriber {
                 List.of(table))
             : table;
       }
-      case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(node.getStream(), inputs);
+      case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(location, inputs);
       case MINI_BATCH -> inputs.getFirst();
       case DEAD_LETTER -> Derivation.describeOperation("dead letters", node, inputs);
       case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
@@ -274,17 +309,28 @@ public final class StateDescriber {
         .build();
   }
 
-  private Derivation addOperator(StreamNode node, List<Derivation> inputs) {
+  private AggregationDescriber.Identity identifyOperator(StreamNode node, List<Derivation> inputs) {
     List<Term> operands = new ArrayList<>(inputs.stream().map(Derivation::combineTerms).toList());
     IncrementalNode incremental = node.getIncremental();
     Derivation output = describeBody(incremental.getBody(), inputs);
     operands.add(output.rows());
     operands.add(describeBody(incremental.getReducer(), inputs).combineTerms());
-    String digest = Term.createTerm(formatLayout(node), operands).digest();
+    return new AggregationDescriber.Identity(
+        Term.createTerm(formatLayout(node), operands).digest(), inputs, output.columns());
+  }
+
+  private Derivation addOperator(PlanLocation location, List<Derivation> inputs) {
+    StreamNode node = location.getNode().getStream();
+    IncrementalNode incremental = node.getIncremental();
+    AggregationDescriber.Identity identity =
+        aggregations
+            .flatMap(describer -> describer.identifyOperator(location, formatLayout(node)))
+            .orElseGet(() -> identifyOperator(node, inputs));
+    String digest = identity.digest();
     StateDescription.Operator.Builder operator =
         description.addOperatorsBuilder().setOperatorId(node.getOperatorId()).setDigest(digest);
     Set<String> filters = new TreeSet<>();
-    for (Derivation input : inputs) {
+    for (Derivation input : identity.inputs()) {
       retractionTableNames.addAll(input.joinedTableNames());
       for (StateDescription.Origin origin : input.origins()) {
         operator.addOrigins(origin);
@@ -296,7 +342,7 @@ public final class StateDescriber {
     operator.addAllFilters(filters);
     addKeyConditions(node, inputs.getFirst(), operator);
     List<Term> columns = new ArrayList<>();
-    output
+    identity
         .columns()
         .forEach(
             column ->

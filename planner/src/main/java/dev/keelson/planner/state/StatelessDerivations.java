@@ -86,7 +86,7 @@ final class StatelessDerivations {
   private static Derivation describeAggregate(PlanNode node, Derivation input) {
     AggregateNode aggregate = node.getAggregate();
     List<Term> keys = input.selectColumns(aggregate.getKeyColumnsList());
-    Term rows = Term.createTerm("groups", Nodes.concatenate(List.of(input.rows()), keys));
+    Term rows = describeGroups(input, keys);
     List<Term> calls =
         aggregate.getCallsList().stream().map(call -> describeCall(call, rows, input)).toList();
     List<Term> results =
@@ -95,6 +95,10 @@ final class StatelessDerivations {
           case PARTIAL, INTERMEDIATE, PARTIAL_MERGE, UNRECOGNIZED -> describeStates(node, calls);
         };
     return Derivation.combineInputs(rows, Nodes.concatenate(keys, results), List.of(input));
+  }
+
+  static Term describeGroups(Derivation input, List<Term> keys) {
+    return Term.createTerm("groups", Nodes.concatenate(List.of(input.rows()), keys));
   }
 
   /** Describes the intermediate state columns that {@code node} emits for {@code calls}. */
@@ -111,7 +115,7 @@ final class StatelessDerivations {
   }
 
   /** Describes {@code call} over the rows of {@code input} that {@code group} selects. */
-  private static Term describeCall(AggregateCall call, Term group, Derivation input) {
+  static Term describeCall(AggregateCall call, Term group, Derivation input) {
     List<Term> operands = new ArrayList<>(List.of(group, input.describeFilteredRows()));
     AggregateCall function =
         Nodes.remapCall(

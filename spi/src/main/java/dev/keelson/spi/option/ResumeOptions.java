@@ -30,6 +30,18 @@ public final class ResumeOptions {
   public static final JobOption<Boolean> ALLOW_STALE_ROWS =
       declareOption("stream.resume.allow-stale-rows", STREAM, BOOLEAN, false).markTuning();
 
+  /** Accepts an edit that adds aggregates or sinks, which start at the resumed checkpoint. */
+  public static final JobOption<Boolean> ALLOW_NEW_STATE =
+      declareOption("stream.resume.allow-new-state", STREAM, BOOLEAN, false).markTuning();
+
+  /** Accepts an edit that removes aggregates or sinks. */
+  public static final JobOption<Boolean> ALLOW_DROPPED_STATE =
+      declareOption("stream.resume.allow-dropped-state", STREAM, BOOLEAN, false).markTuning();
+
+  /** Accepts an edit in which an aggregate keeps its total and gets another formula. */
+  public static final JobOption<Boolean> ALLOW_CHANGED_INPUT =
+      declareOption("stream.resume.allow-changed-input", STREAM, BOOLEAN, false).markTuning();
+
   public static final JobOption<Optional<Long>> LAST_FINAL_TIME =
       declareOption("stream.resume.last-final-time", STREAM, TIMESTAMP_MICROS).markTuning();
 

@@ -29,6 +29,14 @@ public interface SinkCommitter extends AutoCloseable {
     verifyCommit(commit);
   }
 
+  /**
+   * Adds those of the declared, nullable columns {@code columnNames} that the table lacks. Other
+   * jobs may be committing to it.
+   */
+  default void addColumns(List<String> columnNames) {
+    throw new UnsupportedOperationException("The table reports no missing columns");
+  }
+
   /** Verifies the commits of a transaction group together. This is the first member's committer. */
   default void verifyGroup(List<GroupMember> members) {
     verifyCommit(Iterables.getOnlyElement(members).commit());

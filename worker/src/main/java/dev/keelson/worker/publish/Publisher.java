@@ -67,6 +67,7 @@ final class Publisher implements AutoCloseable {
             case VERIFY -> verifyCommits(request, progress);
             case PUBLISH -> publishCommits(request, progress);
             case FENCE -> fenceTables(request, progress);
+            case ADD_COLUMNS -> addColumns(request, progress);
             case PROBE_OUTCOME -> createProbe(request, progress).probeAbandonedCommit();
             case ABORT -> abortPendingWrites(request, progress);
             case DELETE_STAGED_DATA -> {
@@ -197,6 +198,15 @@ final class Publisher implements AutoCloseable {
           throw e;
         }
       }
+    }
+  }
+
+  private void addColumns(PublishRequest request, RequestProgress progress) {
+    for (PublishRequest.AddedColumns columns : request.getAddedColumnsList()) {
+      progress.setCurrentSink(columns.getSinkIndex());
+      committers
+          .getCommitter(request, columns.getSinkIndex())
+          .addColumns(columns.getColumnNamesList());
     }
   }
 

@@ -14,8 +14,10 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.LogEntries;
 import dev.keelson.connectors.file.publish.StagedFiles;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition.Mode;
 import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableCommands;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.RejectedRowHandler;
@@ -93,6 +95,28 @@ public final class DeltaCommitter implements SinkCommitter {
           return true;
         });
     StagedFiles.verifyWriteAccess(target.getStore(), log.getFiles().logUri());
+  }
+
+  @Override
+  public void addColumns(List<String> columnNames) {
+    TableDefinition table = target.definition().getTable();
+    List<TableCommand> commands = new ArrayList<>();
+    for (FieldDescriptor column : table.getColumnsList()) {
+      if (columnNames.contains(column.getName())) {
+        TableCommand.AddColumn.Builder command =
+            TableCommand.AddColumn.newBuilder().setColumn(column).setIgnoresExistingColumn(true);
+        Optional.ofNullable(table.getMaxLengthsMap().get(column.getName()))
+            .ifPresent(command::setMaxLength);
+        Optional.ofNullable(table.getColumnCommentsMap().get(column.getName()))
+            .ifPresent(command::setComment);
+        commands.add(TableCommand.newBuilder().setAddColumn(command).build());
+      }
+    }
+    retryOnNewVersion(
+        snapshot -> {
+          MetadataChange change = new MetadataChange(snapshot, commands);
+          return tryCommit(change.getOperation(), change::writeEntries);
+        });
   }
 
   @Override

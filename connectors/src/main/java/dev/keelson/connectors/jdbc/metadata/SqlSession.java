@@ -1,5 +1,6 @@
 package dev.keelson.connectors.jdbc.metadata;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -150,5 +151,13 @@ public record SqlSession(Connection connection, Optional<PostgresDatabase> datab
       """,
         qualifiedName,
         qualifiedName);
+  }
+
+  public List<String> listColumnNames(String qualifiedName) throws SQLException {
+    return Lists.transform(
+        execute(
+            "SELECT attname FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+            qualifiedName),
+        List::getFirst);
   }
 }

@@ -92,6 +92,21 @@ public final class PostgresCommitter implements SinkCommitter {
   }
 
   @Override
+  public void addColumns(List<String> columnNames) {
+    runTransaction(
+        List.of(sink),
+        (session, targets) -> {
+          // While ALTER TABLE waits for a reader, it blocks all later statements on the table.
+          session.execute("SET LOCAL lock_timeout = '1s'");
+          new TableLocks(session, token).lockTables(targets, false);
+          advanceToken(sink, targets.getFirst());
+          new TableCreator(session, sink, targets.getFirst().getQualifiedName())
+              .addColumns(columnNames);
+          return true;
+        });
+  }
+
+  @Override
   public void verifyCommit(SinkCommit commit) {
     verifyGroup(createGroup(commit, Optional.empty()));
   }

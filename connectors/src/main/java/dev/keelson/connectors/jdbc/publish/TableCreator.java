@@ -6,6 +6,7 @@ import dev.keelson.connectors.jdbc.metadata.PostgresSinkDefinition;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
 import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
@@ -35,9 +36,25 @@ record TableCreator(SqlSession session, PostgresSinkDefinition sink, String qual
     }
     setComment("TABLE " + qualifiedName, sink.comment());
     for (Field column : sink.columns()) {
-      setComment(
-          "COLUMN %s.%s".formatted(qualifiedName, SqlSession.quoteIdentifier(column.name())),
-          sink.columnComments().getOrDefault(column.name(), ""));
+      setColumnComment(column);
+    }
+  }
+
+  private void setColumnComment(Field column) throws SQLException {
+    setComment(
+        "COLUMN %s.%s".formatted(qualifiedName, SqlSession.quoteIdentifier(column.name())),
+        sink.columnComments().getOrDefault(column.name(), ""));
+  }
+
+  /** Adds those of the declared columns {@code columnNames} that the table lacks. */
+  void addColumns(List<String> columnNames) throws SQLException {
+    for (Field column : sink.columns()) {
+      if (columnNames.contains(column.name())) {
+        session.execute(
+            "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s"
+                .formatted(qualifiedName, defineColumn(column)));
+        setColumnComment(column);
+      }
     }
   }
 

@@ -75,12 +75,7 @@ record TargetTable(SqlSession session, TableName name) {
    * Columns are matched by name, which an INSERT without a column list allows only in this order.
    */
   void checkColumnOrder(PostgresSinkDefinition sink) throws SQLException {
-    List<String> names =
-        Lists.transform(
-            session.execute(
-                "SELECT attname FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
-                getQualifiedName()),
-            List::getFirst);
+    List<String> names = session.listColumnNames(getQualifiedName());
     List<String> queryNames = Lists.transform(sink.columns(), Field::name);
     for (int index = 0; index < queryNames.size(); index++) {
       if (TableColumns.findName(names, queryNames.get(index)).orElse(-1) != index) {

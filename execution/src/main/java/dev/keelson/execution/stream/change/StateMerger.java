@@ -50,4 +50,10 @@ public final class StateMerger {
         .map(accumulator -> accumulator.gatherResults(merger.keyIndexes, states.getRowCount()))
         .toArray(Column[]::new);
   }
+
+  /** Returns one row with the result of {@code mergeCall} for a group that has no state for it. */
+  public static RowBatch computeInitialResult(AggregateCall mergeCall) {
+    StateMerger merger = new StateMerger(List.of(mergeCall), 1);
+    return new RowBatch(1, merger.accumulators.getFirst().gatherResults(merger.keyIndexes, 1));
+  }
 }

@@ -49,6 +49,7 @@ public final class KeyedStateStore implements AutoCloseable {
   private final MemoryReservation reservation;
   private final RunLookup lookup;
   private MemTable memTable = new MemTable();
+  private ValueLayouts layouts = ValueLayouts.UNEDITED;
 
   /**
    * Opens the store. Large files that are not on the local disk are downloaded in the background.
@@ -110,6 +111,11 @@ public final class KeyedStateStore implements AutoCloseable {
     return addedCount;
   }
 
+  /** Sets the layouts that the values have had. It precedes the first access. */
+  public void setLayouts(ValueLayouts layouts) {
+    this.layouts = layouts;
+  }
+
   /** Returns the value of each key, or NULL if it is absent. */
   public BytesColumn readValues(StateKeys keys) {
     return tryReadValues(keys, Long.MAX_VALUE).orElseThrow();
@@ -138,7 +144,8 @@ public final class KeyedStateStore implements AutoCloseable {
       }
       offsets[keyIndex + 1] = values.getSize();
     }
-    return Optional.of(new BytesColumn(keyCount, values.getArray(), offsets, nulls));
+    return Optional.of(
+        layouts.convertValues(keys, new BytesColumn(keyCount, values.getArray(), offsets, nulls)));
   }
 
   /** Returns the address of each key in the memory table. */
@@ -167,10 +174,11 @@ public final class KeyedStateStore implements AutoCloseable {
   /**
    * As {@link #writeValues(StateKeys, BytesColumn)}, except for the keys at {@code skippedIndexes}.
    */
-  void writeValues(StateKeys keys, BytesColumn values, BitSet skippedIndexes) {
+  void writeValues(StateKeys keys, BytesColumn newValues, BitSet skippedIndexes) {
     if (keys.getKeyCount() == 0) {
       return;
     }
+    BytesColumn values = layouts.addVersion(newValues);
     prepareWrite(keys, EntryForm.GENERAL);
     for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++) {
       if (keyIndex % PREFETCH_KEY_COUNT == 0) {
@@ -244,7 +252,7 @@ public final class KeyedStateStore implements AutoCloseable {
   public CompletableFuture<List<StateFile>> takeSnapshot(
       KeyExpiry keyExpiry, ValueExpiry valueExpiry) {
     flushMemTable();
-    return runs.takeSnapshot(new DeadEntries(keyExpiry, valueExpiry));
+    return runs.takeSnapshot(new DeadEntries(keyExpiry, layouts.adaptExpiry(valueExpiry)));
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.keelson.master.stream.resume.IncompatibleResumeException;
 import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeCompatibility;
 import dev.keelson.master.stream.resume.ResumedStream;
+import dev.keelson.master.stream.resume.StateTransfer;
 import dev.keelson.master.stream.resume.StatefulOperator;
 import dev.keelson.master.stream.resume.SuccessorPlanner;
 import dev.keelson.planner.SqlException;
@@ -13,6 +14,8 @@ import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.planner.migration.FirstReleaseFunctions;
 import dev.keelson.planner.migration.MeaningChanges;
 import dev.keelson.planner.migration.StoredJob;
+import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.function.Release;
@@ -116,6 +119,19 @@ public record PlannedResume(
     return new PlanningRules(storedRules.sqlVersion(), stateRelease.orElseThrow(() -> error));
   }
 
+  /**
+   * Returns this resume for a later {@code checkpoint} of the predecessor, whose record is now
+   * {@code job}.
+   */
+  public PlannedResume withCheckpoint(JobRecord job, StreamCheckpoint checkpoint) {
+    return new PlannedResume(
+        plan,
+        sqlVersion,
+        stored.withCheckpoint(job, checkpoint),
+        predecessor.withCheckpoint(job, checkpoint),
+        findings);
+  }
+
   private static boolean differsOnlyInConditions(JobPlan plan, Predecessor predecessor) {
     return predecessor.isScriptUnchanged()
         && ResumeCompatibility.isCompatible(plan.getStream(), predecessor, true)
@@ -139,7 +155,8 @@ public record PlannedResume(
    * @param tableOwner the last job of the chain whose retained tables match the checkpoint
    * @throws KeelsonException if the user has not accepted a change
    */
-  public ResumedStream resumeJob(Predecessor tableOwner, Submission.Builder submission)
+  public ResumedStream resumeJob(
+      Predecessor tableOwner, Submission.Builder submission, Optional<StateTransfer> transfer)
       throws IncompatibleResumeException {
     JobPlan.Builder job = plan.toBuilder();
     if (findings.contains(Finding.REPLANNED_CONDITIONS)) {
@@ -149,7 +166,8 @@ public record PlannedResume(
         ResumedStream.resumeJob(
             job.build(),
             predecessor,
-            tableOwner.job().equals(stored.job()) ? predecessor : convertPlan(tableOwner));
+            tableOwner.job().equals(stored.job()) ? predecessor : convertPlan(tableOwner),
+            transfer);
     ResumeChanges changes = new ResumeChanges(this, resumed.plan());
     List<String> warnings = changes.requireAcceptance();
     submission.setSqlVersion(sqlVersion).addAllSuppressedChangeIds(changes.getSuppressedIds());

@@ -1,5 +1,6 @@
 package dev.keelson.master.stream.resume;
 
+import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StateDescription.Condition;
 import dev.keelson.protocol.plan.StateDescription.Conditions;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Refuses the edits of conditions on updated rows that would leave wrong rows in a sink. */
-final class EditedConditions {
+public final class EditedConditions {
   private EditedConditions() {}
 
   /** {@code newIdsByOldId} is the result of {@link ResumeCompatibility#matchState}. */
@@ -22,23 +23,37 @@ final class EditedConditions {
     if (predecessor.checkpoint().getCheckpointId() == 0 || previous.isEmpty()) {
       return;
     }
-    StateDescription current = predecessor.describeSuccessor(plan);
+    checkConditions(
+        plan,
+        previous.get(),
+        predecessor.describeSuccessor(plan),
+        newIdsByOldId,
+        predecessor.job().getSubmission().getSinksList());
+  }
+
+  /** The sink indexes of both descriptions refer to {@code sinks}. */
+  public static void checkConditions(
+      StreamPlan plan,
+      StateDescription previous,
+      StateDescription current,
+      Map<String, String> newIdsByOldId,
+      List<SinkDefinition> sinks)
+      throws IncompatibleResumeException {
     // The deletion of a sink row must pass every condition after the last stateful operator.
     for (Map.Entry<Integer, Conditions> sink : current.getSinkConditionsMap().entrySet()) {
       Conditions oldConditions =
-          previous.get().getSinkConditionsOrDefault(sink.getKey(), sink.getValue());
+          previous.getSinkConditionsOrDefault(sink.getKey(), sink.getValue());
       if (!sink.getValue().getConditionsList().stream()
           .allMatch(condition -> isImplied(condition, oldConditions))) {
         throw new IncompatibleResumeException(
             "it adds or changes a condition on the updated rows of table %s, so a row in that table that fails the condition would keep its last value. Restore the condition, or set '%s' to 'true'"
                 .formatted(
-                    predecessor.job().getSubmission().getSinks(sink.getKey()).getTable().getName(),
-                    ResumeOptions.ALLOW_STALE_ROWS));
+                    sinks.get(sink.getKey()).getTable().getName(), ResumeOptions.ALLOW_STALE_ROWS));
       }
     }
     // A condition may move between WHERE and HAVING, which changes no filter of the plan.
-    if (!listInputFilters(previous.get()).equals(listInputFilters(current))) {
-      checkKeyConditions(plan, previous.get(), current, newIdsByOldId);
+    if (!listInputFilters(previous).equals(listInputFilters(current))) {
+      checkKeyConditions(plan, previous, current, newIdsByOldId);
     }
   }
 

@@ -26,7 +26,7 @@ public final class OperatorMatcher {
   private final StateDescription current;
   private final Map<String, Operator> matchesByNewId = new HashMap<>();
 
-  OperatorMatcher(StreamPlan plan, StateDescription previous, StateDescription current) {
+  public OperatorMatcher(StreamPlan plan, StateDescription previous, StateDescription current) {
     this.plan = plan;
     this.previous = previous;
     this.current = current;
@@ -34,12 +34,28 @@ public final class OperatorMatcher {
 
   /** Returns the new id of each previous operator whose state is still used. */
   Map<String, String> matchOperators() throws IncompatibleResumeException {
+    return matchOperators(false);
+  }
+
+  /**
+   * With {@code allowsNewOperators}, omits each operator for which the previous plan has no
+   * candidate left.
+   */
+  public Map<String, String> matchOperators(boolean allowsNewOperators)
+      throws IncompatibleResumeException {
     Map<String, List<Operator>> oldGroups = groupByDigest(previous);
     groupByDigest(current)
         .forEach((digest, group) -> matchGroup(oldGroups.getOrDefault(digest, List.of()), group));
     Map<String, String> newIdsByOldId = new HashMap<>();
     // The first operator with a difference has the cause; its consumers differ as a consequence.
     for (Operator operator : current.getOperatorsList()) {
+      if (allowsNewOperators
+          && !matchesByNewId.containsKey(operator.getOperatorId())
+          && matchesByNewId
+              .values()
+              .containsAll(oldGroups.getOrDefault(operator.getDigest(), List.of()))) {
+        continue;
+      }
       if (!oldGroups.containsKey(operator.getDigest())) {
         throw createMissingStateError(plan, operator);
       }

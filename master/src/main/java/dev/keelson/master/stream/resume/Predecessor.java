@@ -42,6 +42,10 @@ public record Predecessor(
     return new Predecessor(job, newPlan, checkpoint, isScriptUnchanged, isPlanReconstructed);
   }
 
+  public Predecessor withCheckpoint(JobRecord newJob, StreamCheckpoint newCheckpoint) {
+    return new Predecessor(newJob, plan, newCheckpoint, isScriptUnchanged, isPlanReconstructed);
+  }
+
   public boolean hasOwnCheckpoint() {
     return checkpoint.getExecution().getJobId().equals(job.getJobId());
   }

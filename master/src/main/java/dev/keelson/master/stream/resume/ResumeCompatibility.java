@@ -99,28 +99,41 @@ public final class ResumeCompatibility {
     checkSources(checkpoint, previous, current);
     Map<String, String> newIdsByOldId =
         new OperatorMatcher(plan, previous, current).matchOperators();
-    // Other state may be dropped, but a buffer holds results that no sink has received.
-    for (String id : StatefulOperator.listIds(checkpoint)) {
-      if (Set.of("buffer", "finalize", "slices").contains(StatefulOperator.getKind(id))
-          && !newIdsByOldId.containsKey(id)) {
-        throw new IncompatibleResumeException(
-            "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
-      }
+    checkDroppedOperators(
+        StatefulOperator.listIds(checkpoint).stream()
+            .filter(id -> !newIdsByOldId.containsKey(id))
+            .toList());
+    checkSinkKeys(previous, current, predecessor.job().getSubmission().getSinksList());
+    return newIdsByOldId;
+  }
+
+  /** Other state may be dropped, but a buffer holds results that no sink has received. */
+  public static void checkDroppedOperators(List<String> operatorIds)
+      throws IncompatibleResumeException {
+    if (operatorIds.stream()
+        .map(StatefulOperator::getKind)
+        .anyMatch(Set.of("buffer", "finalize", "slices")::contains)) {
+      throw new IncompatibleResumeException(
+          "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
     }
+  }
+
+  /** The sink indexes of both descriptions refer to {@code sinks}. */
+  public static void checkSinkKeys(
+      StateDescription previous, StateDescription current, List<SinkDefinition> sinks)
+      throws IncompatibleResumeException {
     for (Map.Entry<Integer, String> key : previous.getSinkKeyDigestsMap().entrySet()) {
       if (!current
           .getSinkKeyDigestsOrDefault(key.getKey(), key.getValue())
           .equals(key.getValue())) {
         throw new IncompatibleResumeException(
             "the primary key of table %s is computed differently, so an update would not delete the row that it replaces"
-                .formatted(
-                    predecessor.job().getSubmission().getSinks(key.getKey()).getTable().getName()));
+                .formatted(sinks.get(key.getKey()).getTable().getName()));
       }
     }
-    return newIdsByOldId;
   }
 
-  private static void checkSources(
+  public static void checkSources(
       StreamCheckpoint checkpoint, StateDescription previous, StateDescription current)
       throws IncompatibleResumeException {
     Set<String> oldSourceIds = listSourceIds(checkpoint.getSourcesList());

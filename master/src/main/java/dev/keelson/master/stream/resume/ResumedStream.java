@@ -35,8 +35,23 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
   public static ResumedStream resumeJob(
       JobPlan job, Predecessor predecessor, Predecessor tableOwner)
       throws IncompatibleResumeException {
+    return resumeJob(job, predecessor, tableOwner, Optional.empty());
+  }
+
+  /**
+   * Without a {@code transfer}, every stateful operator of {@code job} must equal one of the
+   * predecessor.
+   */
+  public static ResumedStream resumeJob(
+      JobPlan job,
+      Predecessor predecessor,
+      Predecessor tableOwner,
+      Optional<StateTransfer> transfer)
+      throws IncompatibleResumeException {
     StreamPlan plan = choosePlan(job, predecessor);
-    StreamCheckpoint.Builder checkpoint = predecessor.checkpoint().toBuilder().clearOperators();
+    StreamCheckpoint previous =
+        transfer.map(StateTransfer::checkpoint).orElse(predecessor.checkpoint());
+    StreamCheckpoint.Builder checkpoint = previous.toBuilder().clearOperators();
     if (checkpoint.getCheckpointId() == 0 && checkpoint.getSourcesCount() == 0) {
       // A position such as the latest offset must not move to the time of this submission.
       checkpoint.addAllSources(
@@ -47,8 +62,11 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
                       new IncompatibleResumeException(
                           "that job has neither a checkpoint nor a readable plan")));
     }
-    Map<String, String> newIdsByOldId = ResumeCompatibility.matchState(plan, predecessor);
-    for (OperatorSnapshot store : predecessor.checkpoint().getOperatorsList()) {
+    Map<String, String> newIdsByOldId =
+        transfer.isPresent()
+            ? transfer.get().newIdsByOldId()
+            : ResumeCompatibility.matchState(plan, predecessor);
+    for (OperatorSnapshot store : previous.getOperatorsList()) {
       String oldId = StoreNames.getOperatorId(store);
       // An unused store stays until the next checkpoint, which makes its files garbage.
       String newId = newIdsByOldId.getOrDefault(oldId, "unused");
@@ -56,7 +74,8 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
           store.toBuilder()
               .setOperatorId(StoreNames.formatStoreId(newId, StoreNames.getStoreName(store))));
     }
-    if (!predecessor.isScriptUnchanged()
+    if (transfer.isEmpty()
+        && !predecessor.isScriptUnchanged()
         && !ResumeOptions.ALLOW_STALE_ROWS.getValue(job.getSettings())) {
       EditedConditions.checkConditions(plan, predecessor, newIdsByOldId);
     }

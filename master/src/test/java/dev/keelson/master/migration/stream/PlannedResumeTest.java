@@ -416,6 +416,6 @@ final class PlannedResumeTest extends ResumeTestSupport {
             .setScriptDigest(1)
             .setReleaseNumber(Release.CURRENT.getNumber())
             .addAllSinks(resume.plan().getSinksList());
-    return new Successor(resume.resumeJob(job, submission), submission.build());
+    return new Successor(resume.resumeJob(job, submission, Optional.empty()), submission.build());
   }
 }
