@@ -68,7 +68,8 @@ public final class VectorWarmUp {
     return false;
   }
 
-  void setReady(boolean isReady) {
+  /** Enables the vector loops whether or not they are compiled, or disables them. For tests. */
+  public void setReady(boolean isReady) {
     isCompiled = isReady && VectorModule.tryLoadModule();
   }
 

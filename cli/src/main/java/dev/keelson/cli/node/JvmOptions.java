@@ -73,7 +73,8 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=1000",
           // Loops that use the Vector API are very slow until they are optimized; see VectorWarmUp.
           "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.parquet.VectorSnappyDecoder::*,0.02");
+          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.parquet.VectorSnappyDecoder::*,0.02",
+          "-XX:CompileCommand=CompileThresholdScaling,dev.keelson.formats.json.VectorMemberScanner::*,0.1");
 
   /**
    * A master runs most of its code a few times per job, and would interpret it for hundreds of

@@ -34,7 +34,6 @@ public final class FastValueParser {
   private static final long YEAR_MONTH = createPattern("0000-00-");
   private static final long MONTH_DAY = createPattern("00-00-00");
   private static final long TIME = createPattern("00:00:00");
-  private static final long HOUR_MINUTE_MASK = (1L << (Byte.SIZE * "00:00".length())) - 1;
   private static final long MILLISECONDS = createPattern("0:00.000");
   private static final int FIRST_YEAR = 1900;
   private static final int YEAR_COUNT = 300;
@@ -108,7 +107,7 @@ public final class FastValueParser {
   public static long parseDate(byte[] bytes, int start, int end) {
     return end - start == DATE_LENGTH
         ? toEpochDay(
-            parsePairs(LittleEndian.getLong(bytes, start), YEAR_MONTH),
+            parseMonth(LittleEndian.getLong(bytes, start)),
             parsePairs(LittleEndian.getLong(bytes, start + 2), MONTH_DAY) >> 48)
         : FAILED;
   }
@@ -120,24 +119,45 @@ public final class FastValueParser {
   }
 
   /** Parses the first 16 bytes of a timestamp, which end with its minute. */
-  public static long parseMinute(byte[] bytes, int start) {
-    long day = parseDate(bytes, start, start + DATE_LENGTH);
-    long word = LittleEndian.getLong(bytes, start + DATE_LENGTH + 1);
-    long time = parsePairs((word & HOUR_MINUTE_MASK) | (TIME & ~HOUR_MINUTE_MASK), TIME);
-    long hour = time & 0xFF;
-    long minute = (time >>> 24) & 0xFF;
-    byte separator = bytes[start + DATE_LENGTH];
-    if (day == FAILED
-        || time < 0
-        || hour > 23
-        || minute > 59
-        || (separator != ' ' && separator != 'T')) {
-      return FAILED;
-    }
-    return day * MICROS_PER_DAY + (3600 * hour + 60 * minute) * MICROS_PER_SECOND;
+  private static long parseMinute(byte[] bytes, int start) {
+    int monthIndex = parseMonth(LittleEndian.getLong(bytes, start));
+    return monthIndex < 0
+        ? FAILED
+        : parseMinute(monthIndex, LittleEndian.getLong(bytes, start + Long.BYTES));
   }
 
-  /** Returns the microseconds by which a timestamp follows its {@link #parseMinute minute}. */
+  /** Returns an index for the month {@code YYYY-MM-} in {@code word}, or -1 for any other text. */
+  public static int parseMonth(long word) {
+    long pairs = parsePairs(word, YEAR_MONTH);
+    int yearIndex = (int) (100 * (pairs & 0xFF) + ((pairs >>> 16) & 0xFF)) - FIRST_YEAR;
+    int monthIndex = (int) ((pairs >>> 40) & 0xFF) - 1;
+    return (pairs | yearIndex | monthIndex) < 0 || yearIndex >= YEAR_COUNT || monthIndex >= 12
+        ? -1
+        : 12 * yearIndex + monthIndex;
+  }
+
+  /**
+   * Returns the timestamp of {@code DD HH:MM} in {@code word}, in a month of {@link #parseMonth}.
+   */
+  public static long parseMinute(int monthIndex, long word) {
+    long pairs = parseDayPairs(word);
+    long day = toEpochDay(monthIndex, pairs);
+    int hour = (int) (pairs >>> 24) & 0xFF;
+    int minute = (int) (pairs >>> 48) & 0xFF;
+    return day == FAILED || hour > 23 || minute > 59
+        ? FAILED
+        : ((24 * day + hour) * 60 + minute) * (60 * MICROS_PER_SECOND);
+  }
+
+  /** Replaces the space or the T after the day by a separator that a pattern can have. */
+  private static long parseDayPairs(long word) {
+    long separator = (word >>> 16) & 0xFF;
+    return separator == ' ' || separator == 'T'
+        ? parsePairs(word ^ ((separator ^ ':') << 16), TIME)
+        : FAILED;
+  }
+
+  /** Returns the microseconds by which a timestamp follows its minute. */
   public static long parseSeconds(byte[] bytes, int start, int end) {
     if (end - start < TIMESTAMP_LENGTH) {
       return FAILED;
@@ -163,19 +183,15 @@ public final class FastValueParser {
   }
 
   /**
-   * Combines the pairs of YYYY-MM- with {@code dayPair}, whose lowest byte is the day of the month.
+   * The lowest byte of {@code dayPair} is the day of the month. Either argument may be negative.
    */
-  private static long toEpochDay(long pairs, long dayPair) {
-    int yearIndex = (int) (100 * (pairs & 0xFF) + ((pairs >>> 16) & 0xFF)) - FIRST_YEAR;
-    int monthIndex = (int) ((pairs >>> 40) & 0xFF) - 1;
+  private static long toEpochDay(int monthIndex, long dayPair) {
     long dayIndex = (dayPair & 0xFF) - 1;
-    if ((pairs | dayPair | yearIndex | monthIndex | dayIndex) < 0
-        || yearIndex >= YEAR_COUNT
-        || monthIndex >= 12) {
+    if ((dayPair | monthIndex | dayIndex) < 0) {
       return FAILED;
     }
-    long day = MONTH_START_DAYS[12 * yearIndex + monthIndex] + dayIndex;
-    return day < MONTH_START_DAYS[12 * yearIndex + monthIndex + 1] ? day : FAILED;
+    long day = MONTH_START_DAYS[monthIndex] + dayIndex;
+    return day < MONTH_START_DAYS[monthIndex + 1] ? day : FAILED;
   }
 
   /**

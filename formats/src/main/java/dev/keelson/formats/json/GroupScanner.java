@@ -2,6 +2,7 @@ package dev.keelson.formats.json;
 
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.VectorWarmUp;
 import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.formats.json.MemberPrefix.Role;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  * prediction is finished by the {@link ObjectScanner}.
  */
 final class GroupScanner {
+  // A method reference would load the vector class in a process that lacks its module.
+  static final VectorWarmUp VECTOR_WARM_UP =
+      new VectorWarmUp(
+          20_000_000,
+          VectorMemberScanner.VECTOR_BYTES * Byte.SIZE,
+          () -> VectorMemberScanner.createSampleCall());
+
   private final ObjectScanner scanner;
 
   // By object. Once an object is finished, its position is the end of its record, where no prefix
@@ -100,11 +108,20 @@ final class GroupScanner {
     int slotShift = field == null ? 0 : firstSlot;
     // The loops would overwrite the tokens of a field that the objects repeat.
     boolean usesLoops = prefix.acceptsScalars && (field == null || !hasTokens(field));
+    VectorMemberScanner vectors =
+        usesLoops && VECTOR_WARM_UP.isReady(objectCount) ? prefix.findVectorScanner() : null;
     for (int index = 0; index < objectCount; ) {
       int nextIndex = index;
-      if (usesLoops) {
+      byte firstByte = bytes[positions[index] + prefix.length];
+      if (vectors != null && firstByte != 'n') {
         nextIndex =
-            switch (bytes[positions[index] + prefix.length]) {
+            firstByte == '"'
+                ? vectors.scanPlainStrings(bytes, positions, index, objectCount, tokens, slotShift)
+                : vectors.scanIntegers(bytes, positions, index, objectCount, tokens, slotShift);
+      }
+      if (usesLoops && nextIndex == index) {
+        nextIndex =
+            switch (firstByte) {
               case '"' -> scanPlainStrings(bytes, index, prefix, tokens, slotShift);
               case 'n' -> scanNulls(bytes, index, prefix, tokens, slotShift);
               default -> scanIntegers(bytes, index, prefix, tokens, slotShift);

@@ -43,6 +43,7 @@ final class MemberPrefix {
   @Nullable MemberPrefix formerSuccessor;
 
   private final byte[] text;
+  private @Nullable VectorMemberScanner vectorScanner;
 
   // Three words, which may overlap, cover a prefix of up to 24 bytes without a branch on its
   // length.
@@ -75,6 +76,14 @@ final class MemberPrefix {
     firstWord = LittleEndian.getLong(bytes, start);
     secondWord = LittleEndian.getLong(bytes, start + secondWordOffset);
     lastWord = LittleEndian.getLong(bytes, start + lastWordOffset);
+  }
+
+  /** Requires the Vector API. Returns null if the prefix is too long for it. */
+  @Nullable VectorMemberScanner findVectorScanner() {
+    if (vectorScanner == null && length <= VectorMemberScanner.MAX_PREFIX_LENGTH) {
+      vectorScanner = new VectorMemberScanner(text);
+    }
+    return vectorScanner;
   }
 
   boolean matches(byte[] bytes, int offset) {

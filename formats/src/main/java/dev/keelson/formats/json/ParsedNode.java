@@ -79,12 +79,11 @@ final class ParsedNode extends ScalarNode {
     return endSlot;
   }
 
-  /** Consecutive events mostly have the same minute, whose text is then not parsed again. */
+  /** Consecutive events mostly have the same month, whose text is then not parsed again. */
   private int convertTimestamps(byte[] bytes, int startSlot, int endSlot) {
     long[] slots = tokens;
-    long previousFirstWord = 0;
-    long previousSecondWord = 0;
-    long minuteMicros = FastValueParser.FAILED;
+    long monthWord = 0;
+    int monthIndex = -1;
     for (int slot = startSlot; slot < endSlot; slot++) {
       int start = Tokens.getStart(slots[slot]);
       long micros = FastValueParser.parseSeconds(bytes, start, Tokens.getEnd(slots[slot]));
@@ -92,12 +91,12 @@ final class ParsedNode extends ScalarNode {
         return slot;
       }
       long firstWord = LittleEndian.getLong(bytes, start);
-      long secondWord = LittleEndian.getLong(bytes, start + Long.BYTES);
-      if (((firstWord ^ previousFirstWord) | (secondWord ^ previousSecondWord)) != 0) {
-        previousFirstWord = firstWord;
-        previousSecondWord = secondWord;
-        minuteMicros = FastValueParser.parseMinute(bytes, start);
+      if (firstWord != monthWord) {
+        monthWord = firstWord;
+        monthIndex = FastValueParser.parseMonth(firstWord);
       }
+      long minuteMicros =
+          FastValueParser.parseMinute(monthIndex, LittleEndian.getLong(bytes, start + Long.BYTES));
       if (minuteMicros == FastValueParser.FAILED) {
         return slot;
       }

@@ -28,7 +28,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the decoder with {@link JacksonOracle} on random schemas and partly invalid records. */
 final class NestedJsonDecoderTest {
@@ -68,8 +71,15 @@ final class NestedJsonDecoderTest {
   /** Divides the probability of irregular members, so that some groups mostly have one shape. */
   private int regularity = 1;
 
-  @Test
-  void agreesWithJackson() {
+  @AfterEach
+  void disableVectors() {
+    GroupScanner.VECTOR_WARM_UP.setReady(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithJackson(boolean usesVectors) {
+    GroupScanner.VECTOR_WARM_UP.setReady(usesVectors);
     int malformedCount = 0;
     int rowCount = 0;
     for (int seed = 0; seed < Integer.getInteger("keelson.test.seeds", 150); seed++) {
@@ -96,6 +106,37 @@ final class NestedJsonDecoderTest {
     }
     assertThat(rowCount).isGreaterThan(20_000);
     assertThat(malformedCount).isGreaterThan(2_000);
+  }
+
+  /** Most records keep their shape, so that the group's loops see each damaged byte. */
+  @Test
+  void classifiesDamagedMembersEquallyWithVectors() {
+    for (int nameLength = 1; nameLength < 34; nameLength++) {
+      random = new Random(nameLength);
+      String name = "n".repeat(nameLength - 1);
+      List<Field> columns =
+          List.of(new Field(name + "i", DataType.BIGINT), new Field(name + "é", DataType.VARCHAR));
+      List<String> records = new ArrayList<>();
+      for (int index = 0; index < 1500; index++) {
+        StringBuilder record =
+            new StringBuilder(
+                "{\"%1$si\":%2$d,\"%1$sé\":\"%3$s\",\"%1$su\":%2$d}"
+                    .formatted(
+                        name,
+                        random.nextLong() >>> random.nextInt(1, Long.SIZE),
+                        "t".repeat(random.nextInt(70))));
+        if (random.nextInt(3) == 0) {
+          record.setCharAt(random.nextInt(record.length()), (char) random.nextInt(0x84));
+        }
+        records.add(record.toString());
+      }
+      GroupScanner.VECTOR_WARM_UP.setReady(false);
+      Map<Long, String> expectedRows = decodeRecords(columns, records, Set.of());
+      GroupScanner.VECTOR_WARM_UP.setReady(true);
+
+      assertThat(decodeRecords(columns, records, Set.of())).isEqualTo(expectedRows);
+      assertThat(expectedRows).hasSizeBetween(1000, 1490);
+    }
   }
 
   @Test
