@@ -69,6 +69,11 @@ public final class EventDecoder {
     return new RecordLocation(rowPartitions[rowIndex], rowOffsets[rowIndex]);
   }
 
+  /** Returns the offsets of the first {@code count} rows of the batch that is being emitted. */
+  public long[] copyRowOffsets(int count) {
+    return Arrays.copyOf(rowOffsets, count);
+  }
+
   /** Records in one array, which must not change until {@link #decodeRecords} has returned. */
   public final class Chunk {
     private final byte[] bytes;

@@ -56,12 +56,12 @@ public final class RecordHashes {
     return tailHash != 0 && currentHash == tailHash;
   }
 
-  /** Hashes the unconsumed lines before the index {@code end} of the buffer of {@code input}. */
-  public static RecordHashes hashBuffer(TextInput input, int end) {
+  /** Hashes the lines in {@code paddedBytes[0..length)}, which start at {@code fileOffset}. */
+  public static RecordHashes hashLines(byte[] paddedBytes, int length, long fileOffset) {
     RecordHashes records = new RecordHashes();
-    for (int start = input.getOffset(), lineEnd; start < end; start = lineEnd + 1) {
-      lineEnd = ByteSearch.findByte(input.getBuffer(), start, end, (byte) '\n');
-      records.addLine(input, start, lineEnd);
+    for (int start = 0, lineEnd; start < length; start = lineEnd + 1) {
+      lineEnd = ByteSearch.findByte(paddedBytes, start, length, (byte) '\n');
+      records.addLine(paddedBytes, start, lineEnd, fileOffset);
     }
     return records;
   }
@@ -123,7 +123,10 @@ public final class RecordHashes {
   }
 
   private void addLine(TextInput input, int lineStart, int lineEnd) {
-    byte[] bytes = input.getBuffer();
+    addLine(input.getBuffer(), lineStart, lineEnd, input.getPosition() - input.getOffset());
+  }
+
+  private void addLine(byte[] bytes, int lineStart, int lineEnd, long fileOffset) {
     int start = findRecordStart(bytes, lineStart, lineEnd);
     int end = lineEnd;
     while (end > start && isWhitespace(bytes[end - 1])) {
@@ -139,7 +142,7 @@ public final class RecordHashes {
     // Checkpoints store the hashes, so the function must never change.
     hashes[recordCount] =
         Hashing.farmHashFingerprint64().hashBytes(bytes, start, end - start).asLong();
-    endOffsets[recordCount++] = input.getPosition() + end - input.getOffset();
+    endOffsets[recordCount++] = fileOffset + end;
   }
 
   private static int findRecordStart(byte[] bytes, int lineStart, int end) {

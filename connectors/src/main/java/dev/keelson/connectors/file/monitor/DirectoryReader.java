@@ -6,26 +6,32 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
-import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.file.metadata.PartitionPaths;
-import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.io.BufferPool;
-import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RecordLocation;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.StreamReader;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
 
 /**
  * Decodes the lines that a {@link DirectoryScanner} finds. A record's offset is its first byte.
@@ -38,12 +44,23 @@ final class DirectoryReader implements StreamReader {
   /** A scan that is this late makes the backlog unknown. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** An event whose lines, if it has any, another thread may be decoding. */
+  private record PendingEvent(ScanEvent event, Optional<Future<LineDecoder.Result>> decoding) {}
+
   private final String directoryUri;
   private final List<Field> columns;
   private final Map<String, ByteString> changedPositions = new HashMap<>();
   private final ScannerThread scanner;
   private final MalformedRecordHandler handler;
-  private final EventDecoder decoder;
+  private final Deque<PendingEvent> pendingEvents = new ArrayDeque<>();
+
+  /** The only mutable field that the decoding threads access. */
+  private final Deque<LineDecoder> freeDecoders = new ConcurrentLinkedDeque<>();
+
+  // These describe the batch that is being emitted.
+  private String fileUri = "";
+  private long arrivalTimeMillis = ReaderStatus.UNKNOWN_TIME;
+  private long[] rowOffsets = {};
 
   /** Whether the emitted rows are all those of the last scan. */
   private boolean hasFinishedScan;
@@ -63,21 +80,21 @@ final class DirectoryReader implements StreamReader {
 
     this.scanner = scanner;
     this.handler = handler;
-    this.decoder = new EventDecoder(new JsonDecoder(columns), handler);
   }
 
   @Override
   public int pollRecords(Duration timeout, BatchConsumer output) {
-    ScanEvent event = scanner.pollEvent(timeout).orElse(null);
-    if (event == null) {
+    receiveEvents(timeout, ScanConsumer.getUnreadFields(output));
+    PendingEvent pending = pendingEvents.poll();
+    if (pending == null) {
       return 0;
     }
+    ScanEvent event = pending.event();
     changedPositions.putAll(event.positionChanges());
     switch (event) {
       case ScanEvent.Lines lines -> {
         hasFinishedScan = false;
-        decoder.setArrivalTimeMillis(lines.modificationTimeMillis());
-        return decodeChunk(lines, output);
+        return emitLines(lines, pending.decoding(), output);
       }
       case ScanEvent.LostInput(FilePosition position, String reason, _) ->
           handler.handleLostInput(
@@ -93,9 +110,37 @@ final class DirectoryReader implements StreamReader {
     return 0;
   }
 
+  /** Takes events from the scanner, and starts to decode all but the next one in the background. */
+  private void receiveEvents(Duration timeout, Set<FieldPath> unreadFields) {
+    if (pendingEvents.isEmpty()) {
+      scanner
+          .pollEvent(timeout)
+          .ifPresent(event -> pendingEvents.add(new PendingEvent(event, Optional.empty())));
+    }
+    while (pendingEvents.size() <= TextChunk.BACKGROUND_CHUNK_COUNT && scanner.hasEvents()) {
+      ScanEvent event = scanner.pollEvent(Duration.ZERO).orElseThrow();
+      pendingEvents.add(
+          new PendingEvent(
+              event,
+              event instanceof ScanEvent.Lines lines
+                  ? Optional.of(
+                      ParallelRequests.startRequest(() -> decodeLines(lines, 0, unreadFields)))
+                  : Optional.empty()));
+    }
+  }
+
+  private LineDecoder.Result decodeLines(
+      ScanEvent.Lines lines, int startIndex, Set<FieldPath> unreadFields) {
+    LineDecoder decoder =
+        Objects.requireNonNullElseGet(freeDecoders.pollLast(), () -> new LineDecoder(columns));
+    LineDecoder.Result result = decoder.decodeLines(lines, startIndex, unreadFields);
+    freeDecoders.add(decoder);
+    return result;
+  }
+
   @Override
   public long getArrivalTimeMillis(int rowIndex) {
-    return decoder.getRowArrivalTimeMillis(rowIndex);
+    return arrivalTimeMillis;
   }
 
   @Override
@@ -105,7 +150,7 @@ final class DirectoryReader implements StreamReader {
 
   @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
-    return Optional.of(decoder.locateRow(rowIndex));
+    return Optional.of(new RecordLocation(fileUri, rowOffsets[rowIndex]));
   }
 
   @Override
@@ -134,7 +179,9 @@ final class DirectoryReader implements StreamReader {
   }
 
   private OptionalLong estimateBacklog() {
-    long unreadBytes = scanner.getUnreadBytes();
+    long unreadBytes =
+        scanner.getUnreadBytes()
+            + pendingEvents.stream().mapToLong(pending -> pending.event().getTextBytes()).sum();
     if (unreadBytes > 0 && decodedRecordCount > 0) {
       return OptionalLong.of(
           (long) Math.ceil((double) unreadBytes * decodedRecordCount / decodedByteCount));
@@ -149,31 +196,48 @@ final class DirectoryReader implements StreamReader {
     scanner.close();
   }
 
-  private int decodeChunk(ScanEvent.Lines chunk, BatchConsumer output) {
+  private int emitLines(
+      ScanEvent.Lines chunk, Optional<Future<LineDecoder.Result>> decoding, BatchConsumer output) {
     String name = chunk.position().getName();
     List<PartitionValue> partitionValues = PartitionPaths.parseDirectories(name);
     BatchConsumer rows =
         partitionValues.isEmpty()
             ? output
-            : ScanConsumer.createUnfiltered(
-                batch -> output.addBatch(setPartitionColumns(batch, partitionValues)),
-                ScanConsumer.getUnreadFields(output));
-    String uri = directoryUri + "/" + name;
-    long chunkOffset = chunk.position().getOffset() - chunk.length();
+            : batch -> output.addBatch(setPartitionColumns(batch, partitionValues));
+    fileUri = directoryUri + "/" + name;
+    arrivalTimeMillis = chunk.modificationTimeMillis();
     int recordCount = 0;
-    EventDecoder.Chunk records = decoder.startChunk(chunk.bytes(), uri, rows);
-    for (int start = 0, end; start < chunk.length(); start = end + 1) {
-      end = ByteSearch.findByte(chunk.bytes(), start, chunk.length(), (byte) '\n');
-      if (!ByteSearch.isBlank(chunk.bytes(), start, end)) {
-        records.addRecord(start, end, chunkOffset + start);
-        recordCount++;
-      }
+    for (int startIndex = 0; startIndex < chunk.length(); ) {
+      LineDecoder.Result result =
+          startIndex == 0 && decoding.isPresent()
+              ? ParallelRequests.getResult(decoding.get())
+              : decodeLines(chunk, startIndex, ScanConsumer.getUnreadFields(output));
+      recordCount += emitItems(result, rows);
+      startIndex = result.endIndex();
     }
-    records.decodeRecords();
-    decoder.flushRows(rows);
     decodedByteCount += chunk.length();
     decodedRecordCount += recordCount;
     BufferPool.releaseBuffer(chunk.bytes());
+    return recordCount;
+  }
+
+  /** Returns the count of records. */
+  private int emitItems(LineDecoder.Result result, BatchConsumer output) {
+    result.warnings().forEach(ReaderWarnings::reportWarning);
+    int recordCount = 0;
+    for (LineDecoder.Item item : result.items()) {
+      switch (item) {
+        case LineDecoder.Rows(RowBatch batch, long[] offsets) -> {
+          rowOffsets = offsets;
+          output.addBatch(batch);
+          recordCount += batch.getRowCount();
+        }
+        case LineDecoder.MalformedRecord(long offset, byte[] text, String reason) -> {
+          handler.handleRecord(fileUri, offset, text, reason);
+          recordCount++;
+        }
+      }
+    }
     return recordCount;
   }
 

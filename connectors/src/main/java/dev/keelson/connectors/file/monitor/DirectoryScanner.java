@@ -11,7 +11,7 @@ import dev.keelson.connectors.file.metadata.SparkCommitLog;
 import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.LegacyPositions;
 import dev.keelson.formats.FileRange;
-import dev.keelson.formats.io.BufferPool;
+import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.storage.ObjectMetadata;
@@ -19,7 +19,9 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -223,20 +225,34 @@ final class DirectoryScanner {
         start.toBuilder().clearCompletedVersion().clearIncompleteVersion();
     try (TextInput input = file.openText(start.getOffset(), Long.MAX_VALUE)) {
       input.skipByteOrderMark();
+      Deque<TextChunk> chunks = new ArrayDeque<>();
+      boolean hasFinalLineFeed = false;
       while (input.findLineEnd() < input.getLimit()) {
         int end = input.getLimit();
         while (input.getBuffer()[end - 1] != '\n') {
           end--;
         }
         if (end == input.getLimit() && input.isExhausted()) {
-          emitChunk(unread, head, input, end, position.setCompletedVersion(file.getVersion()));
-          return;
+          hasFinalLineFeed = true;
+          break;
         }
-        emitChunk(unread, head, input, end, position);
+        chunks.add(
+            TextChunk.takeText(
+                input, end, /* hashesInBackground= */ TextChunk.BACKGROUND_CHUNK_COUNT > 0));
+        if (chunks.size() > TextChunk.BACKGROUND_CHUNK_COUNT) {
+          emitChunk(unread, head, chunks.remove(), position);
+        }
       }
-      if (RecordHashes.isCompleteRecord(input.getBuffer(), input.getOffset(), input.getLimit())) {
+      chunks.forEach(chunk -> emitChunk(unread, head, chunk, position));
+      if (hasFinalLineFeed
+          || RecordHashes.isCompleteRecord(
+              input.getBuffer(), input.getOffset(), input.getLimit())) {
         position.setCompletedVersion(file.getVersion());
-        emitChunk(unread, head, input, input.getLimit(), position);
+        emitChunk(
+            unread,
+            head,
+            TextChunk.takeText(input, input.getLimit(), /* hashesInBackground= */ false),
+            position);
       } else {
         verifier.verifyIdentity(file);
         knownFiles.putPosition(
@@ -245,18 +261,14 @@ final class DirectoryScanner {
     }
   }
 
-  /** Emits the buffered text before the index {@code end}, and advances {@code position}. */
+  /** Emits the text that follows {@code position}, and advances that. */
   private void emitChunk(
-      UnreadFile unread,
-      RecordHashes head,
-      TextInput input,
-      int end,
-      FilePosition.Builder position) {
+      UnreadFile unread, RecordHashes head, TextChunk chunk, FilePosition.Builder position) {
     ListedFile file = unread.file();
     verifier.verifyChunk(unread.key(), file, position.build());
-    RecordHashes records = RecordHashes.hashBuffer(input, end);
+    RecordHashes records = ParallelRequests.getResult(chunk.hashes());
     if (detectsConcatenations()) {
-      concatenations.checkRecords(file, head.getHead(0), input.getPosition(), records);
+      concatenations.checkRecords(file, head.getHead(0), chunk.fileOffset(), records);
     }
     for (int index = 0;
         index < records.getRecordCount()
@@ -267,13 +279,11 @@ final class DirectoryScanner {
     if (records.getRecordCount() > 0) {
       position.clearSharesText().clearHasCompressedSuccessor();
     }
-    int length = end - input.getOffset();
-    byte[] bytes = BufferPool.acquireBuffer(length);
-    System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);
-    input.setOffset(end);
+    int length = chunk.length();
+    byte[] bytes = chunk.bytes();
     FilePosition next =
         position
-            .setOffset(input.getPosition())
+            .setOffset(chunk.fileOffset() + length)
             .setTailHash(records.extendTailHash(position.getTailHash()))
             .setContentChecksum(
                 TextPrefix.extendChecksum(position.getContentChecksum(), bytes, length))

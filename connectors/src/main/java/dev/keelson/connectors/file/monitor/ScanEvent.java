@@ -10,6 +10,10 @@ sealed interface ScanEvent {
   /** The positions that change with this event, by key. An empty position removes its key. */
   Map<String, ByteString> positionChanges();
 
+  default long getTextBytes() {
+    return this instanceof Lines lines ? lines.length() : 0;
+  }
+
   /** Whole lines of a file, in {@code bytes[0..length)}, and the file's position after them. */
   @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
   record Lines(

@@ -47,6 +47,10 @@ final class ScannerThread implements AutoCloseable {
     thread = Thread.ofPlatform().daemon().name("directory-scanner").start(this::scanRepeatedly);
   }
 
+  boolean hasEvents() {
+    return !events.isEmpty();
+  }
+
   Optional<ScanEvent> pollEvent(Duration timeout) {
     if (failure != null && events.isEmpty()) {
       throw failure;
@@ -62,10 +66,7 @@ final class ScannerThread implements AutoCloseable {
    * Returns the text of the last listing that has not been polled; an estimate if it is compressed.
    */
   long getUnreadBytes() {
-    return scanner.getUnreadBytes()
-        + events.stream()
-            .mapToLong(event -> event instanceof ScanEvent.Lines lines ? lines.length() : 0)
-            .sum();
+    return scanner.getUnreadBytes() + events.stream().mapToLong(ScanEvent::getTextBytes).sum();
   }
 
   /** Returns whether the next event is overdue by more than {@code timeout}. */

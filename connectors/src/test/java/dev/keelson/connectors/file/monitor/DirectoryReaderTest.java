@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.StreamReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,6 +89,45 @@ final class DirectoryReaderTest extends ScannerTestBase {
     }
 
     assertThat(arrivalTimesMillis).containsExactly(7000L, 5000L);
+  }
+
+  /** The run of malformed lines exceeds what one background decoding may hold. */
+  @Test
+  void emitsRowsErrorsAndWarningsOfBackgroundDecodingInOrder() throws IOException {
+    StringBuilder text = new StringBuilder();
+    List<Long> expectedOffsets = new ArrayList<>();
+    List<Long> expectedErrorOffsets = new ArrayList<>();
+    for (int index = 0; index < 200_000; index++) {
+      boolean isMalformed = index % 1000 == 999 || (index >= 100_000 && index < 130_000);
+      (isMalformed ? expectedErrorOffsets : expectedOffsets).add((long) text.length());
+      String fraction = index == 150_000 ? ".1" : "";
+      text.append(isMalformed ? "x\n" : "{\"id\":" + text.length() + fraction + "}\n");
+    }
+    writeFile("a.json", text.toString());
+    List<Long> errorOffsets = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>();
+    ReaderWarnings warnings = new ReaderWarnings();
+    try (StreamReader reader =
+        new MonitoredDirectory(createPath(), List.of(new Field("id", DataType.ofDecimal(18, 0))))
+            .openReader(
+                new int[] {0}, 0, 1, Map.of(), (_, offset, _, _) -> errorOffsets.add(offset))) {
+      while (reader.pollStatus().completeTimeMillis() == ReaderStatus.UNKNOWN_TIME) {
+        warnings.runTask(
+            () ->
+                reader.pollRecords(
+                    Duration.ofMillis(5),
+                    batch -> {
+                      for (int row = 0; row < batch.getRowCount(); row++) {
+                        ids.add(batch.getLongColumn(0).getLong(row));
+                        offsets.add(reader.locateRow(row).orElseThrow().offset());
+                      }
+                    }));
+      }
+    }
+
+    assertThat(ids).isEqualTo(expectedOffsets).isEqualTo(offsets);
+    assertThat(errorOffsets).isEqualTo(expectedErrorOffsets);
+    assertThat(warnings.listMessages()).singleElement().asString().contains("rounded");
   }
 
   private StreamReader openReader() {
