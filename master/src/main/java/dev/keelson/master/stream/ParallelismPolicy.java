@@ -3,6 +3,7 @@ package dev.keelson.master.stream;
 import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.plan.StreamSettings;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;
@@ -140,5 +141,17 @@ final class ParallelismPolicy {
     }
     targetSlotCount = Math.min(2 * slotCount, limit);
     return true;
+  }
+
+  /** Returns whether every slot is computing, and so none waits for a slow worker or resource. */
+  static boolean areAllSlotsBusy(Collection<StreamTaskStatus> statuses, int slotCount) {
+    Map<Integer, Double> utilizationsBySlot =
+        statuses.stream()
+            .collect(
+                Collectors.groupingBy(
+                    status -> status.getTask().getTaskIndex(),
+                    Collectors.summingDouble(StreamTaskStatus::getCpuUtilization)));
+    return utilizationsBySlot.values().stream().filter(value -> value >= HIGH_UTILIZATION).count()
+        == slotCount;
   }
 }

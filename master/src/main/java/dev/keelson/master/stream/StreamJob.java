@@ -553,6 +553,8 @@ final class StreamJob {
     return execution != null
             && checkpoints.getProgress().getLagMillis(nowMillis)
                 > settings.getCheckpointIntervalMillis() + LAG_TOLERANCE_MILLIS
+            && !ParallelismPolicy.areAllSlotsBusy(
+                execution.getStatuses(), execution.getPlacement().getSlotsCount())
         ? execution.getWorkerIds()
         : List.of();
   }
