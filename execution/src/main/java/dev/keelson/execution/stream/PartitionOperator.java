@@ -74,8 +74,18 @@ public final class PartitionOperator implements Operator {
           rowIndex;
     }
     for (int index = 0, start = 0; index < buffers.length; start = positions[index++]) {
-      buffers[index].appendRows(batch, rowIndexes, start, positions[index] - start);
-      sendIfFull(index);
+      appendRows(batch, index, start, positions[index]);
+    }
+  }
+
+  /** Fills each batch exactly, because one more row would double the capacity of its arrays. */
+  private void appendRows(RowBatch batch, int consumerIndex, int startIndex, int endIndex) {
+    RowBatchBuilder buffer = buffers[consumerIndex];
+    for (int index = startIndex; index < endIndex; ) {
+      int count = Math.min(endIndex - index, batchRowCount - buffer.getRowCount());
+      buffer.appendRows(batch, rowIndexes, index, count);
+      sendIfFull(consumerIndex);
+      index += count;
     }
   }
 
