@@ -66,6 +66,11 @@ public record MemoryBudget(long heapBytes) {
     return Math.min(heapBytes / 64, 256L << 20);
   }
 
+  /** Returns the direct memory in which sources receive records. Beyond it they use the heap. */
+  public long getSourceReceiveBufferBytes() {
+    return Math.min(heapBytes / 96, 128L << 20);
+  }
+
   /** Returns the limit on a reserved allocation whose size comes from an input file. */
   public long getMaxReservedAllocationBytes() {
     return heapBytes / 2;

@@ -14,6 +14,10 @@ public final class FastValueWriter {
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
   private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+  private static final int DAYS_FROM_FIRST_MARCH = (int) -LocalDate.of(0, 3, 1).toEpochDay();
+  private static final int DAYS_PER_400_YEARS = 146_097;
+  private static final int DAYS_PER_4_YEARS = 1461;
+  private static final int DAYS_PER_5_MONTHS = 153;
   private static final int WORD_LIMIT = 100_000_000;
   private static final long ZEROS = FastValueParser.createPattern("00000000");
   private static final long YEAR_MONTH = FastValueParser.createPattern("0000-00-");
@@ -48,6 +52,20 @@ public final class FastValueWriter {
       }
     }
     return true;
+  }
+
+  public static void writeInteger(long value, ByteWriter output) {
+    if (value >= 0) {
+      writeMagnitude(value, output);
+      return;
+    }
+    output.writeByte('-');
+    if (value > -WORD_LIMIT) {
+      writeMagnitude(-value, output);
+    } else {
+      writeMagnitude(-(value / WORD_LIMIT), output);
+      writeDigits(-(value % WORD_LIMIT), Long.BYTES, output);
+    }
   }
 
   private static void writeDecimal(long unscaled, int scale, ByteWriter output) {
@@ -85,9 +103,19 @@ public final class FastValueWriter {
     if (epochDay < FIRST_DAY || epochDay > LAST_DAY) {
       return false;
     }
-    LocalDate date = LocalDate.ofEpochDay(epochDay);
-    output.writeLong(splitDigits(10_000 * date.getYear() + 10 * date.getMonthValue()) + YEAR_MONTH);
-    writeDigits(date.getDayOfMonth(), 2, output);
+    // Centuries, years and months start in March here, so that each leap day ends its period.
+    int centuryQuarters = 4 * ((int) epochDay + DAYS_FROM_FIRST_MARCH) + 3;
+    int yearQuarters = (centuryQuarters % DAYS_PER_400_YEARS) | 3;
+    int monthFifths = 5 * (yearQuarters % DAYS_PER_4_YEARS / 4) + 2;
+    int month = monthFifths / DAYS_PER_5_MONTHS + 3;
+    int year = 100 * (centuryQuarters / DAYS_PER_400_YEARS) + yearQuarters / DAYS_PER_4_YEARS;
+    if (month > 12) {
+      month -= 12;
+      year++;
+    }
+    output.writeLong(splitDigits(10_000 * year + 10 * month) + YEAR_MONTH);
+    int day = monthFifths % DAYS_PER_5_MONTHS / 5 + 1;
+    writeWord((day / 10) | ((day % 10) << Byte.SIZE), 2, output);
     return true;
   }
 

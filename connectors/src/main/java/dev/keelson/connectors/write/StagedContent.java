@@ -8,7 +8,6 @@ import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.StagedRows;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.ObjectStore;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -28,7 +27,7 @@ public final class StagedContent {
   private final String uriPrefix;
   private final List<ByteString> pendingWrites = new ArrayList<>();
   private MemoryReservation memory = new FixedReservation();
-  private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private ByteString.Output buffer = ByteString.newOutput();
 
   /** The last file is uploaded while the writer fills the next one. */
   private Future<?> upload = CompletableFuture.completedFuture(true);
@@ -45,13 +44,13 @@ public final class StagedContent {
   }
 
   /** Returns the content of the current write. It is valid until {@link #finishWrite}. */
-  public ByteArrayOutputStream getOutput() {
+  public ByteString.Output getOutput() {
     return buffer;
   }
 
   /** Reserves memory for the current write, and for {@code otherBytes} of the caller. */
   public boolean tryReserveMemory(long otherBytes) {
-    // The buffer doubles as it grows.
+    // finishWrite copies the buffer.
     return memory.tryResize(2L * buffer.size() + (upload.isDone() ? 0 : uploadBytes) + otherBytes);
   }
 
@@ -67,8 +66,8 @@ public final class StagedContent {
     if (buffer.size() == 0) {
       return;
     }
-    byte[] content = buffer.toByteArray();
-    buffer = new ByteArrayOutputStream();
+    byte[] content = buffer.toByteString().toByteArray();
+    buffer = ByteString.newOutput();
     var _ = ParallelRequests.getResult(upload);
     StagedRows.Builder rows = StagedRows.newBuilder();
     if (content.length <= MAX_INLINE_BYTES) {

@@ -8,14 +8,17 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.text.FastValueWriter;
 import dev.keelson.connectors.RandomRows;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.formats.text.ValueWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ValueWriterTest {
@@ -28,11 +31,24 @@ class ValueWriterTest {
       double quotient = value / Math.pow(10, scale);
 
       assertThat(writeLong(DataType.BIGINT, value)).isEqualTo(Long.toString(value));
+      assertThat(writeInteger(value)).isEqualTo(Long.toString(value));
       assertThat(writeLong(DataType.ofDecimal(18, scale), value / 10))
           .isEqualTo(BigDecimal.valueOf(value / 10, scale).toPlainString());
       assertThat(writeLong(DataType.DOUBLE, LongColumn.encodeDouble(quotient)))
           .isEqualTo(Double.toString(quotient));
     }
+    assertThat(writeInteger(Long.MIN_VALUE)).isEqualTo(Long.toString(Long.MIN_VALUE));
+  }
+
+  @Test
+  void spellsEveryDateOfLeapYearCycle() {
+    assertThat(
+            Stream.of(LocalDate.of(1, 1, 1), LocalDate.of(9600, 1, 1))
+                .flatMap(start -> start.datesUntil(start.plusYears(400)))
+                .filter(
+                    date -> !writeLong(DataType.DATE, date.toEpochDay()).equals(date.toString()))
+                .findFirst())
+        .isEmpty();
   }
 
   @Test
@@ -65,6 +81,12 @@ class ValueWriterTest {
             .isEqualTo(ColumnValues.getText(types.get(index), batch.getColumn(index), row));
       }
     }
+  }
+
+  private static String writeInteger(long value) {
+    ByteWriter text = new ByteWriter(0);
+    FastValueWriter.writeInteger(value, text);
+    return new String(text.toByteArray(), UTF_8);
   }
 
   private static String writeLong(DataType type, long value) {

@@ -49,7 +49,9 @@ class StagedContentTest {
   }
 
   private static void stageFile(StagedContent content) {
-    content.getOutput().writeBytes(new byte[StagedContent.MAX_FILE_BYTES]);
+    content
+        .getOutput()
+        .write(new byte[StagedContent.MAX_FILE_BYTES], 0, StagedContent.MAX_FILE_BYTES);
     content.finishWrite();
   }
 }

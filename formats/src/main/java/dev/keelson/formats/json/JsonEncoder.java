@@ -17,6 +17,7 @@ import dev.keelson.columnar.NestedValues;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.columnar.text.FastValueWriter;
 import dev.keelson.formats.IntegerTypes;
 import dev.keelson.formats.text.RowEncoder;
 import dev.keelson.formats.text.TextValues;
@@ -37,9 +38,16 @@ public final class JsonEncoder implements RowEncoder {
    *     call for so few bytes
    */
   @SuppressWarnings("ArrayRecordComponent") // Members are never compared.
-  private record Member(int columnIndex, DataType type, long[] prefixWords, int prefixBytes) {}
+  private record Member(
+      int columnIndex, DataType type, Spelling spelling, long[] prefixWords, int prefixBytes) {}
 
-  private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
+  private enum Spelling {
+    INTEGER,
+    STRING,
+    OTHER
+  }
+
+  private static final int MIN_PREFIX_WORD_COUNT = 2;
 
   private final Member[] members;
 
@@ -54,33 +62,62 @@ public final class JsonEncoder implements RowEncoder {
       Field column = columns.get(columnIndexes[index]);
       ByteWriter prefix = new ByteWriter(0);
       writeName(index == 0, column.name(), prefix);
-      byte[] text = prefix.reserve(Long.BYTES);
-      long[] words = new long[Math.ceilDiv(prefix.getSize(), Long.BYTES)];
+      byte[] text = prefix.reserve(MIN_PREFIX_WORD_COUNT * Long.BYTES);
+      long[] words =
+          new long[Math.max(MIN_PREFIX_WORD_COUNT, Math.ceilDiv(prefix.getSize(), Long.BYTES))];
       Arrays.setAll(words, wordIndex -> LittleEndian.getLong(text, wordIndex * Long.BYTES));
-      members[index] = new Member(columnIndexes[index], column.type(), words, prefix.getSize());
+      members[index] =
+          new Member(
+              columnIndexes[index],
+              column.type(),
+              chooseSpelling(column.type()),
+              words,
+              prefix.getSize());
     }
+  }
+
+  private static Spelling chooseSpelling(DataType type) {
+    if (type.kind() == TypeKind.VARCHAR) {
+      return Spelling.STRING;
+    }
+    return IntegerTypes.getBitWidth(type) > 0 ? Spelling.INTEGER : Spelling.OTHER;
   }
 
   @Override
   public void encodeRow(RowBatch batch, int rowIndex, ByteWriter output) {
     output.writeByte('{');
     for (Member member : members) {
-      int prefixEnd = output.getSize() + member.prefixBytes();
-      for (long word : member.prefixWords()) {
-        output.writeLong(word);
+      writePrefix(member, output);
+      Column column = batch.getColumn(member.columnIndex());
+      if (column.isNull(rowIndex)) {
+        output.writeInt(ObjectScanner.NULL_LITERAL);
+      } else if (member.spelling() == Spelling.INTEGER) {
+        FastValueWriter.writeInteger(((LongColumn) column).getLong(rowIndex), output);
+      } else if (member.spelling() == Spelling.STRING) {
+        BytesColumn strings = (BytesColumn) column;
+        writeString(
+            strings.getData(), strings.getStart(rowIndex), strings.getEnd(rowIndex), output);
+      } else {
+        writeValue(member.type(), column, rowIndex, output);
       }
-      output.setSize(prefixEnd);
-      writeValue(member.type(), batch.getColumn(member.columnIndex()), rowIndex, output);
     }
     output.writeByte('}');
   }
 
+  private static void writePrefix(Member member, ByteWriter output) {
+    long[] words = member.prefixWords();
+    byte[] target = output.reserve((long) Long.BYTES * words.length);
+    int offset = output.getSize();
+    LittleEndian.setLong(target, offset, words[0]);
+    LittleEndian.setLong(target, offset + Long.BYTES, words[1]);
+    for (int index = MIN_PREFIX_WORD_COUNT; index < words.length; index++) {
+      LittleEndian.setLong(target, offset + Long.BYTES * index, words[index]);
+    }
+    output.setSize(offset + member.prefixBytes());
+  }
+
   private static void writeValue(DataType type, Column column, int rowIndex, ByteWriter output) {
-    if (column.isNull(rowIndex)) {
-      output.writeBytes(NULL_TEXT, 0, NULL_TEXT.length);
-    } else if (type.kind() == TypeKind.VARCHAR && column instanceof BytesColumn strings) {
-      writeString(strings.getData(), strings.getStart(rowIndex), strings.getEnd(rowIndex), output);
-    } else if (isNumber(type, column, rowIndex)) {
+    if (isNumber(type, column, rowIndex)) {
       ValueWriter.writeValue(type, column, rowIndex, output);
     } else if (column.getLayout() == ColumnLayout.LONG && type.kind() != TypeKind.BOOLEAN) {
       output.writeByte('"');
@@ -150,27 +187,39 @@ public final class JsonEncoder implements RowEncoder {
     writeString(bytes, 0, bytes.length, output);
   }
 
-  /** Returns an offset before which no byte of {@code bytes[start..end)} needs an escape. */
-  private static int skipPlainWords(byte[] bytes, int start, int end) {
+  /** Returns false only if no byte of {@code bytes[start..end)} needs an escape. */
+  private static boolean mayNeedEscapes(byte[] bytes, int start, int end) {
     if (end - start < Long.BYTES) {
-      return start;
+      return true;
     }
-    for (int offset = start; offset < end; offset += Long.BYTES) {
-      long word = LittleEndian.getLong(bytes, Math.min(offset, end - Long.BYTES));
-      if ((ByteSearch.matchBelow(word, ' ')
-              | ByteSearch.matchEqual(word, '"')
-              | ByteSearch.matchEqual(word, '\\'))
-          != 0) {
-        return offset;
-      }
+    long word = LittleEndian.getLong(bytes, end - Long.BYTES);
+    // The mask removes the matches of non-ASCII bytes.
+    long matches = ByteSearch.matchJsonSpecial(word) & ~word;
+    for (int offset = start; end - offset > Long.BYTES; offset += Long.BYTES) {
+      word = LittleEndian.getLong(bytes, offset);
+      matches |= ByteSearch.matchJsonSpecial(word) & ~word;
     }
-    return end;
+    return matches != 0;
   }
 
   private static void writeString(byte[] bytes, int start, int end, ByteWriter output) {
+    if (mayNeedEscapes(bytes, start, end)) {
+      writeEscapedString(bytes, start, end, output);
+      return;
+    }
+    byte[] target = output.reserve(end - start + 2L);
+    int offset = output.getSize();
+    target[offset] = '"';
+    System.arraycopy(bytes, start, target, offset + 1, end - start);
+    offset += 1 + end - start;
+    target[offset] = '"';
+    output.setSize(offset + 1);
+  }
+
+  private static void writeEscapedString(byte[] bytes, int start, int end, ByteWriter output) {
     output.writeByte('"');
     int runStart = start;
-    for (int offset = skipPlainWords(bytes, start, end); offset < end; offset++) {
+    for (int offset = start; offset < end; offset++) {
       int value = bytes[offset] & 0xFF;
       if (value < ' ' || value == '"' || value == '\\') {
         output.writeBytes(bytes, runStart, offset - runStart);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reads some partitions of an unbounded table. One thread calls it. */
 public interface StreamReader extends RowOrigins, AutoCloseable {
@@ -14,6 +15,15 @@ public interface StreamReader extends RowOrigins, AutoCloseable {
    * @return the number of records consumed
    */
   int pollRecords(Duration timeout, BatchConsumer output);
+
+  /**
+   * Returns an action that ends the wait of the current or the next {@link #pollRecords}, if the
+   * reader has one. Any thread may run it, also after {@link #close}. An idle reader with this
+   * action is polled less often.
+   */
+  default Optional<Runnable> getPollInterrupter() {
+    return Optional.empty();
+  }
 
   /**
    * Returns positions after the emitted rows. A key that the result omits keeps its position from

@@ -1,6 +1,8 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.protocol.control.Barrier;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * The leader's latest instructions to an execution's sources. The worker's event loop writes it.
@@ -8,6 +10,7 @@ import dev.keelson.protocol.control.Barrier;
 final class SourceControl {
   private record Receipt(Barrier barrier, long timeNanos) {}
 
+  private final List<Runnable> barrierListeners = new CopyOnWriteArrayList<>();
   private volatile Receipt receipt = new Receipt(Barrier.getDefaultInstance(), 0);
   private volatile boolean isThrottled;
 
@@ -17,6 +20,12 @@ final class SourceControl {
 
   void setBarrier(Barrier barrier) {
     receipt = new Receipt(barrier, System.nanoTime());
+    barrierListeners.forEach(Runnable::run);
+  }
+
+  /** Runs {@code listener}, which must not block, after each new barrier. */
+  void addBarrierListener(Runnable listener) {
+    barrierListeners.add(listener);
   }
 
   /** Returns when the command for {@code barrier} arrived, or the current time if it has not. */

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 final class SourceInput implements TaskInput {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
 
+  /** For a reader whose previous poll was empty, if a barrier interrupts its polls. */
+  private static final Duration INTERRUPTIBLE_POLL_TIMEOUT = Duration.ofMillis(50);
+
   /** A throttled source sleeps this many times as long as it has worked. */
   private static final int THROTTLE_FACTOR = 3;
 
@@ -43,6 +46,7 @@ final class SourceInput implements TaskInput {
   private final SourceFilter filter;
   private final StreamReader reader;
   private final Optional<PositionLog> positionLog;
+  private final Duration idlePollTimeout;
   private long checkpointId;
   private long recordCount;
   private long recordLimit;
@@ -97,6 +101,9 @@ final class SourceInput implements TaskInput {
                 .getTaskCount(task.getStageId()),
             positionLog.map(PositionLog::readPositions).orElseGet(positions::getPositionsMap),
             filter);
+    Optional<Runnable> interrupter = reader.getPollInterrupter();
+    interrupter.ifPresent(control::addBarrierListener);
+    this.idlePollTimeout = interrupter.isPresent() ? INTERRUPTIBLE_POLL_TIMEOUT : POLL_TIMEOUT;
   }
 
   private static SourcePositions findPositions(StreamDeployment deployment, String id) {
@@ -126,7 +133,9 @@ final class SourceInput implements TaskInput {
       Thread.sleep(POLL_TIMEOUT);
       return Optional.empty();
     }
-    int polledCount = reader.pollRecords(POLL_TIMEOUT, filter.createConsumer(reader));
+    int polledCount =
+        reader.pollRecords(
+            hasPolledRecords ? POLL_TIMEOUT : idlePollTimeout, filter.createConsumer(reader));
     recordCount += polledCount;
     if (polledCount == 0 && hasPolledRecords) {
       // The reader may be at the end of its input only until the next poll.

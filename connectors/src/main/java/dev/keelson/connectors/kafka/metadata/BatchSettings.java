@@ -7,10 +7,12 @@ import org.apache.kafka.common.record.internal.CompressionType;
 /**
  * How a sink groups its records into batches.
  *
+ * @param usesFastLz4 whether the compression is LZ4, and no property sets its level
  * @param maxBatchBytes bounds the uncompressed records of a batch that has several
  * @param maxRecordBytes bounds the key and the value of one record together
  */
-public record BatchSettings(Compression compression, int maxBatchBytes, int maxRecordBytes) {
+public record BatchSettings(
+    Compression compression, boolean usesFastLz4, int maxBatchBytes, int maxRecordBytes) {
   /** Covers the headers of a batch and of a record. */
   private static final int RECORD_OVERHEAD_BYTES = 128;
 
@@ -20,8 +22,11 @@ public record BatchSettings(Compression compression, int maxBatchBytes, int maxR
   static BatchSettings parseSettings(ProducerConfig configuration, int maxRequestBytes) {
     int maxRecordBytes =
         maxRequestBytes - RECORD_OVERHEAD_BYTES - maxRequestBytes / BYTES_PER_FRAMING_BYTE;
+    Compression compression = parseCompression(configuration).build();
     return new BatchSettings(
-        parseCompression(configuration).build(),
+        compression,
+        compression.type() == CompressionType.LZ4
+            && !configuration.originals().containsKey(ProducerConfig.COMPRESSION_LZ4_LEVEL_CONFIG),
         Math.min(maxRecordBytes, configuration.getInt(ProducerConfig.BATCH_SIZE_CONFIG)),
         maxRecordBytes);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.metadata;
 
+import dev.keelson.connectors.kafka.network.ResponseAllocator;
 import dev.keelson.spi.read.ReaderStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class BrokerClient implements AutoCloseable {
   private long discoveryTimeMillis = ReaderStatus.UNKNOWN_TIME;
 
   public BrokerClient(KafkaTable table, AbstractConfig configuration) {
+    this(table, configuration, ResponseAllocator.HEAP);
+  }
+
+  public BrokerClient(KafkaTable table, AbstractConfig configuration, ResponseAllocator allocator) {
     String topic = table.getTopic();
     LogContext logContext = new LogContext("[Topic " + topic + "] ");
     metadata =
@@ -75,6 +80,7 @@ public final class BrokerClient implements AutoCloseable {
                 configuration,
                 metadata,
                 MAX_IN_FLIGHT_REQUEST_COUNT,
+                allocator,
                 apiVersions,
                 time,
                 logContext);
@@ -141,6 +147,12 @@ public final class BrokerClient implements AutoCloseable {
     return responses.getFirst().responseBody();
   }
 
+  /** Makes the current or the next {@link #pollNetwork} return. Any thread may call it. */
+  public void interruptPoll() {
+    client.wakeup();
+  }
+
+  /** Receives at most one response per connection. */
   public void pollNetwork(long timeoutMillis) {
     client.poll(timeoutMillis, time.milliseconds());
     metadata.maybeThrowAnyException();

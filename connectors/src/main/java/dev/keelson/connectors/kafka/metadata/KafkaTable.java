@@ -54,6 +54,8 @@ import org.apache.kafka.common.utils.Utils;
 public final class KafkaTable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
+  public static final int DEFAULT_MAX_FETCH_BYTES = 2 << 20;
+
   private static final int DEFAULT_MAX_REQUEST_BYTES = 1 << 20;
   private static final long DEFAULT_BUFFER_BYTES = 32 << 20;
   private static final String PROPERTY_PREFIX = "properties.";
@@ -160,7 +162,7 @@ public final class KafkaTable {
 
   public ConsumerConfig createFetchConfiguration(Duration metadataMaxAge) {
     Map<String, Object> configuration = new HashMap<>();
-    configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 2 << 20);
+    configuration.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, DEFAULT_MAX_FETCH_BYTES);
     configuration.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 256 * 1024);
     configuration.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
     configuration.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);

@@ -59,7 +59,8 @@ public record KafkaClients(Consumer<String> refusalListener) {
       @Nullable MetadataUpdater metadataUpdater,
       int maxInFlightRequestCount,
       int requestTimeoutMillis,
-      long maxResponseBytes) {}
+      long maxResponseBytes,
+      ResponseAllocator allocator) {}
 
   public Admin createAdmin(Map<String, Object> properties) {
     AdminClientConfig configuration = new AdminClientConfig(properties);
@@ -79,7 +80,13 @@ public record KafkaClients(Consumer<String> refusalListener) {
     NetworkClient network =
         createNetworkClient(
             configuration,
-            new Role(null, metadata.updater(), 1, ADMIN_REQUEST_TIMEOUT_MILLIS, MAX_METADATA_BYTES),
+            new Role(
+                null,
+                metadata.updater(),
+                1,
+                ADMIN_REQUEST_TIMEOUT_MILLIS,
+                MAX_METADATA_BYTES,
+                ResponseAllocator.HEAP),
             new ApiVersions(),
             new Metrics(),
             Time.SYSTEM,
@@ -127,7 +134,8 @@ public record KafkaClients(Consumer<String> refusalListener) {
             null,
             configuration.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
             configuration.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG),
-            MAX_METADATA_BYTES);
+            MAX_METADATA_BYTES,
+            ResponseAllocator.HEAP);
     Metrics metrics = new Metrics();
     NetworkClient network =
         createNetworkClient(configuration, role, apiVersions, metrics, Time.SYSTEM, logContext);
@@ -159,6 +167,7 @@ public record KafkaClients(Consumer<String> refusalListener) {
       AbstractConfig configuration,
       Metadata metadata,
       int maxInFlightRequestCount,
+      ResponseAllocator allocator,
       ApiVersions apiVersions,
       Time time,
       LogContext logContext) {
@@ -168,7 +177,8 @@ public record KafkaClients(Consumer<String> refusalListener) {
             null,
             maxInFlightRequestCount,
             configuration.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG),
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            allocator);
     return createNetworkClient(configuration, role, apiVersions, new Metrics(), time, logContext);
   }
 
@@ -194,7 +204,12 @@ public record KafkaClients(Consumer<String> refusalListener) {
                 configuration,
                 time,
                 logContext,
-                key -> new ResponseLimit(key, role.maxResponseBytes(), refusalListener)),
+                (id, key) ->
+                    new ResponseLimit(
+                        key,
+                        role.maxResponseBytes(),
+                        refusalListener,
+                        byteCount -> role.allocator().allocateBuffer(id, byteCount))),
             logContext);
     return new NetworkClient(
         role.metadataUpdater(),

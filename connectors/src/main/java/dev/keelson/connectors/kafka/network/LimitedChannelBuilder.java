@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import javax.security.auth.Subject;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
@@ -30,7 +30,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Gives each connection of one client a {@link ResponseLimit}. One thread builds the channels. */
 final class LimitedChannelBuilder implements ChannelBuilder {
-  private final Function<SelectionKey, ResponseLimit> limitFactory;
+  private final BiFunction<String, SelectionKey, ResponseLimit> limitFactory;
   private final ChannelBuilder delegate;
 
   private final Map<String, ResponseLimit> limitsByConnectionId = new HashMap<>();
@@ -39,7 +39,7 @@ final class LimitedChannelBuilder implements ChannelBuilder {
       AbstractConfig configuration,
       Time time,
       LogContext logContext,
-      Function<SelectionKey, ResponseLimit> limitFactory) {
+      BiFunction<String, SelectionKey, ResponseLimit> limitFactory) {
     this.limitFactory = limitFactory;
     SecurityProtocol protocol =
         SecurityProtocol.forName(
@@ -67,7 +67,7 @@ final class LimitedChannelBuilder implements ChannelBuilder {
       int maxReceiveSize,
       MemoryPool memoryPool,
       ChannelMetadataRegistry metadataRegistry) {
-    ResponseLimit limit = limitFactory.apply(key);
+    ResponseLimit limit = limitFactory.apply(id, key);
     limitsByConnectionId.put(id, limit);
     return delegate.buildChannel(id, key, maxReceiveSize, limit, metadataRegistry);
   }

@@ -8,6 +8,7 @@ import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.network.InvalidReceiveException;
 import org.apache.kafka.common.utils.Utils;
@@ -30,9 +31,15 @@ final class ResponseLimit implements MemoryPool {
   private final SelectionKey connection;
   private final long maxResponseBytes;
   private final Consumer<String> refusalListener;
+  private final IntFunction<ByteBuffer> allocator;
   private int previousBytes = -1;
 
-  ResponseLimit(SelectionKey connection, long maxResponseBytes, Consumer<String> refusalListener) {
+  ResponseLimit(
+      SelectionKey connection,
+      long maxResponseBytes,
+      Consumer<String> refusalListener,
+      IntFunction<ByteBuffer> allocator) {
+    this.allocator = allocator;
     this.connection = connection;
     this.maxResponseBytes = maxResponseBytes;
     this.refusalListener = refusalListener;
@@ -84,7 +91,7 @@ final class ResponseLimit implements MemoryPool {
   @Override
   public ByteBuffer tryAllocate(int byteCount) {
     checkLength(byteCount);
-    return ByteBuffer.allocate(byteCount);
+    return allocator.apply(byteCount);
   }
 
   @Override

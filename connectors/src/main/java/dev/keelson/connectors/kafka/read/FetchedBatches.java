@@ -1,12 +1,9 @@
 package dev.keelson.connectors.kafka.read;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -16,10 +13,10 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -30,9 +27,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One partition's share of a fetch response. It yields the committed values without copying them.
- */
+/** One partition's share of a fetch response. It yields the committed records. */
 final class FetchedBatches {
 
   private static final int RECORDS_OFFSET = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
@@ -137,16 +132,10 @@ final class FetchedBatches {
     lastReadBatch = batch;
     hasOffsetGap |= lacksOffsets(batch, nextOffset);
     if (isCommittedData(batch)) {
-      if (!(batch instanceof DefaultRecordBatch current)) {
-        readLegacyRecords(batch, output);
-      } else if (batch.isCompressed()) {
-        readRecords(current, decompressRecords(current, decompressor), output);
+      if (batch instanceof DefaultRecordBatch current) {
+        readRecords(current, decompressor, output);
       } else {
-        int start = buffer.arrayOffset() + buffer.position();
-        readRecords(
-            current,
-            new ByteReader(buffer.array(), start + RECORDS_OFFSET, start + batch.sizeInBytes()),
-            output);
+        readLegacyRecords(batch, output);
       }
     }
     buffer.position(buffer.position() + batch.sizeInBytes());
@@ -177,28 +166,21 @@ final class FetchedBatches {
     return false;
   }
 
-  /** A record is its length, attributes, timestamp delta, offset delta, key, value and headers. */
-  private void readRecords(DefaultRecordBatch batch, ByteReader input, RecordConsumer output) {
-    long baseOffset = batch.baseOffset();
-    // A broker that assigns timestamps overwrites only the batch's maximum.
-    boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
-    long baseTimestampMillis = hasAppendTime ? batch.maxTimestamp() : batch.baseTimestamp();
-    for (int count = requireNonNull(batch.countOrNull()); count > 0; count--) {
-      long length = readSignedVarint(input);
-      long end = input.getPosition() + length;
-      input.skipBytes(1);
-      long timestampDeltaMillis = readSignedVarint(input);
-      record.timestampMillis = baseTimestampMillis + (hasAppendTime ? 0 : timestampDeltaMillis);
-      record.offset = baseOffset + readSignedVarint(input);
-      record.readKey(input, readSignedVarint(input));
-      record.readValue(input, readSignedVarint(input));
-      input.skipBytes(end - input.getPosition());
+  private void readRecords(
+      DefaultRecordBatch batch, BatchDecompressor decompressor, RecordConsumer output) {
+    try {
+      decompressor.openBatch(
+          batch,
+          buffer.slice(buffer.position() + RECORDS_OFFSET, batch.sizeInBytes() - RECORDS_OFFSET));
       // The first batch of a response may start before the requested offset.
-      if (record.offset >= nextOffset) {
-        output.acceptRecord(record);
-      }
+      new RecordParser(batch, record).readRecords(decompressor, nextOffset, output);
+    } catch (InvalidRecordException e) {
+      throw new KeelsonException(
+          ErrorCode.MALFORMED_INPUT,
+          "Cannot read the batch at offset %d of %s: %s"
+              .formatted(batch.baseOffset(), partition, e.getMessage()),
+          e);
     }
-    output.finishRecords();
   }
 
   private void readLegacyRecords(RecordBatch batch, RecordConsumer output) {
@@ -219,22 +201,5 @@ final class FetchedBatches {
 
   private static byte[] copyBytes(@Nullable ByteBuffer bytes) {
     return bytes == null ? new byte[0] : Utils.toArray(bytes);
-  }
-
-  private ByteReader decompressRecords(DefaultRecordBatch batch, BatchDecompressor decompressor) {
-    try {
-      return decompressor.decompressRecords(batch);
-    } catch (IOException e) {
-      throw new KeelsonException(
-          ErrorCode.MALFORMED_INPUT,
-          "Cannot decompress the batch at offset %d of %s: %s"
-              .formatted(batch.baseOffset(), partition, e),
-          e);
-    }
-  }
-
-  private static long readSignedVarint(ByteReader input) {
-    long value = input.readVarint();
-    return (value >>> 1) ^ -(value & 1);
   }
 }

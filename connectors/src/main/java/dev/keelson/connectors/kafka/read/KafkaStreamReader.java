@@ -58,6 +58,11 @@ public final class KafkaStreamReader implements StreamReader {
     return reader.pollRecords(timeout, output);
   }
 
+  @Override
+  public Optional<Runnable> getPollInterrupter() {
+    return Optional.of(reader::interruptPoll);
+  }
+
   private void addNewPartitions() {
     for (int count = reader.getTopicPartitionCount();
         knownPartitionCount < count;

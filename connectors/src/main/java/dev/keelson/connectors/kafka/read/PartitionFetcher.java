@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -54,6 +55,8 @@ final class PartitionFetcher implements AutoCloseable {
   private final KafkaTable table;
   private final LossHandler lossHandler;
   private final ConsumerConfig configuration;
+  private final FetchBuffers buffers = new FetchBuffers();
+  private final AtomicBoolean isPollInterrupted = new AtomicBoolean();
   private final BrokerClient client;
   private final ReplicationMonitor replication;
   private final LeaderMonitor leaders;
@@ -150,7 +153,7 @@ final class PartitionFetcher implements AutoCloseable {
     this.lossHandler = lossHandler;
     this.table = table;
     configuration = table.createFetchConfiguration(metadataMaxAge);
-    client = table.runRequest(() -> new BrokerClient(table, configuration));
+    client = table.runRequest(() -> new BrokerClient(table, configuration, buffers));
     replication = new ReplicationMonitor(table.getTopic(), client);
     leaders = new LeaderMonitor(table.getTopic(), client);
   }
@@ -180,8 +183,18 @@ final class PartitionFetcher implements AutoCloseable {
     client.getMetadata().requestUpdate(true);
   }
 
-  /** Returns the queue of fetched batches, from which the caller removes what it has read. */
+  /** Ends the wait of the current or the next {@link #pollBatches}. Any thread may call it. */
+  void interruptPoll() {
+    isPollInterrupted.set(true);
+    client.interruptPoll();
+  }
+
+  /**
+   * Returns the queue of fetched batches, from whose head the caller removes what it has read. The
+   * next call invalidates the removed batches.
+   */
   Deque<FetchedBatches> pollBatches(Duration timeout) {
+    buffers.releaseResponses(fetched);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try {
       do {
@@ -190,12 +203,14 @@ final class PartitionFetcher implements AutoCloseable {
         }
         sendRequests();
         long waitNanos =
-            fetched.isEmpty()
+            fetched.isEmpty() && !isPollInterrupted.get()
                 ? Math.clamp(deadlineNanos - System.nanoTime(), 0, RETRY_BACKOFF_NANOS)
                 : 0;
         client.pollNetwork(Math.ceilDiv(waitNanos, TimeUnit.MILLISECONDS.toNanos(1)));
         brokers.values().forEach(this::handleResponse);
-      } while (fetched.isEmpty() && deadlineNanos - System.nanoTime() > 0);
+      } while (fetched.isEmpty()
+          && deadlineNanos - System.nanoTime() > 0
+          && !isPollInterrupted.getAndSet(false));
       // The brokers prepare the next responses while the caller decodes these.
       if (sendRequests()) {
         client.pollNetwork(0);
@@ -210,6 +225,8 @@ final class PartitionFetcher implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    fetched.clear();
+    buffers.close();
   }
 
   /**
@@ -389,6 +406,9 @@ final class PartitionFetcher implements AutoCloseable {
       }
     }
     broker.isIdle = fetched.size() == previousCount;
+    if (!broker.isIdle) {
+      buffers.retainResponse(response.destination(), fetched.getLast());
+    }
     if (needsRetry) {
       client.getMetadata().requestUpdate(false);
       broker.retryNanos = System.nanoTime() + (broker.isIdle ? RETRY_BACKOFF_NANOS : 0);

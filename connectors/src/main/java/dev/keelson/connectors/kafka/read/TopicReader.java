@@ -88,6 +88,10 @@ public final class TopicReader implements AutoCloseable {
     return decoder.getRowArrivalTimeMillis(rowIndex);
   }
 
+  void interruptPoll() {
+    fetcher.interruptPoll();
+  }
+
   void requestMetadata() {
     fetcher.requestMetadata();
   }

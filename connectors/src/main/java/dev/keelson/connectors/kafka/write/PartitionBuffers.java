@@ -10,6 +10,7 @@ public final class PartitionBuffers {
       Math.clamp(Runtime.getRuntime().maxMemory() / 32, 1 << 20, 16 << 20);
 
   private final BatchSettings settings;
+  private final BatchCompressor compressor;
   private final ObjIntConsumer<EncodedBatch> output;
   private final @Nullable RecordBuffer[] buffers;
   private long retainedBytes;
@@ -18,6 +19,7 @@ public final class PartitionBuffers {
   public PartitionBuffers(
       BatchSettings settings, int partitionCount, ObjIntConsumer<EncodedBatch> output) {
     this.settings = settings;
+    this.compressor = new BatchCompressor(settings);
     this.output = output;
     this.buffers = new RecordBuffer[partitionCount];
   }
@@ -46,7 +48,7 @@ public final class PartitionBuffers {
     RecordBuffer buffer = buffers[partitionIndex];
     if (buffer != null && buffer.getRecordCount() > 0) {
       retainedBytes -= buffer.getRetainedBytes();
-      output.accept(buffer.takeBatch(settings.compression()), partitionIndex);
+      output.accept(buffer.takeBatch(compressor), partitionIndex);
       retainedBytes += buffer.getRetainedBytes();
     }
   }

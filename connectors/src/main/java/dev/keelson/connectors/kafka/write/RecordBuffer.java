@@ -2,12 +2,6 @@ package dev.keelson.connectors.kafka.write;
 
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.connectors.kafka.read.RecordProbe;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
@@ -81,17 +75,11 @@ final class RecordBuffer {
   }
 
   /** Returns the records, and empties the buffer. */
-  EncodedBatch takeBatch(Compression compression) {
-    ByteBufferOutputStream output = new ByteBufferOutputStream(records.getSize() / 2 + 64);
-    try (OutputStream compressor = compression.wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
-      compressor.write(records.getArray(), 0, records.getSize());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  EncodedBatch takeBatch(BatchCompressor compressor) {
     EncodedBatch batch =
         new EncodedBatch(
-            output.buffer().flip(),
-            compression.type(),
+            compressor.compressRecords(records),
+            compressor.getType(),
             records.getSize(),
             recordCount,
             firstChecksum);

@@ -1,10 +1,10 @@
 package dev.keelson.connectors.kafka.write;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchCodec;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.LittleEndian;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -56,11 +56,11 @@ public record StagedBatch(int partitionCount, int partitionIndex, EncodedBatch b
 
   /** Writes the content of one pending write. */
   static final class Writer {
-    private final ByteArrayOutputStream output;
+    private final ByteString.Output output;
     private final ByteWriter header = new ByteWriter(64);
     private final CRC32C checksum = new CRC32C();
 
-    Writer(ByteArrayOutputStream output) {
+    Writer(ByteString.Output output) {
       this.output = output;
       header.writeInt(MAGIC);
     }

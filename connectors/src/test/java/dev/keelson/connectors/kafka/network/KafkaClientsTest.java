@@ -85,7 +85,13 @@ class KafkaClientsTest {
         new Metadata(10, 10, 1000, new LogContext(), new ClusterResourceListeners());
     metadata.bootstrap(List.of((InetSocketAddress) server.getLocalSocketAddress()));
     return clients.createFetchClient(
-        configuration, metadata, 1, new ApiVersions(), Time.SYSTEM, new LogContext());
+        configuration,
+        metadata,
+        1,
+        ResponseAllocator.HEAP,
+        new ApiVersions(),
+        Time.SYSTEM,
+        new LogContext());
   }
 
   private static void serveConnection(ServerSocket server, boolean answersVersions) {
