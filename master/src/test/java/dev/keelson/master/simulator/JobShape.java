@@ -134,13 +134,14 @@ final class JobShape {
     return shape;
   }
 
-  static JobShape createRandom(SplittableRandom random, int maxTaskCount) {
+  /** The shuffles into stages with an even id are of the kind {@code evenStageShuffle}. */
+  static JobShape createRandom(SplittableRandom random, int maxTaskCount, Edge evenStageShuffle) {
     JobShape shape = new JobShape();
     int stageCount = random.nextInt(1, 9);
     for (int stageId = 0; stageId < stageCount; stageId++) {
       List<Input> inputs = new ArrayList<>();
       for (int count = stageId == 0 ? 0 : random.nextInt(3); count > 0; count--) {
-        Edge shuffle = stageId % 2 == 0 ? Edge.RANGES : Edge.SHUFFLE;
+        Edge shuffle = stageId % 2 == 0 ? evenStageShuffle : Edge.SHUFFLE;
         Edge edge = List.of(shuffle, Edge.FORWARD, Edge.BROADCAST).get(random.nextInt(3));
         inputs.add(new Input(random.nextInt(Math.max(0, stageId - 3), stageId), edge));
       }

@@ -63,6 +63,16 @@ class RandomFaultSimulationTest {
   }
 
   @ParameterizedTest
+  @MethodSource("generateFewerSeeds")
+  void completesJobsThatReadRangesOfSubPartitions(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            seed, random.nextInt(2, 7), random.nextInt(1, 16), random.nextInt(1, 4));
+    runJobs(cluster, 60, JobShape.Edge.RANGES, RandomFaultSimulationTest::injectFault);
+  }
+
+  @ParameterizedTest
   @MethodSource("generateStreamSeeds")
   void completesJobsAndAStreamWhileWorkersAreAlsoReclaimedOrSlow(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -71,7 +81,7 @@ class RandomFaultSimulationTest {
             seed, random.nextInt(1, 5), random.nextInt(2, 6), random.nextInt(1, 4));
     SimulatedStream stream = new SimulatedStream(cluster, 2);
 
-    runJobs(cluster, 60, RandomFaultSimulationTest::injectSharedClusterFault);
+    runJobs(cluster, 60, JobShape.Edge.RANGES, RandomFaultSimulationTest::injectSharedClusterFault);
 
     cluster.waitUntil(
         () ->
@@ -92,11 +102,15 @@ class RandomFaultSimulationTest {
 
   /** Returns the duration of each job. */
   private static List<Long> runJobs(SimulatedCluster cluster, int maxTaskCount) {
-    return runJobs(cluster, maxTaskCount, RandomFaultSimulationTest::injectFault);
+    return runJobs(
+        cluster, maxTaskCount, JobShape.Edge.SHUFFLE, RandomFaultSimulationTest::injectFault);
   }
 
   private static List<Long> runJobs(
-      SimulatedCluster cluster, int maxTaskCount, Consumer<SimulatedCluster> nemesis) {
+      SimulatedCluster cluster,
+      int maxTaskCount,
+      JobShape.Edge evenStageShuffle,
+      Consumer<SimulatedCluster> nemesis) {
     SplittableRandom random = cluster.random;
     List<SimulatedJob> jobs = new ArrayList<>();
     for (int round = 0; round < 40; round++) {
@@ -107,7 +121,9 @@ class RandomFaultSimulationTest {
                 "batch.lineage-checkpoint.mode", CHECKPOINT_MODES.get(random.nextInt(3)),
                 "batch.lineage-checkpoint.min-recomputation-seconds",
                     String.valueOf(random.nextInt(3)));
-        jobs.add(cluster.submitJob(JobShape.createRandom(random, maxTaskCount), options));
+        jobs.add(
+            cluster.submitJob(
+                JobShape.createRandom(random, maxTaskCount, evenStageShuffle), options));
       }
       cluster.advanceTime(random.nextInt(3_000));
       nemesis.accept(cluster);

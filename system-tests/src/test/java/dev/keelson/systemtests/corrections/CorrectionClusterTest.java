@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrects Delta tables on real processes: beside stream jobs, under faults, and beyond memory. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
@@ -84,30 +86,34 @@ class CorrectionClusterTest {
     cluster.close();
   }
 
-  @Test
-  void equalsModelBesideAppendingStreamAndUnderFaults() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalsModelBesideAppendingStreamAndUnderFaults(boolean includesMergeAndMaintenance)
+      throws Exception {
     String streamId = startStream("INSERT INTO charges SELECT * FROM events");
     try (ScheduledExecutorService producer = Executors.newSingleThreadScheduledExecutor()) {
       var _ = producer.scheduleWithFixedDelay(this::produceEvents, 0, 50, TimeUnit.MILLISECONDS);
       waitUntil("the stream compacts", () -> Files.exists(directory.resolve("charges/merged")));
       for (int roundIndex = 0; roundIndex < ROUND_COUNT; roundIndex++) {
-        if (roundIndex == 2) {
+        if (includesMergeAndMaintenance && roundIndex == 2) {
           runJob(
               "ALTER TABLE charges SET ('delta.enableDeletionVectors' = 'true'); ALTER TABLE charges ADD COLUMN note INT");
           runJob("ALTER TABLE charges DROP COLUMN note");
         }
         addVisibleEventsToModel();
+        boolean isMaintenance =
+            includesMergeAndMaintenance && (roundIndex % 8 == 4 || roundIndex % 8 == 6);
         String script =
-            (roundIndex % 8 == 4 || roundIndex % 8 == 6
+            (isMaintenance
                     ? "OPTIMIZE charges; VACUUM charges RETAIN 0 HOURS"
-                    : generateCorrection())
+                    : generateCorrection(includesMergeAndMaintenance))
                 + "; INSERT INTO audit VALUES (%d)".formatted(roundIndex);
         String jobId =
             cluster
                 .getClient()
                 .submitJob(createRequest("SET 'batch.shuffle.partitions' = '8';" + script));
         Thread.sleep(random.nextInt(150));
-        injectFault(roundIndex);
+        injectFault(roundIndex, isMaintenance);
 
         assertThat(cluster.getClient().waitForJob(jobId, _ -> {}).error()).as(script).isNull();
         assertThat(
@@ -222,10 +228,10 @@ class CorrectionClusterTest {
   }
 
   /** Returns a statement that affects only modeled rows, and applies it to the model. */
-  private String generateCorrection() {
+  private String generateCorrection(boolean includesMerge) {
     int remainder = random.nextInt(5);
     String condition = "id %% 5 = %d AND id < %d".formatted(remainder, modeledCount);
-    int kind = random.nextInt(4);
+    int kind = random.nextInt(includesMerge ? 4 : 3);
     if (kind == 3) {
       IntStream.range(0, modeledCount)
           .filter(id -> id % 5 == remainder)
@@ -249,10 +255,16 @@ class CorrectionClusterTest {
         .formatted(condition, remainder, remainder % 2);
   }
 
-  private void injectFault(int roundIndex) throws IOException, InterruptedException {
+  private void injectFault(int roundIndex, boolean isMaintenance)
+      throws IOException, InterruptedException {
     String workerId = "worker-" + random.nextInt(1, 3);
     switch (roundIndex % 8) {
-      case 1, 4, 7 -> cluster.restartNode(workerId);
+      case 1, 7 -> cluster.restartNode(workerId);
+      case 4 -> {
+        if (isMaintenance) {
+          cluster.restartNode(workerId);
+        }
+      }
       case 3 -> cluster.restartNode(cluster.getLeaderId());
       case 5 -> {
         cluster.pauseNodes(List.of(workerId));

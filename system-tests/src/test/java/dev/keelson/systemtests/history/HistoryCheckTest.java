@@ -2,9 +2,11 @@ package dev.keelson.systemtests.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.systemtests.nemesis.WorkerNemesis;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -23,6 +25,11 @@ final class HistoryCheckTest {
             "--seconds=120",
             "--tls",
             "--tiny-stores",
+            "--worker-faults="
+                + WorkerNemesis.Kind.listDefaults().stream()
+                    .map(Enum::name)
+                    .filter(kind -> !SharedMachineHistoryCheckTest.WORKER_FAULTS.contains(kind))
+                    .collect(Collectors.joining(",")),
             "--seed=" + Long.getLong("keelson.test.seed", 1),
             "--directory=" + directory);
 
