@@ -153,3 +153,21 @@ With one master dead, a restarted one waited for its report forever, so a second
 The model sorts the members that do not restart, which makes five members feasible: about 23 s on a busy machine. Three terms were not explored.
 
 A replacement master that started before its predecessor was removed kept the first reports, whose membership named the dead master. The gate now repeats all queries until it opens.
+
+## A disk that stalls on all masters
+
+The append in flight was the leader's only heartbeat. If the disks of a majority of the followers stalled for 1.3 s, as disks on one
+storage system do together, the leader resigned and the followers campaigned, although every vote waits for the same disks. It showed as
+a failure of `ReplicatedLogTest` on a busy machine, and was reproduced by delaying each `fsync` in 2.5 of every 7 s.
+
+A leader whose call is unanswered now asks the follower every 200 ms whether it is writing, and neither counts that time as silence, for up to
+10 s. A heartbeat beside the append was not tried, because Ratis queues a follower's appends behind each other. Leadership is still
+confirmed only by a committed entry.
+
+The guess that disk stalls explained all such failures was wrong: they recurred while no `fsync` took 0.5 s. With 40% of the CPU time stolen by the host, the logs showed two more faults.
+
+- Ratis uses the short timeout after a start, 30 to 150 ms, also as the time that it waits for votes. Groups needed up to 20 rounds for their first leader, and voters
+  campaigned against the leader that they had just elected. With slower votes no leader was elected. The short timeout now ends with the first vote; a split
+  first vote costs about 1 s more. With a one-way delay of 400 ms, the whole random range of the timeout, the group still elected nobody in 60 s.
+- For an append without a previous entry, Ratis commits one index too many. A member that had led term 1 for a moment committed its own entry 0 on the next
+  leader's heartbeat, and then refused that leader's entries forever. `RatisMember` now limits the commit index.

@@ -74,6 +74,9 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
         gate.checkVote(request);
+        if (!request.getPreVote()) {
+          RatisSettings.endFirstElectionTimeout(member.getServer());
+        }
         yield member.getServer().requestVote(request).toByteArray();
       }
       case APPEND_ENTRIES -> {

@@ -3,6 +3,7 @@ package dev.keelson.master.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Verify;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.raft.PositionReport;
@@ -57,6 +58,7 @@ final class RatisMember implements AutoCloseable {
   private final VoteGateDriver gate;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
+  private final FollowerWrites writes = new FollowerWrites();
   // Keeps appends from changing the membership while a snapshot chunk is checked and installed.
   private final ReadWriteLock installationLock = new ReentrantReadWriteLock();
 
@@ -163,12 +165,11 @@ final class RatisMember implements AutoCloseable {
             .setIsLeader(getInfo().isLeader() && getInfo().getCurrentTerm() == term)
             .setIsCaughtUp(isCaughtUp())
             .setHasOpenGate(gate.getWaitCause().isEmpty())
-            .setLeaderSilenceMillis(
-                getInfo()
-                    .getRoleInfoProto()
-                    .getFollowerInfo()
-                    .getLeaderInfo()
-                    .getLastRpcElapsedTimeMs());
+            .setIsWriting(writes.isWriting());
+    if (!report.getIsWriting()) {
+      report.setLeaderSilenceMillis(
+          getInfo().getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs());
+    }
     getMembers()
         .forEach(member -> report.putMemberAddresses(member.nodeId(), member.address().toString()));
     return report.build();
@@ -189,6 +190,7 @@ final class RatisMember implements AutoCloseable {
    */
   InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
+    writes.startWrite();
     installationLock.writeLock().lock();
     try {
       long configurationIndex = division.getRaftConf().getLogEntryIndex();
@@ -205,6 +207,7 @@ final class RatisMember implements AutoCloseable {
               : request);
     } finally {
       installationLock.writeLock().unlock();
+      writes.finishWrite();
     }
   }
 
@@ -219,12 +222,26 @@ final class RatisMember implements AutoCloseable {
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    writes.startWrite();
     installationLock.readLock().lock();
     try {
-      return server.appendEntries(request);
+      return server.appendEntries(limitCommitIndex(request));
     } finally {
       installationLock.readLock().unlock();
+      writes.finishWrite();
     }
+  }
+
+  /**
+   * Without a previous entry in the request, Ratis commits one entry more than the request has
+   * matched. That entry may be from a former leader, and could then never be replaced.
+   */
+  private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+            .build();
   }
 
   private TermIndex getLastEntry() {
@@ -319,5 +336,9 @@ final class RatisMember implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    // A vote that has already started stores its term under this lock.
+    synchronized (division) {
+      Verify.verify(!getInfo().isAlive(), "the Raft server has not stopped");
+    }
   }
 }

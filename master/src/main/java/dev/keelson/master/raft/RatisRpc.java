@@ -11,8 +11,11 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -47,12 +50,15 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   /** The maximum is well below the election timeout, as a transfer is the only heartbeat. */
   private static final Backoff SNAPSHOT_BACKOFF = new Backoff(50, 400);
 
+  private static final long WRITE_PROBE_INTERVAL_MILLIS = 200;
+
   private final RaftPeers peers;
   private final VoteGateDriver gate;
   private final Map<String, RaftMember> members = new ConcurrentHashMap<>();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
   private final Set<RaftMember> failingMembers = ConcurrentHashMap.newKeySet();
+  private final Set<RaftMember> probedMembers = ConcurrentHashMap.newKeySet();
 
   /** By follower, the transfers that have started since the last one that succeeded. */
   private final Map<String, Long> unfinishedSnapshotCounts = new ConcurrentHashMap<>();
@@ -88,6 +94,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             call(request.getServerRequest(), Method.REQUEST_VOTE, request));
+    RatisSettings.endFirstElectionTimeout(requireNonNull(localServer));
     // A leader tells a candidate that is not a member to shut down. A candidate with an empty log
     // is a replacement that has yet to be added, so it keeps running.
     return request.getCandidateLastEntry().getTerm() > 0
@@ -165,7 +172,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
       throw new IOException("master %s has no known address".formatted(getTargetId(envelope)));
     }
     try {
-      byte[] reply = peers.getClient(member).call(method, request.toByteArray()).get();
+      byte[] reply =
+          waitForReply(member, peers.getClient(member).call(method, request.toByteArray()));
       if (failingMembers.remove(member)) {
         logger.info("Master {} answers again", member);
       }
@@ -182,6 +190,30 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
           new IOException("%s to %s failed: %s".formatted(method, member, e.getCause()));
       failure.setStackTrace(new StackTraceElement[0]);
       throw failure;
+    }
+  }
+
+  /** Counts {@code member} as responsive while it reports that a call waits for its disk. */
+  private byte[] waitForReply(RaftMember member, CompletableFuture<byte[]> reply)
+      throws InterruptedException, ExecutionException {
+    while (true) {
+      try {
+        return reply.get(WRITE_PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        LogAppender appender = appenders.get(member.nodeId());
+        if (appender != null && probedMembers.add(member)) {
+          var _ =
+              peers
+                  .requestPosition(member)
+                  .whenComplete(
+                      (report, error) -> {
+                        probedMembers.remove(member);
+                        if (error == null && report.getIsWriting()) {
+                          appender.getFollower().updateLastRpcResponseTime();
+                        }
+                      });
+        }
+      }
     }
   }
 

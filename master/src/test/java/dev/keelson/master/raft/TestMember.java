@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 
 /** A running member whose replicated state is the list of its records, as text. */
@@ -35,6 +36,8 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
 
   /** The appends of this term lose their entries, so they act as heartbeats. */
   volatile long stalledTerm = -1;
+
+  volatile long voteDelayMillis;
 
   private final Transport transport;
 
@@ -76,6 +79,12 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
 
     @Override
     public void handleFrame(Connection connection, RaftCall header, ByteBuf payload) {
+      if (header.getMethod() == RaftCall.Method.REQUEST_VOTE && voteDelayMillis > 0) {
+        ByteBuf copy = Unpooled.copiedBuffer(payload);
+        CompletableFuture.delayedExecutor(voteDelayMillis, TimeUnit.MILLISECONDS)
+            .execute(() -> delegate.handleFrame(connection, header, copy));
+        return;
+      }
       boolean mayStall = stalledTerm >= 0 && header.getMethod() == RaftCall.Method.APPEND_ENTRIES;
       delegate.handleFrame(connection, header, mayStall ? removeStalledEntries(payload) : payload);
     }
