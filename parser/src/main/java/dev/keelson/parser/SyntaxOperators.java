@@ -40,6 +40,10 @@ public final class SyntaxOperators {
   public static final SqlOperator TIMESTAMP_AS_OF =
       new SqlInternalOperator("FOR TIMESTAMP AS OF", SqlKind.SNAPSHOT);
 
+  /** The right input of a temporal join. Its operands are the table's name and the time. */
+  public static final SqlOperator SYSTEM_TIME_AS_OF =
+      new SqlInternalOperator("FOR SYSTEM_TIME AS OF", SqlKind.SNAPSHOT);
+
   private SyntaxOperators() {}
 
   /** Returns a function that the validator resolves by its name. */

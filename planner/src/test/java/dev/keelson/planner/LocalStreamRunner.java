@@ -180,7 +180,8 @@ public final class LocalStreamRunner implements AutoCloseable {
               .anyMatch(
                   node ->
                       node.getStream().hasSource()
-                          && !node.getStream().getSource().hasTimeColumn());
+                          && !node.getStream().getSource().hasTimeColumn()
+                          && node.getStream().getSource().getTable().getPrimaryKeyCount() == 0);
       int taskCount =
           isDivisibleSource
               ? parallelism
@@ -221,7 +222,8 @@ public final class LocalStreamRunner implements AutoCloseable {
    * furthest ahead.
    */
   public void takeCheckpoint() {
-    Barrier.Builder barrier = Barrier.newBuilder();
+    Barrier.Builder barrier =
+        Barrier.newBuilder().putAllVersionWatermarks(checkpoint.getVersionWatermarksMap());
     StreamCheckpoint.Builder next =
         checkpoint.toBuilder().clearOperators().clearTableChecksums().clearScanCopies();
     if (checkpoint.hasEffectiveWatermarkMicros()) {

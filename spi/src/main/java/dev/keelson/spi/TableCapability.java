@@ -47,6 +47,15 @@ public enum TableCapability {
    */
   REPORTS_MALFORMED_RECORDS,
 
+  /** The table's records are upserts and deletions of its primary key; see {@code Changelog}. */
+  KEYED_CHANGES,
+
+  /** A change may have {@code Changelog.UNCHANGED_VALUE}. */
+  OMITS_UNCHANGED_VALUES,
+
+  /** The source expects calls of {@link TableSource.Unbounded#reportVisiblePositions}. */
+  REPORTS_POSITIONS,
+
   /** One task must write all rows of the sink. */
   NEEDS_SINGLE_WRITER,
 

@@ -21,6 +21,16 @@ public final class TableColumns {
     return names.stream().mapToInt(name -> findIndex(table, name)).toArray();
   }
 
+  /**
+   * Returns the name of the column with the event time, followed by those of the fields that lead
+   * to it.
+   */
+  public static String formatWatermarkPath(TableDefinition table) {
+    StringBuilder path = new StringBuilder(table.getWatermarkColumn());
+    table.getWatermarkFieldsList().forEach(name -> path.append('.').append(name));
+    return path.toString();
+  }
+
   /** Returns the declared columns of a table whose format cannot infer them. */
   public static List<Field> getDeclaredColumns(TableDefinition table) {
     if (table.getColumnsCount() == 0) {

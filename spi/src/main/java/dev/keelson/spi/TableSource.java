@@ -169,6 +169,12 @@ public sealed interface TableSource {
     Map<String, ByteString> resolveStartPositions();
 
     /**
+     * On a worker, tells that the sinks show the records before {@code positions}. It may block.
+     * Calls can be omitted, and a failure does not affect the job.
+     */
+    default void reportVisiblePositions(Map<String, ByteString> positions) {}
+
+    /**
      * Opens one of {@code readerCount} readers, which divide the partitions among themselves.
      *
      * @param positions those of all readers at the restored checkpoint. A partition without one is

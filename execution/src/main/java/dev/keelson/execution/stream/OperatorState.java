@@ -23,7 +23,9 @@ import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The stores of one stateful operator in one task. */
@@ -41,6 +43,8 @@ final class OperatorState implements AutoCloseable {
   private final List<OperatorSnapshot> restoredStores;
   private final StateTimes restoredTimes;
   private final StateTimeTracker times;
+  private final Map<KeyedStateStore, ValueExpiry> valueExpiries = new HashMap<>();
+  private long joinedTimeMicros = Long.MIN_VALUE;
   private final List<NamedStore> stores = new ArrayList<>();
 
   OperatorState(StreamNode node, StateEnvironment environment, OperatorContext context) {
@@ -55,6 +59,25 @@ final class OperatorState implements AutoCloseable {
     restoredStores.forEach(store -> restored.mergeFrom(store.getTimes()));
     this.restoredTimes = restored.build();
     this.times = new StateTimeTracker(node, restoredTimes);
+    restoredStores.forEach(
+        store -> store.getJoinedTimesMicrosList().forEach(this::recordJoinedTime));
+  }
+
+  /**
+   * Returns the latest time of the rows that a temporal join has emitted; after a restore, in any
+   * task.
+   */
+  long getJoinedTimeMicros() {
+    return joinedTimeMicros;
+  }
+
+  void recordJoinedTime(long timeMicros) {
+    joinedTimeMicros = Math.max(joinedTimeMicros, timeMicros);
+  }
+
+  /** Lets later snapshots drop the entries of {@code store} that {@code expiry} selects. */
+  void setValueExpiry(KeyedStateStore store, ValueExpiry expiry) {
+    valueExpiries.put(store, expiry);
   }
 
   StateTimes getRestoredTimes() {
@@ -70,8 +93,14 @@ final class OperatorState implements AutoCloseable {
    * Returns the effective watermark from which no change has {@code value} in the bound's column.
    */
   static long computeExpiryMicros(TimeBound bound, long value) {
-    return LongMath.saturatedAdd(
-        LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
+    long micros =
+        LongMath.saturatedAdd(
+            LongMath.saturatedMultiply(value, bound.getUnitMicros()), bound.getOffsetMicros());
+    return bound.getTimeZone().isEmpty()
+        ? micros
+        : LongMath.saturatedAdd(
+            LocalTimes.findPassingMicros(micros, bound.getTimeZone()),
+            bound.getInstantOffsetMicros());
   }
 
   KeyedStateStore openStore(String storeName, List<DataType> keyTypes) {
@@ -166,6 +195,9 @@ final class OperatorState implements AutoCloseable {
     if (named.equals(stores.getFirst()) && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
       snapshot.setTimes(times.takeSnapshot(effectiveWatermarkMicros));
     }
+    if (named.equals(stores.getFirst()) && joinedTimeMicros != Long.MIN_VALUE) {
+      snapshot.addJoinedTimesMicros(joinedTimeMicros);
+    }
     return named
         .store()
         .takeSnapshot(
@@ -187,7 +219,7 @@ final class OperatorState implements AutoCloseable {
 
   private ValueExpiry createListExpiry(NamedStore named, long effectiveWatermarkMicros) {
     if (!node.getIncremental().hasListExpiry() || named.rowTypes().isEmpty()) {
-      return ValueExpiry.NEVER;
+      return valueExpiries.getOrDefault(named.store(), ValueExpiry.NEVER);
     }
     TimeBound bound = node.getIncremental().getListExpiry();
     return RowListState.createExpiry(

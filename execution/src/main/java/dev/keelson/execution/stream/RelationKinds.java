@@ -48,7 +48,9 @@ public final class RelationKinds {
                 : Kind.APPEND_ONLY;
         case SOURCE ->
             node.getStream().getSource().getIsChanging() ? Kind.CHANGING : Kind.APPEND_ONLY;
-        case DEAD_LETTER, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
+        case CHANGELOG ->
+            node.getStream().getChangelog().getEmitsVersions() ? Kind.APPEND_ONLY : Kind.CHANGING;
+        case DEAD_LETTER, TEMPORAL_JOIN, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
         case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
       };
     }

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatchBuilder;
+import dev.keelson.execution.expression.Projection;
 import dev.keelson.execution.fragment.UnreadFields;
 import dev.keelson.execution.stream.watermark.WatermarkTracker;
 import dev.keelson.protocol.TypeCodec;
@@ -17,6 +15,7 @@ import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.read.FieldPath;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.RecordLocation;
@@ -37,17 +36,6 @@ import org.jspecify.annotations.Nullable;
  * job.
  */
 public final class SourceFilter implements MalformedRecordHandler {
-  /** The columns of a dead-letter table. */
-  public static final List<Field> DEAD_LETTER_COLUMNS =
-      List.of(
-          new Field("source_table", DataType.VARCHAR),
-          new Field("source_partition", DataType.VARCHAR),
-          new Field("source_offset", DataType.BIGINT),
-          new Field("record", DataType.VARBINARY),
-          new Field("reason", DataType.VARCHAR));
-
-  private static final List<DataType> DEAD_LETTER_TYPES =
-      DEAD_LETTER_COLUMNS.stream().map(Field::type).toList();
   private static final int NO_NODE = -1;
   private static final long NO_TIME = Long.MIN_VALUE;
 
@@ -55,19 +43,18 @@ public final class SourceFilter implements MalformedRecordHandler {
   private final List<Field> columns;
   private final StreamFragment fragment;
   private final int sourceIndex;
-  private final int deadLetterIndex;
+  private final Optional<Projection> timeExpression;
+  private final DataType timeType;
   private final Set<FieldPath> unreadFields;
-  private final RowBatchBuilder deadLetters = RowBatchBuilder.forTypes(DEAD_LETTER_TYPES, 0);
+  private final DeadLetterWriter deadLetters;
 
   private final WatermarkTracker watermarks;
   private final TimeRanges expiredTimes;
   private final boolean hasExpiredTimes;
 
   private long effectiveWatermarkMicros = NO_TIME;
-  private long deadLetterCount;
 
-  private SourceFilter(
-      Fragment plan, StreamFragment fragment, int sourceIndex, int deadLetterIndex) {
+  private SourceFilter(Fragment plan, StreamFragment fragment, int sourceIndex) {
     this.source = plan.getNodes(sourceIndex).getStream().getSource();
     this.columns =
         TypeCodec.decodeFields(
@@ -77,29 +64,41 @@ public final class SourceFilter implements MalformedRecordHandler {
     this.hasExpiredTimes = !expiredTimes.isEmpty();
     this.watermarks = new WatermarkTracker(source, InstantSource.system(), System::nanoTime);
     this.sourceIndex = sourceIndex;
-    this.deadLetterIndex = deadLetterIndex;
+    this.deadLetters = fragment.getDeadLetters();
+    this.timeExpression =
+        source.hasTimeExpression()
+            ? Optional.of(fragment.compileExpression(source.getTimeExpression()))
+            : Optional.empty();
+    this.timeType = findTimeType();
     // The dead letter of a late event has all its fields.
     this.unreadFields =
-        source.hasTimeColumn() && deadLetterIndex != NO_NODE
+        source.hasTimeExpression() || (source.hasTimeColumn() && deadLetters.hasTable())
             ? Set.of()
             : UnreadFields.findFields(
                 plan, sourceIndex, source.getTable(), source.getColumnsList());
   }
 
+  private DataType findTimeType() {
+    if (!source.hasTimeColumn() || source.getIsTimeInDays()) {
+      return DataType.TIMESTAMP;
+    }
+    return source.hasTimeExpression()
+        ? TypeCodec.decodeType(source.getTimeExpression().getType())
+        : columns.get(source.getTimeColumn()).type();
+  }
+
   /** Returns the filter for the source node of {@code plan}, if it has one. */
   public static Optional<SourceFilter> createIfSource(Fragment plan, StreamFragment fragment) {
     int sourceIndex = NO_NODE;
-    int deadLetterIndex = NO_NODE;
+
     for (int nodeIndex = 0; nodeIndex < plan.getNodesCount(); nodeIndex++) {
       if (plan.getNodes(nodeIndex).getStream().hasSource()) {
         sourceIndex = nodeIndex;
-      } else if (plan.getNodes(nodeIndex).getStream().hasDeadLetter()) {
-        deadLetterIndex = nodeIndex;
       }
     }
     return sourceIndex == NO_NODE
         ? Optional.empty()
-        : Optional.of(new SourceFilter(plan, fragment, sourceIndex, deadLetterIndex));
+        : Optional.of(new SourceFilter(plan, fragment, sourceIndex));
   }
 
   public SourceNode getSource() {
@@ -121,15 +120,21 @@ public final class SourceFilter implements MalformedRecordHandler {
   }
 
   public void addBatch(RowBatch batch, RowOrigins origins) {
+    RowBatch rows = batch;
     if (source.hasTimeColumn()) {
-      watermarks.addEventTimes(getEventTimes(batch), origins);
+      LongColumn times = getEventTimes(batch);
+      watermarks.addEventTimes(times, origins);
+      rows = source.getHasVersions() ? batch : removeLateRows(batch, times, origins);
     }
-    fragment.addBatch(sourceIndex, source.hasTimeColumn() ? removeLateRows(batch, origins) : batch);
+    fragment.addBatch(sourceIndex, rows);
   }
 
   /** Returns microseconds. The event time of a DATE is its midnight. */
   private LongColumn getEventTimes(RowBatch batch) {
-    LongColumn times = batch.getLongColumn(source.getTimeColumn());
+    LongColumn times =
+        timeExpression.isPresent()
+            ? timeExpression.get().projectRows(batch).getLongColumn(0)
+            : batch.getLongColumn(source.getTimeColumn());
     if (!source.getIsTimeInDays()) {
       return times;
     }
@@ -138,8 +143,7 @@ public final class SourceFilter implements MalformedRecordHandler {
     return new LongColumn(micros.length, micros, times.getNulls());
   }
 
-  private RowBatch removeLateRows(RowBatch batch, RowOrigins origins) {
-    LongColumn times = getEventTimes(batch);
+  private RowBatch removeLateRows(RowBatch batch, LongColumn times, RowOrigins origins) {
     int firstLateIndex = 0;
     while (firstLateIndex < batch.getRowCount() && !isLate(times, firstLateIndex)) {
       firstLateIndex++;
@@ -192,17 +196,16 @@ public final class SourceFilter implements MalformedRecordHandler {
   }
 
   private @Nullable String formatTime(long micros) {
-    return ColumnValues.getText(
-        source.getIsTimeInDays() ? DataType.TIMESTAMP : columns.get(source.getTimeColumn()).type(),
-        new LongColumn(1, new long[] {micros}, null),
-        0);
+    return ColumnValues.getText(timeType, new LongColumn(1, new long[] {micros}, null), 0);
   }
 
   private void rejectLateRow(RowBatch batch, LongColumn times, int rowIndex, RowOrigins origins) {
-    String timeColumnName = columns.get(source.getTimeColumn()).name();
+    String timeColumnName = TableColumns.formatWatermarkPath(source.getTable());
     String reason =
         times.isNull(rowIndex)
-            ? "the event time %s is NULL".formatted(timeColumnName)
+            ? "the event time %s is NULL%s"
+                .formatted(
+                    timeColumnName, source.hasTimeExpression() ? ", or cannot be computed" : "")
             : "the event time %s is %s; expected at least %s (%s)"
                 .formatted(
                     timeColumnName,
@@ -239,22 +242,6 @@ public final class SourceFilter implements MalformedRecordHandler {
     addDeadLetter("malformed", new RecordLocation(partition, offset), record, reason);
   }
 
-  private KeelsonException createRecordError(
-      String kind, @Nullable RecordLocation location, String reason, String advice) {
-    return new KeelsonException(
-        ErrorCode.MALFORMED_INPUT,
-        "Table %s has a %s record%s: %s. %s"
-            .formatted(
-                source.getTable().getName(),
-                kind,
-                location == null
-                    ? ""
-                    : " in partition %s at offset %d"
-                        .formatted(location.partition(), location.offset()),
-                reason,
-                advice));
-  }
-
   @Override
   public void handleLostInput(String partition, long offset, String reason) {
     addDeadLetter("lost", new RecordLocation(partition, offset), new byte[0], reason);
@@ -262,35 +249,11 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   private void addDeadLetter(
       String kind, @Nullable RecordLocation location, byte[] record, String reason) {
-    String tableName = source.getTable().getName();
-    String partition = location == null ? null : location.partition();
-    Long offset = location == null ? null : location.offset();
-    if (deadLetterIndex == NO_NODE) {
-      throw createRecordError(
-          kind,
-          location,
-          reason,
-          "Set 'stream.dead-letter-table' to keep such records and continue");
-    }
-    // The reason can quote the input, and PostgreSQL rejects text that contains U+0000.
-    @Nullable Object[] values = {tableName, partition, offset, record, reason.replace("\0", "\\0")};
-    for (int index = 0; index < values.length; index++) {
-      ColumnValues.appendObject(
-          deadLetters.getColumnBuilder(index), DEAD_LETTER_TYPES.get(index), values[index]);
-    }
-    deadLetters.finishRow();
-    deadLetterCount++;
-    if (deadLetters.isFull()) {
-      flushDeadLetters();
-    }
+    deadLetters.addRecord(source.getTable().getName(), kind, location, record, reason);
   }
 
-  /**
-   * Emits the dead letters, which belong before the barrier, and takes over its effective
-   * watermark.
-   */
+  /** Takes over the effective watermark of {@code barrier}. */
   public void handleBarrier(Barrier barrier) {
-    flushDeadLetters();
     if (barrier.hasEffectiveWatermarkMicros()) {
       setEffectiveWatermark(barrier.getEffectiveWatermarkMicros());
     }
@@ -298,16 +261,9 @@ public final class SourceFilter implements MalformedRecordHandler {
 
   /** Adds the figures since the previous snapshot. */
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
-    snapshot.setDeadLetterCount(deadLetterCount);
+
     if (source.hasTimeColumn()) {
       snapshot.setEventTime(watermarks.getProgress());
-    }
-    deadLetterCount = 0;
-  }
-
-  private void flushDeadLetters() {
-    if (!deadLetters.isEmpty()) {
-      fragment.addBatch(deadLetterIndex, deadLetters.build());
     }
   }
 }

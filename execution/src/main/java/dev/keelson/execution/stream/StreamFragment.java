@@ -6,6 +6,8 @@ import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
 import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.expression.ExpressionCompiler;
+import dev.keelson.execution.expression.Projection;
 import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
@@ -15,6 +17,7 @@ import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.OperatorSnapshot;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -42,7 +45,9 @@ public final class StreamFragment implements AutoCloseable {
   private final RelationKinds kinds;
   private final int stageId;
   private final FragmentRunner runner;
+  private final DeadLetterWriter deadLetters;
   private long effectiveWatermarkMicros = Long.MIN_VALUE;
+  private Barrier lastBarrier = Barrier.getDefaultInstance();
 
   /**
    * Creates the operators and restores their state.
@@ -61,6 +66,8 @@ public final class StreamFragment implements AutoCloseable {
     this.stageId = stageId;
     this.environment = environment;
     this.context = context;
+    this.deadLetters =
+        new DeadLetterWriter(fragment, (batch, leafIndex) -> addBatch(leafIndex, batch));
     OperatorFactory operators =
         specification ->
             specification.node().hasStream()
@@ -163,6 +170,9 @@ public final class StreamFragment implements AutoCloseable {
                   : new UpsertOperator(specification, new MiniBatchOperator(specification));
           case FINALIZE ->
               new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
+          case CHANGELOG -> new ChangelogOperator(specification, state, deadLetters);
+          case TEMPORAL_JOIN ->
+              new TemporalJoinOperator(specification, state, deadLetters, () -> lastBarrier);
           case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
               throw new IllegalArgumentException(
                   "A %s node has inputs".formatted(node.getKindCase()));
@@ -198,6 +208,15 @@ public final class StreamFragment implements AutoCloseable {
     boundedInputs.forEach(input -> input.verifyChecksum(environment.checkpoint()));
   }
 
+  public DeadLetterWriter getDeadLetters() {
+    return deadLetters;
+  }
+
+  Projection compileExpression(Expression expression) {
+    return new ExpressionCompiler(context.getUserClassLoader())
+        .compileProjection(List.of(expression));
+  }
+
   public List<Long> getTableChecksums() {
     return boundedInputs.stream().map(BoundedJoinInput::getChecksum).toList();
   }
@@ -226,6 +245,9 @@ public final class StreamFragment implements AutoCloseable {
     if (barrier.hasEffectiveWatermarkMicros()) {
       effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
     }
+    lastBarrier = barrier;
+    // Operators reject records only as they arrive.
+    deadLetters.flushRecords();
     runner.flushOutput();
   }
 

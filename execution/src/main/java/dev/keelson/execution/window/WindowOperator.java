@@ -143,6 +143,9 @@ public final class WindowOperator implements Operator {
     if (SessionFunction.FUNCTIONS.contains(BuiltInAggregate.getFunction(function))) {
       return new SessionFunction(call, window);
     }
+    if (ChangeFunctions.findFunction(function).orElse(null) instanceof WindowFunction changes) {
+      return changes;
+    }
     FrameLocator frames = new FrameLocator(call, node.getOrderList(), types, window);
     if (BuiltInAggregate.getFunction(function).hasProperty(FunctionProperty.NAVIGATION)) {
       return new ValueFunction(call, frames, window);

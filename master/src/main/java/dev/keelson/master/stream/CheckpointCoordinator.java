@@ -135,6 +135,7 @@ final class CheckpointCoordinator {
     Barrier.Builder barrier =
         Barrier.newBuilder()
             .setCheckpointId(getNextCheckpointId())
+            .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())
             .setRecordLimit(RecordLimitPolicy.getRecordLimit(checkpoint));
     if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());

@@ -65,12 +65,7 @@ final class Watermarks {
         .forEach(
             (id, sourceReaders) -> sources.add(advanceSource(id, sourceReaders, previous, next)));
     // An idle input limits the watermark too, because it was seen to be empty only up to some time.
-    long limitMicros =
-        readers.stream()
-            .mapToLong(
-                reader -> reader.hasMaxWatermarkMicros() ? reader.getMaxWatermarkMicros() : UNKNOWN)
-            .min()
-            .orElse(UNKNOWN);
+    long limitMicros = findLimit(readers);
     long effectiveWatermarkMicros =
         Math.max(
             previous.hasEffectiveWatermarkMicros()
@@ -125,9 +120,21 @@ final class Watermarks {
     long sourceMicros = Math.max(previousMicros, combineInputs(partitions));
     next.putWatermarksBySource(sourceId, sourceMicros)
         .putPartitionWatermarks(sourceId, watermarks.build());
-    return new Input(
-        sourceMicros,
-        readers.getFirst().getCanTableBeIdle() && partitions.stream().allMatch(Input::isIdle));
+    boolean isIdle =
+        readers.getFirst().getCanTableBeIdle() && partitions.stream().allMatch(Input::isIdle);
+    if (readers.getFirst().getHasVersions()) {
+      next.putVersionWatermarks(
+          sourceId, Math.min(isIdle ? Long.MAX_VALUE : sourceMicros, findLimit(readers)));
+    }
+    return new Input(sourceMicros, isIdle);
+  }
+
+  private static long findLimit(List<EventTimeProgress> readers) {
+    return readers.stream()
+        .mapToLong(
+            reader -> reader.hasMaxWatermarkMicros() ? reader.getMaxWatermarkMicros() : UNKNOWN)
+        .min()
+        .orElse(UNKNOWN);
   }
 
   private static long combineInputs(List<Input> inputs) {

@@ -13,10 +13,13 @@ import java.util.Optional;
 record CreateTableHandler(ScriptAnalysis analysis)
     implements StatementHandler<Statement.CreateTable> {
   @Override
-  public void handleStatement(Statement.CreateTable statement, WritePlanner writes) {
+  public void handleStatement(Statement.CreateTable declaration, WritePlanner writes) {
     Optional<TableName> catalogName =
         Declarations.findCatalogName(
-            analysis.getScope(), statement.subject(), statement.isTemporary());
+            analysis.getScope(), declaration.subject(), declaration.isTemporary());
+    Statement.CreateTable statement =
+        DeclaredColumns.resolveTypes(
+            declaration, DeclaredColumns.createCompiler(analysis, catalogName.isEmpty()));
     if (catalogName.isPresent()) {
       statement
           .subject()

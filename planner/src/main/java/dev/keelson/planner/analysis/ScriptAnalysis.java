@@ -140,10 +140,12 @@ public final class ScriptAnalysis {
 
   /** Includes a table of the catalog in the checks of {@link #getTables}. */
   void trackTable(Table table) {
+    table.compileComputedColumns(DeclaredColumns.createCompiler(this, false));
     tables.add(table);
   }
 
   void addTable(Table table) {
+    table.compileComputedColumns(DeclaredColumns.createCompiler(this, true));
     tables.add(table);
     scope.putRelation(table.getName().value(), table);
   }

@@ -9,8 +9,11 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.scan.TableDefinitions;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.planner.script.Token;
+import dev.keelson.planner.sql.ChangelogPlans;
 import dev.keelson.planner.sql.Relation;
+import dev.keelson.planner.sql.VersionedRows;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -21,6 +24,8 @@ import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.Changelog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -37,7 +42,13 @@ public final class Table implements Relation {
   private final ConnectorRegistry connectors;
   private final TableScans scans;
   private @Nullable TableSource source;
-  private @Nullable List<Field> columns;
+  private @Nullable List<Field> scannedColumns;
+  private @Nullable DeclaredColumns columns;
+
+  // All references to a changelog share these nodes, and so their state.
+  private @Nullable LogicalNode currentRows;
+  private @Nullable LogicalNode versions;
+
   private @Nullable Token decimalWithoutPrecision;
   private boolean isUsed;
   private boolean isRead;
@@ -65,15 +76,94 @@ public final class Table implements Relation {
 
   @Override
   public List<Field> getColumns() {
+    return getDeclaredColumns().fields();
+  }
+
+  /** Precedes every use of a table that may have computed columns. */
+  void compileComputedColumns(DeclaredColumns.Compiler compiler) {
+    if (definition.getComputedColumnsCount() > 0) {
+      columns =
+          DeclaredColumns.createStored(TableColumns.getDeclaredColumns(definition))
+              .addComputed(name, definition, compiler);
+    }
+  }
+
+  private DeclaredColumns getDeclaredColumns() {
     if (columns == null) {
-      columns = name.reportErrors(() -> getSource().getColumns());
+      List<Field> scanned = getScannedColumns();
+      columns =
+          DeclaredColumns.createStored(
+              scanned.subList(0, scanned.size() - (isChangelog() ? Changelog.COLUMNS.size() : 0)));
     }
     return columns;
   }
 
-  /** Each reference has its own scan, with its own columns and splits. */
+  private List<Field> getScannedColumns() {
+    if (scannedColumns == null) {
+      scannedColumns = name.reportErrors(() -> getSource().getColumns());
+    }
+    return scannedColumns;
+  }
+
+  private boolean isChangelog() {
+    return hasCapability(TableCapability.KEYED_CHANGES);
+  }
+
+  private boolean isUnbounded() {
+    return name.reportErrors(this::getSource) instanceof TableSource.Unbounded;
+  }
+
   @Override
   public LogicalNode getNode() {
+    if (!isChangelog()) {
+      return computeColumns(createScan());
+    }
+    if (currentRows == null) {
+      currentRows = new ChangelogPlans(createScan(), isUnbounded()).selectCurrentRows();
+    }
+    return currentRows.addProject(getDeclaredColumns().values());
+  }
+
+  private LogicalNode computeColumns(LogicalNode scan) {
+    List<Expression> values = new ArrayList<>(getDeclaredColumns().values());
+    if (scan.getColumnCount() > getScannedColumns().size()) {
+      values.set(
+          getDeclaredColumns().findIndex(definition.getWatermarkColumn()),
+          scan.getColumns().getLast());
+    }
+    return scan.addProject(values);
+  }
+
+  @Override
+  public VersionedRows getVersionedRows() {
+    if (!isChangelog() || definition.getWatermarkColumn().isEmpty()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "FOR SYSTEM_TIME AS OF needs the versions of table %s; expected a changelog, such as 'upsert-kafka' or 'debezium-json', with a PRIMARY KEY and a WATERMARK"
+              .formatted(name.value()));
+    }
+    DeclaredColumns declared = getDeclaredColumns();
+    if (versions == null) {
+      LogicalNode changes = new ChangelogPlans(createScan(), isUnbounded()).selectVersions();
+      versions =
+          changes.addProject(
+              Nodes.concatenate(
+                  declared.values(),
+                  changes
+                      .getColumns()
+                      .subList(definition.getColumnsCount(), changes.getColumnCount())));
+    }
+    return new VersionedRows(
+        definition.getName(),
+        versions,
+        isUnbounded(),
+        definition.getPrimaryKeyList().stream().map(declared::findIndex).toList(),
+        definition.getPrimaryKeyList(),
+        declared.resolveEventTime(definition));
+  }
+
+  /** Each reference has its own scan, with its own columns and splits. */
+  private LogicalNode createScan() {
     if (isReplaced) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
@@ -82,8 +172,14 @@ public final class Table implements Relation {
     }
     isRead = true;
     // A scan's definition is part of the identity of stream state, which a comment must not change.
-    TableDefinition scanned = definition.toBuilder().clearComment().clearColumnComments().build();
-    LogicalNode node = Nodes.createScan(TableDefinitions.withColumns(scanned, getColumns()));
+    TableDefinition scanned =
+        definition.toBuilder().clearComment().clearColumnComments().clearComputedColumns().build();
+    TableDefinition table = TableDefinitions.withColumns(scanned, getScannedColumns());
+    LogicalNode node =
+        Nodes.createScan(
+            isUnbounded()
+                ? name.reportErrors(() -> getDeclaredColumns().addEventTime(table, !isChangelog()))
+                : table);
     scans.addScan(node, getSource());
     return node.setName(name.value());
   }
@@ -106,12 +202,14 @@ public final class Table implements Relation {
   }
 
   private void validateSourceKey() {
-    if (getSource() instanceof TableSource.Unbounded && definition.getPrimaryKeyCount() > 0) {
+    if (getSource() instanceof TableSource.Unbounded
+        && definition.getPrimaryKeyCount() > 0
+        && !isChangelog()) {
       throw name.createError(
           ErrorCode.UNSUPPORTED,
           ("Table %s has a PRIMARY KEY, but each record of an unbounded table is read as a new row, not as an upsert. "
-                  + "A Kafka table with 'scan.bounded.mode' is read as upserts and deletions. "
-                  + "If no row is ever deleted, remove the key, and select the latest row of each key with ROW_NUMBER")
+                  + "To read upserts and deletions, use 'connector' = 'upsert-kafka' or 'format' = 'debezium-json', or set 'scan.bounded.mode'. "
+                  + "If no row is ever deleted, you can also remove the key, and select the latest row of each key with ROW_NUMBER")
               .formatted(name.value()));
     }
   }
@@ -162,7 +260,11 @@ public final class Table implements Relation {
   private TableSource getSource() {
     isUsed = true;
     if (source == null) {
-      source = isNew ? new EmptySource(definition) : connectors.createSource(definition);
+      source =
+          isNew
+              ? new EmptySource(definition)
+              : connectors.createSource(
+                  isChangelog() ? Changelog.addColumns(definition) : definition);
     }
     return source;
   }

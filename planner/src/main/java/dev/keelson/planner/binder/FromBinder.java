@@ -26,6 +26,7 @@ import org.apache.calcite.sql.SqlTableFunction;
 import org.apache.calcite.sql.SqlUnnestOperator;
 import org.apache.calcite.sql.SqlUnpivot;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.ArraySqlType;
 import org.apache.calcite.sql.type.MapSqlType;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,27 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
         .map(fields -> createScan(name, Optional.empty(), fields));
   }
 
+  /**
+   * Binds {@code item}, which is {@code snapshot} or its alias, as if it had no FOR SYSTEM_TIME AS
+   * OF.
+   */
+  FromItem bindVersionedTable(SqlNode item, SqlCall snapshot) {
+    if (!(snapshot.operand(0) instanceof SqlIdentifier name) || findCommonTable(name).isPresent()) {
+      throw new BindException(snapshot, "FOR SYSTEM_TIME AS OF applies only to a stored table");
+    }
+    if (item.getKind() != SqlKind.AS) {
+      return bindItem(name);
+    }
+    List<SqlNode> operands = new ArrayList<>(((SqlCall) item).getOperandList());
+    operands.set(0, name);
+    return bindItem(SqlStdOperatorTable.AS.createCall(item.getParserPosition(), operands));
+  }
+
   private BoundQuery bindVersion(SqlCall call) {
+    if (SqlUtil.isCallTo(call, SyntaxOperators.SYSTEM_TIME_AS_OF)) {
+      throw BindException.createUnsupported(
+          call, "FOR SYSTEM_TIME outside the right input of an inner or left join");
+    }
     if (!(call.operand(0) instanceof SqlIdentifier identifier)
         || findCommonTable(identifier).isPresent()) {
       throw new BindException(

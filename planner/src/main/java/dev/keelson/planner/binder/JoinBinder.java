@@ -1,5 +1,8 @@
 package dev.keelson.planner.binder;
 
+import dev.keelson.columnar.DataType;
+import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
@@ -14,9 +17,11 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -102,7 +107,12 @@ final class JoinBinder {
                 from.context().createScope(Namespace.EMPTY).createInnerContext(parameters),
                 from.lateralContext().createScope(left.namespace()).createInnerContext(parameters))
             : from;
-    FromItem right = rightBinder.bindItem(join.getRight());
+    Optional<SqlCall> snapshot =
+        findSnapshot().filter(_ -> !join.getJoinType().generatesNullsOnLeft());
+    FromItem right =
+        snapshot.isPresent()
+            ? from.bindVersionedTable(join.getRight(), snapshot.get())
+            : rightBinder.bindItem(join.getRight());
     Namespace namespace = left.namespace().appendNamespace(right.namespace());
     List<RexNode> conjuncts = new ArrayList<>();
     if (join.getConditionType() == JoinConditionType.ON) {
@@ -115,11 +125,24 @@ final class JoinBinder {
         conjuncts.isEmpty()
             ? ScalarConverter.BUILDER.makeLiteral(true)
             : RexNodes.combineTerms(SqlStdOperatorTable.AND, conjuncts);
+    BoundRelation rows;
+    if (snapshot.isPresent()) {
+      rows =
+          new BoundRelation.TemporalJoin(
+              type,
+              left.relation(),
+              ((BoundRelation.Scan) right.relation()).name(),
+              bindSystemTime(snapshot.get().operand(1)),
+              condition);
+    } else if (parameters.getArguments().isEmpty()) {
+      rows =
+          new BoundRelation.Join(
+              type, left.relation(), left.namespace().fieldCount(), right.relation(), condition);
+    } else {
+      rows = createLateralJoin(type, right.relation(), condition, parameters);
+    }
     return new FromItem(
-        parameters.getArguments().isEmpty()
-            ? new BoundRelation.Join(
-                type, left.relation(), left.namespace().fieldCount(), right.relation(), condition)
-            : createLateralJoin(type, right.relation(), condition, parameters),
+        rows,
         namespace,
         join.getJoinType() == JoinType.COMMA
             ? left.namespace().fieldCount()
@@ -140,6 +163,37 @@ final class JoinBinder {
       }
     }
     return bindInNamespace.apply(namespace);
+  }
+
+  /** Returns the FOR SYSTEM_TIME AS OF of the right input. */
+  private Optional<SqlCall> findSnapshot() {
+    SqlNode table =
+        join.getRight().getKind() == SqlKind.AS
+            ? ((SqlCall) join.getRight()).operand(0)
+            : join.getRight();
+    return SqlUtil.isCallTo(table, SyntaxOperators.SYSTEM_TIME_AS_OF)
+        ? Optional.of((SqlCall) table)
+        : Optional.empty();
+  }
+
+  private RexNode bindSystemTime(SqlNode syntax) {
+    RexNode time =
+        ExpressionBinder.requireScalar(
+            new ExpressionBinder(from.context().createScope(left.namespace()))
+                .bindExpression(syntax),
+            "FOR SYSTEM_TIME AS OF");
+    DataType type = TypeMapping.toDataType(time.getType());
+    if (!List.of(DataType.TIMESTAMP, DataType.TIMESTAMP_TZ, DataType.DATE).contains(type)) {
+      throw new BindException(
+          syntax,
+          "The time of FOR SYSTEM_TIME AS OF has type %s; expected TIMESTAMP, TIMESTAMP_LTZ or DATE"
+              .formatted(type));
+    }
+    if (!RexNodes.isDeterministic(time)) {
+      throw BindException.createUnsupported(
+          syntax, "A nondeterministic time in FOR SYSTEM_TIME AS OF");
+    }
+    return time;
   }
 
   private RexNode bindOnClause(Scope scope) {

@@ -2,7 +2,7 @@ package dev.keelson.planner.job;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.execution.stream.SourceFilter;
+import dev.keelson.execution.stream.DeadLetterWriter;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.Table;
 import dev.keelson.planner.logical.Expressions;
@@ -120,7 +120,7 @@ record DeadLetterSinks(ScriptAnalysis analysis) {
         .filter(
             table ->
                 table.getSinkDefinition().getPrimaryKeyCount() == 0
-                    && List.of(List.of(), SourceFilter.DEAD_LETTER_COLUMNS)
+                    && List.of(List.of(), DeadLetterWriter.COLUMNS)
                         .contains(
                             TypeCodec.decodeFields(table.getSinkDefinition().getColumnsList())))
         .orElseThrow(() -> createOptionError(option));
@@ -134,7 +134,7 @@ record DeadLetterSinks(ScriptAnalysis analysis) {
         table.getSinkDefinition(),
         SinkDefinition.Mode.APPEND,
         List.of(),
-        new View(SourceFilter.DEAD_LETTER_COLUMNS, rows));
+        new View(DeadLetterWriter.COLUMNS, rows));
     if (writes.getSinks().size() == sinkCount) {
       throw createOptionError(option);
     }

@@ -59,6 +59,7 @@ public final class PlanPrinter {
       case PROJECT ->
           printExpressions("where", Nodes.listConjuncts(operator.getProject()))
               + printExpressions("output", operator.getProject().getProjectionsList());
+      case STREAM -> " " + operator.getStream().getKindCase();
       case HEAD -> " limit=" + operator.getHead().getLimit();
       case EXPAND -> " sets=" + operator.getExpand().getProjectionsCount();
       case AGGREGATE ->

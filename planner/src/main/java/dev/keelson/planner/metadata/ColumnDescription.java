@@ -2,8 +2,10 @@ package dev.keelson.planner.metadata;
 
 import dev.keelson.columnar.Field;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -15,7 +17,11 @@ import java.util.StringJoiner;
 public record ColumnDescription(
     String name, String typeName, boolean isNullable, String extraInfo, String comment) {
   public static List<ColumnDescription> listColumns(TableDefinition table) {
-    return TypeCodec.decodeFields(table.getColumnsList()).stream()
+    List<FieldDescriptor> columns = new ArrayList<>(table.getColumnsList());
+    table
+        .getComputedColumnsList()
+        .forEach(column -> columns.add(column.getColumnIndex(), column.getColumn()));
+    return TypeCodec.decodeFields(columns).stream()
         .map(column -> describeColumn(table, column))
         .toList();
   }

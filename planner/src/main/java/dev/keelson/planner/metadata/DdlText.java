@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats types and the statements that create catalog entries. */
 public final class DdlText {
@@ -49,7 +51,11 @@ public final class DdlText {
       elements.add(
           quoteName(column.name())
               + " "
-              + column.typeName()
+              + description.getComputedColumnsList().stream()
+                  .filter(computed -> computed.getColumn().getName().equals(column.name()))
+                  .map(computed -> "AS " + computed.getSql())
+                  .findFirst()
+                  .orElse(column.typeName())
               + (column.isNullable() ? "" : " NOT NULL")
               + formatMetadataKey(description.getMetadataKeysOrDefault(column.name(), ""))
               + formatComment(" ", column.comment()));
@@ -62,7 +68,11 @@ public final class DdlText {
       elements.add(
           "WATERMARK FOR %s AS %1$s - %s"
               .formatted(
-                  quoteName(description.getWatermarkColumn()),
+                  Stream.concat(
+                          Stream.of(description.getWatermarkColumn()),
+                          description.getWatermarkFieldsList().stream())
+                      .map(DdlText::quoteName)
+                      .collect(Collectors.joining(".")),
                   formatInterval(description.getWatermarkDelayMicros())));
     }
     StringBuilder text =

@@ -65,6 +65,14 @@ final class ColumnPruning {
   private List<BitSet> pruneNode(LogicalNode node) {
     BitSet outputs = getOutputColumns(node);
     PlanNode operator = node.getOperator();
+    if (operator.hasStream()) {
+      List<BitSet> inputColumns = StreamNodePruning.findInputColumns(node, outputs);
+      node.setOperator(
+          operator.toBuilder()
+              .clearOutputTypes()
+              .addAllOutputTypes(select(node.getTypes(), outputs)));
+      return inputColumns;
+    }
     int firstInputCount = node.getInputs().isEmpty() ? 0 : node.getInput(0).getColumnCount();
     BitSet inputs = new BitSet();
     switch (node.getKind()) {

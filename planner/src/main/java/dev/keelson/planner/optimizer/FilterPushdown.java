@@ -192,6 +192,7 @@ final class FilterPushdown {
             pushOnKeys(node, conjuncts.subList(0, unguardedCount), rowColumns, rowColumns),
             conjuncts.subList(unguardedCount, conjuncts.size()));
       }
+      case STREAM -> pushThroughStreamNode(node, conjuncts);
       case TOP_RANK -> {
         List<Integer> keys = operator.getTopRank().getPartitionColumnsList();
         yield pushOnKeys(node, conjuncts, keys, keys);
@@ -204,6 +205,19 @@ final class FilterPushdown {
         yield isUnion ? List.of() : conjuncts;
       }
     };
+  }
+
+  /**
+   * A filter on changes would bring an earlier row back, but a temporal join treats each event by
+   * itself.
+   */
+  private List<Expression> pushThroughStreamNode(LogicalNode node, List<Expression> conjuncts) {
+    requestConjuncts(node, node.getInputs().size() - 1, List.of());
+    if (!node.getOperator().getStream().hasTemporalJoin()) {
+      return conjuncts;
+    }
+    List<Integer> eventColumns = Nodes.listRange(0, node.getInput(0).getColumnCount());
+    return pushOnKeys(node, conjuncts, eventColumns, eventColumns);
   }
 
   private List<Expression> pushThroughProject(LogicalNode node, List<Expression> conjuncts) {

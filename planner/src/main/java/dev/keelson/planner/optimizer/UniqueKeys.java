@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.logical.TimeShift;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.ChangelogNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
@@ -71,6 +72,14 @@ public final class UniqueKeys {
       }
       case SORT, WINDOW -> checkInputUnique(node, columns);
       case JOIN -> proveJoinUnique(node, columns);
+      case STREAM -> {
+        ChangelogNode changelog = operator.getStream().getChangelog();
+        yield operator.getStream().hasTemporalJoin()
+            ? checkInputUnique(node, columns)
+            : operator.getStream().hasChangelog()
+                && !changelog.getEmitsVersions()
+                && columns.containsAll(Nodes.listRange(0, changelog.getKeyCount()));
+      }
       default -> false;
     };
   }

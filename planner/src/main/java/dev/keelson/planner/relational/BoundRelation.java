@@ -58,6 +58,14 @@ public sealed interface BoundRelation {
       JoinNode.Type type, BoundRelation left, BoundRelation right, List<RexNode> arguments)
       implements BoundRelation {}
 
+  /**
+   * An inner or left join with the version of {@code table} at {@code time}, which reads the left
+   * row.
+   */
+  record TemporalJoin(
+      JoinNode.Type type, BoundRelation left, TableName table, RexNode time, RexNode condition)
+      implements BoundRelation {}
+
   record SetOperation(
       SqlKind kind, boolean keepsDuplicates, BoundRelation left, BoundRelation right)
       implements BoundRelation {}
@@ -144,6 +152,7 @@ public sealed interface BoundRelation {
       case Aggregate aggregate -> List.of(aggregate.input());
       case Join join -> List.of(join.left(), join.right());
       case LateralJoin join -> List.of(join.left());
+      case TemporalJoin join -> List.of(join.left());
       case SetOperation operation -> List.of(operation.left(), operation.right());
       case Sort sort -> List.of(sort.input());
       case TimeWindows windows -> List.of(windows.input());
@@ -162,6 +171,7 @@ public sealed interface BoundRelation {
           Stream.concat(aggregate.keys().stream(), aggregate.calls().stream()).toList();
       case Join join -> List.of(join.condition());
       case LateralJoin join -> join.arguments();
+      case TemporalJoin join -> List.of(join.time(), join.condition());
       case Unnest unnest -> unnest.collections();
     };
   }

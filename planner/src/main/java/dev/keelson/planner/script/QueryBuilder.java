@@ -48,6 +48,11 @@ public final class QueryBuilder {
     return addSpace();
   }
 
+  /** As {@link #addExpression}, for the text that {@link QueryText#getSql} has given for one. */
+  public QueryBuilder addStoredExpression(String sql) {
+    return addSyntax("(" + sql + ")");
+  }
+
   public QueryText buildQuery() {
     return new QueryText(tokens);
   }

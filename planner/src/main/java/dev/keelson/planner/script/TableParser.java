@@ -5,6 +5,8 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.ComputedColumn;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
@@ -16,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Parses what follows the name in {@code CREATE TABLE}: columns, constraints and options. */
 final class TableParser {
@@ -66,6 +69,9 @@ final class TableParser {
     if (table.getMetadataKeysCount() > 0) {
       validateMetadataColumns(name, table.build());
     }
+    if (table.getComputedColumnsCount() + table.getWatermarkFieldsCount() > 0) {
+      validateExpressions(name, table.build());
+    }
     return new Statement.CreateTable(
         name, policy, isTemporary, table.build(), decimalWithoutPrecision);
   }
@@ -80,6 +86,18 @@ final class TableParser {
     }
     if (table.getPartitionColumnsList().stream().anyMatch(table::containsMetadataKeys)) {
       throw name.createError(ErrorCode.INVALID_SQL, "PARTITIONED BY cannot name a METADATA column");
+    }
+  }
+
+  private void validateExpressions(Token name, TableDefinition declared) {
+    if (columns.isEmpty()
+        || cursor.isAt("AS")
+        || !Connectors.hasConnector(declared)
+        || Connectors.hasCapability(declared, TableCapability.HAS_HISTORY)) {
+      throw name.createError(
+          ErrorCode.UNSUPPORTED,
+          "Table %s cannot have a computed column or a WATERMARK on a field, because it is a Delta table, has no other columns or is created from a query; use a view"
+              .formatted(name.value()));
     }
   }
 
@@ -133,6 +151,10 @@ final class TableParser {
         throw name.createError(
             ErrorCode.INVALID_SQL, "Column %s is declared twice".formatted(name.value()));
       }
+      if (cursor.accept("AS")) {
+        parseComputedColumn(name);
+        return;
+      }
       columns.add(new Field(name.value(), parseType(0)));
       declaredLength.ifPresent(length -> table.putMaxLengths(name.value(), length));
       declaredLength = OptionalInt.empty();
@@ -151,6 +173,17 @@ final class TableParser {
     }
   }
 
+  private void parseComputedColumn(Token name) {
+    ExpressionText value =
+        cursor.readExpression(_ -> cursor.isAt(",") || cursor.isAt(")") || cursor.isAtComment());
+    table.addComputedColumns(
+        ComputedColumn.newBuilder()
+            .setColumn(FieldDescriptor.newBuilder().setName(name.value()))
+            .setSql(new QueryText(value.tokens()).getSql())
+            .setColumnIndex(columns.size() + table.getComputedColumnsCount()));
+    cursor.readComment().ifPresent(comment -> table.putColumnComments(name.value(), comment));
+  }
+
   private void setPrimaryKey(List<Token> columnNames) {
     if (!primaryKey.isEmpty()) {
       throw columnNames
@@ -162,13 +195,16 @@ final class TableParser {
   }
 
   private void parseWatermark() {
-    Token column = cursor.readIdentifier();
+    Token column = cursor.peekToken();
+    List<String> path = cursor.readNameParts();
+    table.addAllWatermarkFields(path.subList(1, path.size()));
     cursor.expect("AS");
-    Token operand = cursor.readIdentifier();
-    if (watermarkColumn.isPresent() || !operand.value().equalsIgnoreCase(column.value())) {
+    Token operand = cursor.peekToken();
+    if (watermarkColumn.isPresent()
+        || !cursor.readNameParts().toString().equalsIgnoreCase(path.toString())) {
       throw operand.createError(
           ErrorCode.UNSUPPORTED,
-          "Expected one watermark, of the form WATERMARK FOR c AS c - INTERVAL 'n' unit");
+          "Expected one watermark, of the form WATERMARK FOR c AS c - INTERVAL 'n' unit. For an expression, declare c as a computed column");
     }
     watermarkColumn = Optional.of(column);
     long delayMicros = cursor.accept("-") ? parseIntervalMicros() : 0;
@@ -307,7 +343,18 @@ final class TableParser {
   }
 
   private List<String> resolveColumns(List<Token> names) {
+    for (Token name : names) {
+      if (listComputedNames().anyMatch(name.value()::equalsIgnoreCase)) {
+        throw name.createError(
+            ErrorCode.INVALID_SQL,
+            "PRIMARY KEY and PARTITIONED BY cannot name the computed column " + name.value());
+      }
+    }
     return names.stream().map(this::resolveColumn).toList();
+  }
+
+  private Stream<String> listComputedNames() {
+    return table.getComputedColumnsList().stream().map(column -> column.getColumn().getName());
   }
 
   /** Returns the declared spelling of a column name, if the table declares columns. */
@@ -323,6 +370,8 @@ final class TableParser {
   }
 
   private Optional<String> findColumn(Token name) {
-    return columns.stream().map(Field::name).filter(name.value()::equalsIgnoreCase).findFirst();
+    return Stream.concat(columns.stream().map(Field::name), listComputedNames())
+        .filter(name.value()::equalsIgnoreCase)
+        .findFirst();
   }
 }

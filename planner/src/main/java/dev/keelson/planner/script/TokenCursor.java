@@ -121,6 +121,14 @@ public final class TokenCursor {
             .toLowerCase());
   }
 
+  /** Returns false for a column that is called comment. */
+  boolean isAtComment() {
+    int startIndex = index;
+    boolean isMatch = accept("COMMENT") && peekToken().kind() == Kind.STRING;
+    index = startIndex;
+    return isMatch;
+  }
+
   /** Reads an optional COMMENT clause. */
   Optional<String> readComment() {
     return accept("COMMENT") ? Optional.of(readString().value()) : Optional.empty();

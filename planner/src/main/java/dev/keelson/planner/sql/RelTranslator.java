@@ -161,6 +161,15 @@ final class RelTranslator {
           new AggregateTranslator(this, aggregate, domain).translateAggregate();
       case Join join -> new JoinTranslator(this, join, domain).translateJoin();
       case LateralJoin join -> translateLateralJoin(join, domain);
+      case BoundRelation.TemporalJoin join when domain.isEmpty() ->
+          new TemporalJoinTranslator(
+                  this,
+                  join,
+                  translateRelation(join.left(), domain),
+                  scriptScope.findRelation(join.table()).orElseThrow().getVersionedRows())
+              .translateJoin();
+      case BoundRelation.TemporalJoin _ ->
+          throw createUnsupportedError("FOR SYSTEM_TIME AS OF in a query that reads an outer row");
       case SetOperation operation -> translateSetOperation(operation, domain);
       case Sort sort -> translateSort(sort, domain);
       case TimeWindows windows when domain.isEmpty() ->

@@ -28,6 +28,13 @@ public interface Relation {
         "AS OF applies to a stored table, but not to a view or to a table that the script creates");
   }
 
+  /** Returns the right input of a temporal join. */
+  default VersionedRows getVersionedRows() {
+    throw new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        "FOR SYSTEM_TIME AS OF applies to a table, but not to a view; put the view's expressions into computed columns of the table");
+  }
+
   /** A planned query. Every reference gets the same node, so it is computed once. */
   record View(List<Field> columns, LogicalNode node) implements Relation {
     @Override

@@ -121,6 +121,9 @@ public final class PlanLineage {
   }
 
   private List<ColumnLineage> traceOperator(StreamNode operator, List<List<ColumnLineage>> inputs) {
+    if (operator.hasChangelog() || operator.hasTemporalJoin()) {
+      return traceKeyedChanges(operator, inputs);
+    }
     IncrementalNode incremental = operator.getIncremental();
     List<ColumnLineage> output = inputs.getFirst();
     List<ColumnLineage> keys =
@@ -154,6 +157,17 @@ public final class PlanLineage {
           column, new ColumnLineage(value.sql(), Sets.union(value.aggregateIds(), Set.of(id))));
     }
     return columns;
+  }
+
+  private List<ColumnLineage> traceKeyedChanges(
+      StreamNode operator, List<List<ColumnLineage>> inputs) {
+    List<ColumnLineage> changes = inputs.getLast();
+    int keyCount = operator.getChangelog().getKeyCount() + operator.getTemporalJoin().getKeyCount();
+    keySqlByOperatorId.put(
+        operator.getOperatorId(), ColumnLineage.formatList(changes.subList(0, keyCount)));
+    return operator.hasChangelog()
+        ? changes
+        : Nodes.concatenate(inputs.getFirst(), changes.subList(keyCount + 1, changes.size()));
   }
 
   private List<ColumnLineage> tracePartialStep(PlanLocation step, List<ColumnLineage> input) {

@@ -24,6 +24,7 @@ import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -194,7 +195,8 @@ public final class StateDescriber {
       case SOURCE -> {
         SourceNode source = node.getStream().getSource();
         if (source.hasTimeColumn()) {
-          description.putTimeColumns(source.getSourceId(), source.getTable().getWatermarkColumn());
+          description.putTimeColumns(
+              source.getSourceId(), TableColumns.formatWatermarkPath(source.getTable()));
         }
         Derivation table = describeTable(source.getTable(), source.getColumnsList());
         yield source.getIsChanging()
@@ -204,7 +206,8 @@ public final class StateDescriber {
                 List.of(table))
             : table;
       }
-      case DISTINCT, INCREMENTAL, FINALIZE -> addOperator(location, inputs);
+      case DISTINCT, INCREMENTAL, FINALIZE, CHANGELOG, TEMPORAL_JOIN ->
+          addOperator(location, inputs);
       case MINI_BATCH -> inputs.getFirst();
       case DEAD_LETTER -> Derivation.describeOperation("dead letters", node, inputs);
       case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
@@ -312,7 +315,9 @@ public final class StateDescriber {
   private AggregationDescriber.Identity identifyOperator(StreamNode node, List<Derivation> inputs) {
     List<Term> operands = new ArrayList<>(inputs.stream().map(Derivation::combineTerms).toList());
     IncrementalNode incremental = node.getIncremental();
-    Derivation output = describeBody(incremental.getBody(), inputs);
+    Derivation output =
+        ChangelogDerivations.describeOutput(node, inputs)
+            .orElseGet(() -> describeBody(incremental.getBody(), inputs));
     operands.add(output.rows());
     operands.add(describeBody(incremental.getReducer(), inputs).combineTerms());
     return new AggregationDescriber.Identity(

@@ -10,6 +10,7 @@ import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.migration.OperatorDigests;
 import dev.keelson.planner.migration.StoredLayout;
+import dev.keelson.protocol.plan.ChangelogNode;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FinalizeNode;
 import dev.keelson.protocol.plan.IncrementalNode;
@@ -21,6 +22,7 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.TemporalJoinNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
@@ -87,6 +89,10 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
           case UNION -> planUnion(node);
           case AGGREGATE -> planAggregate(node);
           case JOIN -> planJoin(node);
+          case STREAM ->
+              node.getOperator().getStream().hasChangelog()
+                  ? planChangelog(node)
+                  : planTemporalJoin(node);
           case SORT -> planSort(node);
           case TOP_RANK -> planTopRank(node);
           case WINDOW ->
@@ -177,8 +183,47 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
         .addProject(
             List.of(),
             scan.getColumnsList().stream()
-                .map(column -> source.getColumn(reader.getColumnsList().indexOf(column)))
+                .map(
+                    column ->
+                        Expressions.remapColumns(
+                            Sources.expandColumn(scan.getTable(), column),
+                            reader.getColumnsList()::indexOf))
                 .toList());
+  }
+
+  private StreamRelation planChangelog(LogicalNode node) {
+    ChangelogNode changelog = node.getOperator().getStream().getChangelog();
+    List<Integer> keyColumns = Nodes.listRange(0, changelog.getKeyCount());
+    return StreamRelation.createOutput(
+        createOperator("changelog", node, Optional.empty()).setChangelog(changelog),
+        node.getTypes(),
+        !changelog.getEmitsVersions(),
+        keyColumns,
+        List.of(getResult(node.getInput(0)).addExchange(keyColumns)));
+  }
+
+  private StreamRelation planTemporalJoin(LogicalNode node) {
+    TemporalJoinNode join = node.getOperator().getStream().getTemporalJoin();
+    TimeBound bound = timeBounds.getResult(node.getInput(0)).get(join.getKeyCount());
+    if (bound == null) {
+      throw createUnsupportedError(
+          node, "FOR SYSTEM_TIME AS OF a time that no WATERMARK of an unbounded table bounds");
+    }
+    if (getResult(node.getInput(0)).isChanging()) {
+      throw createUnsupportedError(
+          node, "FOR SYSTEM_TIME AS OF with a left input whose rows can be updated");
+    }
+    List<Integer> keyColumns = Nodes.listRange(0, join.getKeyCount());
+    return StreamRelation.createOutput(
+        createOperator("temporal-join", node, Optional.empty())
+            .setTemporalJoin(
+                join.toBuilder()
+                    .setMaxEventAgeMicros(
+                        Math.max(0, TimeBounds.removeZone(bound).getOffsetMicros() - 1))),
+        node.getTypes(),
+        false,
+        keyColumns,
+        node.getInputs().stream().map(input -> getResult(input).addExchange(keyColumns)).toList());
   }
 
   private StreamRelation planProject(LogicalNode node) {

@@ -85,6 +85,7 @@ final class SlicePlanner {
       Long limitShift = copies.limitShifts().get(column);
       if (bound != null
           && (limitShift == null
+              || !bound.getTimeZone().equals(windowBound.getTimeZone())
               || limitShift + bound.getOffsetMicros()
                   < getShift(timeColumn) + windowBound.getOffsetMicros())) {
         return Optional.empty();

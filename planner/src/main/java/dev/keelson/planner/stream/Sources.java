@@ -10,8 +10,10 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.NodeAnalysis;
 import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.logical.Predicates;
 import dev.keelson.planner.scan.TableScans;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanSplit;
@@ -28,11 +30,12 @@ import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
@@ -49,6 +52,7 @@ final class Sources {
   private final TableScans tables;
   private final Map<LogicalNode, List<PinnedSplit>> splits;
   private final Map<String, List<LogicalNode>> scansByTable = new LinkedHashMap<>();
+  private final Set<String> versionedTableNames = new HashSet<>();
   private final NodeAnalysis<Boolean> unboundedness =
       new NodeAnalysis<>() {
         @Override
@@ -63,6 +67,9 @@ final class Sources {
     this.tables = tables;
     this.splits = splits;
     for (LogicalNode node : plan.listNodes()) {
+      if (node.getOperator().getStream().hasTemporalJoin()) {
+        versionedTableNames.add(node.getOperator().getStream().getTemporalJoin().getTableName());
+      }
       if (node.getKind() == PlanNode.KindCase.SCAN && isUnbounded(node)) {
         scansByTable.computeIfAbsent(getTable(node).getName(), _ -> new ArrayList<>()).add(node);
       }
@@ -78,21 +85,50 @@ final class Sources {
     return splits.getOrDefault(boundedScan, List.of()).stream().map(PinnedSplit::getSplit).toList();
   }
 
-  boolean hasWatermark() {
-    return scansByTable.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(scan -> findTimeColumn(scan).isPresent());
+  boolean hasVersionedTable() {
+    return !versionedTableNames.isEmpty();
   }
 
-  /** Returns the output column of a scan that its table's watermark is declared on. */
-  OptionalInt findTimeColumn(LogicalNode scan) {
-    int column =
-        scan.getOperator().getScan().getColumnsList().indexOf(findWatermarkColumn(getTable(scan)));
-    return column >= 0
-            && tables.getSource(scan) instanceof TableSource.Unbounded table
-            && !table.emitsRetractions()
-        ? OptionalInt.of(column)
-        : OptionalInt.empty();
+  boolean hasWatermark() {
+    return hasVersionedTable()
+        || scansByTable.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(scan -> findEventTime(scan).isPresent());
+  }
+
+  /**
+   * Returns the column or the field, among the output of a scan, that its table's watermark is
+   * declared on. The watermark does not bound the rows that a change deletes.
+   */
+  Optional<Expression> findEventTime(LogicalNode scan) {
+    TableDefinition table = getTable(scan);
+    int column = scan.getOperator().getScan().getColumnsList().indexOf(findWatermarkColumn(table));
+    if (column < 0
+        || !(tables.getSource(scan) instanceof TableSource.Unbounded source)
+        || source.emitsRetractions()
+        || Connectors.hasCapability(table, TableCapability.KEYED_CHANGES)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        table.getWatermarkFieldsCount() > 0
+            ? Expressions.remapColumns(table.getEventTime(), _ -> column)
+            : scan.getColumn(column));
+  }
+
+  /**
+   * Returns column {@code column} of a scan's table, in terms of the columns that its reader can
+   * emit.
+   */
+  static Expression expandColumn(TableDefinition table, int column) {
+    return isComputedColumn(table, column)
+        ? table.getEventTime()
+        : Expressions.createColumn(column, table.getColumns(column).getType());
+  }
+
+  private static boolean isComputedColumn(TableDefinition table, int column) {
+    return table.hasEventTime()
+        && table.getWatermarkFieldsCount() == 0
+        && column == findWatermarkColumn(table);
   }
 
   /**
@@ -114,26 +150,30 @@ final class Sources {
         (name, scans) -> {
           TableDefinition table = getTable(scans.getFirst());
           SortedSet<Integer> columns = new TreeSet<>();
-          scans.forEach(scan -> columns.addAll(scan.getOperator().getScan().getColumnsList()));
+          scans.stream()
+              .flatMap(scan -> scan.getOperator().getScan().getColumnsList().stream())
+              .forEach(
+                  column ->
+                      Expressions.findColumns(expandColumn(table, column)).stream()
+                          .forEach(columns::add));
           SourceNode.Builder source = SourceNode.newBuilder().setSourceId(name).setTable(table);
-          int timeColumn = findWatermarkColumn(table);
+          if (isComputedColumn(table, table.getColumnsCount() - 1)) {
+            source.getTableBuilder().removeColumns(table.getColumnsCount() - 1);
+          }
           source.setIsChanging(getUnboundedTable(name).emitsRetractions());
+          source.setHasVersions(versionedTableNames.contains(name));
           if (retentionMicros.isPresent()
-              && columns.contains(timeColumn)
-              && !source.getIsChanging()) {
-            if (keepsLateRecords) {
+              && (source.getHasVersions()
+                  || scans.stream().anyMatch(scan -> findEventTime(scan).isPresent()))) {
+            if (keepsLateRecords && !source.getHasVersions()) {
               addUnreadColumns(source.getTableBuilder(), columns);
             }
-
-            source
-                .setTimeColumn(columns.headSet(timeColumn).size())
-                .setIsTimeInDays(
-                    Expressions.getTypeKind(table.getColumns(timeColumn).getType())
-                        == TypeKind.DATE)
+            setEventTime(source, columns)
                 .setIdleTimeoutMillis(idleTimeout.toMillis())
                 .setMaxClockSkewMillis(maxClockSkew.toMillis())
                 .setWatermarkDelayMicros(
-                    table.getWatermarkDelayMicros() + retentionMicros.getAsLong());
+                    table.getWatermarkDelayMicros()
+                        + (source.getHasVersions() ? 0 : retentionMicros.getAsLong()));
           }
           StreamNode.Builder operator =
               StreamNode.newBuilder().setSource(source.addAllColumns(columns));
@@ -149,6 +189,27 @@ final class Sources {
               LogicalNode.create(PlanNode.newBuilder().setStream(operator), types).setName(name));
         });
     return nodes;
+  }
+
+  /**
+   * An event whose time cannot be computed counts as one without a time, so it can become a dead
+   * letter.
+   */
+  private static SourceNode.Builder setEventTime(
+      SourceNode.Builder source, SortedSet<Integer> columns) {
+    TableDefinition table = source.getTable();
+    Expression time =
+        Expressions.remapColumns(
+            table.hasEventTime()
+                ? table.getEventTime()
+                : expandColumn(table, findWatermarkColumn(table)),
+            column -> columns.headSet(column).size());
+    if (!time.hasColumnIndex()) {
+      source.setTimeExpression(Predicates.replaceFailureByNull(time));
+    }
+    return source
+        .setTimeColumn(Expressions.findColumns(time).nextSetBit(0))
+        .setIsTimeInDays(Expressions.getTypeKind(time.getType()) == TypeKind.DATE);
   }
 
   /**
@@ -170,7 +231,7 @@ final class Sources {
     for (Stage stage : plan.getStagesList()) {
       PlanNode node = stage.getFragment().getNodes(0);
       SourceNode source = node.getStream().getSource();
-      if (!source.hasTimeColumn()) {
+      if (!source.hasTimeColumn() || source.hasTimeExpression()) {
         continue;
       }
       DataType type = TypeCodec.decodeType(node.getOutputTypes(source.getTimeColumn()));

@@ -99,10 +99,12 @@ final class StageBuilder {
     }
   }
 
-  /** Gives each stage that has a source its own copy of {@code root} and its inputs. */
-  void addToSourceStages(LogicalNode root) {
+  /** Gives each stage that can reject a record its own copy of {@code root} and its inputs. */
+  void addToRejectingStages(LogicalNode root) {
     for (PendingStage stage : stages) {
-      if (stage.fragment.getNodes(0).getStream().hasSource()) {
+      if (stage.fragment.getNodesList().stream()
+          .map(PlanNode::getStream)
+          .anyMatch(node -> node.hasSource() || node.hasChangelog() || node.hasTemporalJoin())) {
         stage.addNode(root);
       }
     }

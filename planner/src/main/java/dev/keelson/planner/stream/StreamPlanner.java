@@ -3,7 +3,7 @@ package dev.keelson.planner.stream;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.execution.stream.SourceFilter;
+import dev.keelson.execution.stream.DeadLetterWriter;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.migration.MergedCounts;
@@ -55,12 +55,12 @@ public final class StreamPlanner {
     this.deadLetterSink = deadLetterSink;
   }
 
-  /** Returns a node that emits {@link SourceFilter#DEAD_LETTER_COLUMNS}. */
+  /** Returns a node that emits {@link DeadLetterWriter#COLUMNS}. */
   public static LogicalNode createDeadLetterNode() {
     return LogicalNode.create(
         PlanNode.newBuilder()
             .setStream(StreamNode.newBuilder().setDeadLetter(DeadLetterNode.getDefaultInstance())),
-        TypeCodec.encodeTypes(SourceFilter.DEAD_LETTER_COLUMNS.stream().map(Field::type).toList()));
+        TypeCodec.encodeTypes(DeadLetterWriter.COLUMNS.stream().map(Field::type).toList()));
   }
 
   /**
@@ -82,10 +82,16 @@ public final class StreamPlanner {
     }
     StageBuilder stages = new StageBuilder(sources);
     stages.addNodes(new LogicalPlan(roots));
-    deadLetterSink.ifPresent(stages::addToSourceStages);
+    deadLetterSink.ifPresent(stages::addToRejectingStages);
     Duration interval = StreamOptions.CHECKPOINT_INTERVAL.getValue(options);
     StreamSettings.Builder settings = StreamSettings.newBuilder();
     StreamOptions.WATERMARK_RESET.getValue(options).ifPresent(settings::setWatermarkResetMicros);
+    if (settings.hasWatermarkResetMicros() && sources.hasVersionedTable()) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' cannot be used with FOR SYSTEM_TIME AS OF, which has dropped the versions before the watermark"
+              .formatted(StreamOptions.WATERMARK_RESET));
+    }
     ResumeOptions.LAST_FINAL_TIME.getValue(options).ifPresent(settings::setLastFinalTimeMicros);
     StreamPlan result =
         stages.buildPlan(
@@ -127,7 +133,8 @@ public final class StreamPlanner {
   private OptionalLong findRetentionMicros() {
     Optional<Duration> retention = StreamOptions.STATE_RETENTION.getValue(options);
     if (retention.isEmpty()) {
-      return OptionalLong.empty();
+      // A temporal join drops the versions before the effective watermark.
+      return sources.hasVersionedTable() ? OptionalLong.of(0) : OptionalLong.empty();
     }
     if (!sources.hasWatermark()) {
       throw new KeelsonException(

@@ -2,6 +2,7 @@ package dev.keelson.planner.stream;
 
 import com.google.common.math.LongMath;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.function.datetime.DateTimeConversions;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
@@ -12,21 +13,24 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TopRankNode;
 import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the columns that the effective watermark bounds from below in all later changes of a
@@ -35,6 +39,14 @@ import java.util.TreeMap;
  */
 final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   private static final long DAY_MICROS = 86_400_000_000L;
+
+  private static final long MAX_ZONE_OFFSET_MICROS = TimeUnit.HOURS.toMicros(18);
+
+  /** The most by which a change to or from daylight saving time lengthens a period. */
+  private static final long MAX_ZONE_CHANGE_MICROS = TimeUnit.HOURS.toMicros(2);
+
+  /** A longer span stands for all earlier events. */
+  private static final long MAX_JOIN_SPAN_MICROS = Long.MAX_VALUE / 4;
 
   /** The longest duration of each unit of {@code date_trunc}. */
   private static final Map<String, Long> UNIT_MICROS =
@@ -85,7 +97,7 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   /** Prefers the smallest offset among the bounds, which all refer to one event time. */
   private static Optional<TimeBound> chooseTightest(Map<Integer, TimeBound> bounds) {
     return bounds.entrySet().stream()
-        .min(Comparator.comparingLong(entry -> entry.getValue().getOffsetMicros()))
+        .min(Comparator.comparingLong(entry -> removeZone(entry.getValue()).getOffsetMicros()))
         .map(entry -> entry.getValue().toBuilder().setColumnIndex(entry.getKey()).build());
   }
 
@@ -93,14 +105,13 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   protected Map<Integer, TimeBound> computeResult(LogicalNode node) {
     PlanNode operator = node.getOperator();
     return switch (node.getKind()) {
-      case SCAN -> {
-        OptionalInt column = sources.findTimeColumn(node);
-        yield column.isPresent()
-            ? Map.of(
-                column.getAsInt(),
-                createBound(getUnitMicros(node.getColumn(column.getAsInt())), 1, 1))
-            : Map.of();
-      }
+      case SCAN ->
+          sources
+              .findEventTime(node)
+              .filter(Expression::hasColumnIndex)
+              .map(time -> Map.of(time.getColumnIndex(), createBound(getUnitMicros(time), 1, 1)))
+              .orElse(Map.of());
+      case STREAM -> findTemporalJoinBounds(node);
       case PROJECT -> projectBounds(node.getInput(0), operator.getProject());
       case EXPAND ->
           intersectBounds(
@@ -120,6 +131,41 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
       case JOIN -> selectBounds(findJoinBounds(node), operator.getJoin().getOutputColumnsList());
       default -> Map.of();
     };
+  }
+
+  /**
+   * A temporal join holds an event at most until the effective watermark passes its join time. That
+   * time follows the time of any event behind the row by at most the bound's span minus its offset.
+   */
+  private Map<Integer, TimeBound> findTemporalJoinBounds(LogicalNode node) {
+    StreamNode operator = node.getOperator().getStream();
+    Map<Integer, TimeBound> bounds = new TreeMap<>(getResult(node.getInput(0)));
+    if (!operator.hasTemporalJoin()
+        || !(bounds.get(operator.getTemporalJoin().getKeyCount()) instanceof TimeBound time)
+        || time.getSpanMicros() > MAX_JOIN_SPAN_MICROS) {
+      return Map.of();
+    }
+    long delayMicros =
+        Math.max(0, removeZone(time).getSpanMicros() - removeZone(time).getOffsetMicros());
+    bounds.replaceAll(
+        (_, bound) -> delayMicros == 0 ? bound : delayBound(removeZone(bound), delayMicros));
+    return bounds;
+  }
+
+  private static TimeBound delayBound(TimeBound bound, long micros) {
+    return widenSpan(bound, micros).toBuilder()
+        .setOffsetMicros(bound.getOffsetMicros() + micros)
+        .build();
+  }
+
+  /** Returns a bound that holds whatever the offset of the zone of {@code bound} is. */
+  static TimeBound removeZone(TimeBound bound) {
+    return bound.getTimeZone().isEmpty()
+        ? bound
+        : createBound(
+            bound.getUnitMicros(),
+            bound.getOffsetMicros() + bound.getInstantOffsetMicros() + MAX_ZONE_OFFSET_MICROS,
+            widenSpan(bound, 2 * MAX_ZONE_OFFSET_MICROS).getSpanMicros());
   }
 
   /** Returns a bound on the output of a window beyond which its input rows are no longer needed. */
@@ -223,8 +269,8 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     findInterval(node)
         .ifPresent(
             interval -> {
-              TimeBound probe = getBound(node.getInput(0), interval.probeColumn());
-              TimeBound build = getBound(node.getInput(1), interval.buildColumn());
+              TimeBound probe = removeZone(getBound(node.getInput(0), interval.probeColumn()));
+              TimeBound build = removeZone(getBound(node.getInput(1), interval.buildColumn()));
               long probeOffset = probe.getOffsetMicros();
               long buildOffset = build.getOffsetMicros();
               long spanMicros =
@@ -272,25 +318,98 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     Map<Integer, TimeBound> bounds = new TreeMap<>();
     for (int index = 0; index < project.getProjectionsCount(); index++) {
       int column = index;
-      findBound(getResult(input), project.getProjections(column))
+      findBound(input, project.getProjections(column))
           .ifPresent(bound -> bounds.put(column, bound));
     }
     return bounds;
   }
 
-  private static Optional<TimeBound> findBound(
-      Map<Integer, TimeBound> input, Expression expression) {
+  /**
+   * Returns whether {@code field}, a field of a column of {@code node}, has the event time of a
+   * scan.
+   */
+  private boolean isEventTimeField(LogicalNode node, Expression field) {
+    PlanNode operator = node.getOperator();
+    int column = Expressions.findColumns(field).nextSetBit(0);
+    if (operator.hasScan()) {
+      return sources
+          .findEventTime(node)
+          .filter(time -> listFieldPath(time).equals(listFieldPath(field)))
+          .isPresent();
+    }
+    if (listFieldPath(field).isEmpty()) {
+      return false;
+    }
+    if (operator.hasJoin() && !sources.isUnbounded(node.getInput(1))) {
+      int inputColumn = operator.getJoin().getOutputColumns(column);
+      return inputColumn < node.getInput(0).getColumnCount()
+          && isEventTimeField(node.getInput(0), Expressions.remapColumns(field, _ -> inputColumn));
+    }
+    return operator.hasProject()
+        && isEventTimeField(
+            node.getInput(0),
+            Expressions.substituteColumns(field, operator.getProject()::getProjections));
+  }
+
+  /**
+   * Returns the column index and then the field indexes that {@code value} selects; for other
+   * expressions, none.
+   */
+  private static List<Long> listFieldPath(Expression value) {
+    List<Long> path = new ArrayList<>();
+    Expression row = value;
+    for (; Expressions.isCall(row, BuiltInScalar.FIELD); row = row.getCall().getArguments(0)) {
+      path.addFirst(row.getCall().getArguments(1).getLiteral().getLongValue());
+    }
+    path.addFirst((long) row.getColumnIndex());
+    return row.hasColumnIndex() ? path : List.of();
+  }
+
+  /** Returns the bound of the local time of {@code instant} in {@code zone}. */
+  private Optional<TimeBound> findLocalBound(
+      LogicalNode input, Expression instant, Expression zone) {
+    Optional<ZoneId> zoneId =
+        DateTimeConversions.findZone(zone.getLiteral().getBytesValue().toStringUtf8());
+    return findBound(input, instant)
+        .filter(_ -> zoneId.isPresent() && TimeShift.isTimestamp(instant))
+        .map(TimeBounds::removeZone)
+        .map(
+            bound ->
+                widenSpan(bound, MAX_ZONE_CHANGE_MICROS).toBuilder()
+                    .setTimeZone(zoneId.orElseThrow().getId())
+                    .setInstantOffsetMicros(bound.getOffsetMicros() - 1)
+                    .setOffsetMicros(1)
+                    .build());
+  }
+
+  /** {@code expression} is over the columns of {@code input}. */
+  private Optional<TimeBound> findBound(LogicalNode input, Expression expression) {
     if (expression.hasColumnIndex()) {
-      return Optional.ofNullable(input.get(expression.getColumnIndex()));
+      return Optional.ofNullable(getResult(input).get(expression.getColumnIndex()));
+    }
+    if (Expressions.isCall(expression, BuiltInScalar.FIELD)) {
+      return isEventTimeField(input, expression)
+          ? Optional.of(createBound(getUnitMicros(expression), 1, 1))
+          : Optional.empty();
     }
     TimeShift shift = TimeShift.parseShift(expression);
     if (!shift.operand().equals(expression)) {
       return findBound(input, shift.operand())
           .map(
               bound ->
-                  createBound(1, bound.getOffsetMicros() - shift.micros(), bound.getSpanMicros()));
+                  bound.toBuilder()
+                      .setUnitMicros(1)
+                      .setOffsetMicros(bound.getOffsetMicros() - shift.micros())
+                      .build());
     }
     List<Expression> arguments = Expressions.getArguments(expression);
+    if (Expressions.isCall(expression, BuiltInScalar.FROM_UTC_TIMESTAMP)) {
+      return findLocalBound(input, arguments.getFirst(), arguments.getLast());
+    }
+    if (Expressions.isCall(expression, BuiltInScalar.TIMEZONE)
+        && Expressions.getTypeKind(arguments.getLast().getType()) == TypeKind.TIMESTAMP_TZ) {
+      return findLocalBound(input, arguments.getLast(), arguments.getFirst());
+    }
     if (Expressions.isCall(expression, BuiltInScalar.DATE_BIN)
         && TimeShift.isConstantInterval(arguments.getFirst())
         && arguments.stream().skip(2).allMatch(origin -> origin.getLiteral().hasLongValue())) {
@@ -315,8 +434,8 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   }
 
   /** The session time zone is UTC, so every day of a TIMESTAMP_LTZ has 24 hours too. */
-  private static Optional<TimeBound> roundDown(
-      Map<Integer, TimeBound> input, Expression time, long stepMicros, Expression result) {
+  private Optional<TimeBound> roundDown(
+      LogicalNode input, Expression time, long stepMicros, Expression result) {
     if (!isPointInTime(time) || !isPointInTime(result)) {
       return Optional.empty();
     }
@@ -324,10 +443,9 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
     return findBound(input, time)
         .map(
             bound ->
-                createBound(
-                    getUnitMicros(result),
-                    bound.getOffsetMicros() + maxDecreaseMicros,
-                    widenSpan(bound, maxDecreaseMicros).getSpanMicros()));
+                delayBound(bound, maxDecreaseMicros).toBuilder()
+                    .setUnitMicros(getUnitMicros(result))
+                    .build());
   }
 
   private static boolean isPointInTime(Expression value) {
@@ -373,13 +491,18 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
 
   /** Returns a bound for a column that has the values of two bounded columns. */
   private static TimeBound combineBounds(TimeBound first, TimeBound second) {
+    if (!first.getTimeZone().equals(second.getTimeZone())
+        || first.getInstantOffsetMicros() != second.getInstantOffsetMicros()) {
+      return combineBounds(removeZone(first), removeZone(second));
+    }
     long offsetMicros = Math.max(first.getOffsetMicros(), second.getOffsetMicros());
-    return createBound(
-        first.getUnitMicros(),
-        offsetMicros,
-        Math.max(
-            widenSpan(first, offsetMicros - first.getOffsetMicros()).getSpanMicros(),
-            widenSpan(second, offsetMicros - second.getOffsetMicros()).getSpanMicros()));
+    return first.toBuilder()
+        .setOffsetMicros(offsetMicros)
+        .setSpanMicros(
+            Math.max(
+                widenSpan(first, offsetMicros - first.getOffsetMicros()).getSpanMicros(),
+                widenSpan(second, offsetMicros - second.getOffsetMicros()).getSpanMicros()))
+        .build();
   }
 
   /** Returns {@code bound} for rows that also depend on events up to {@code micros} earlier. */

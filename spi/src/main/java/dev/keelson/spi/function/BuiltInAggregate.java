@@ -79,7 +79,14 @@ public enum BuiltInAggregate implements BuiltInFunction {
   LAST_VALUE(declareStandard().setProperties(NAVIGATION)),
   NTH_VALUE(declareStandard().setProperties(NAVIGATION)),
   SESSION_START(declareInternal()),
-  SESSION_END(declareInternal());
+  SESSION_END(declareInternal()),
+  /**
+   * Takes a flag for {@code ChangeOrder} and the columns of a {@code Changelog}, and is false for a
+   * repeated or outdated change.
+   */
+  APPLIES_CHANGE(declareInternal()),
+  /** Takes a value and those columns, and replaces {@code Changelog.UNCHANGED_VALUE}. */
+  RESOLVE_UNCHANGED(declareInternal());
 
   private static final FunctionIndex<BuiltInAggregate> INDEX = new FunctionIndex<>(values(), NONE);
 

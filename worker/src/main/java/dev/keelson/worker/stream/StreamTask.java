@@ -183,6 +183,7 @@ final class StreamTask {
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
     snapshot
+        .setDeadLetterCount(fragment.getDeadLetters().takeRecordCount())
         .addAllTableChecksums(fragment.getTableChecksums())
         .addAllWarnings(readerWarnings.listMessages())
         .addAllScanCopies(scans.listCopies());

@@ -183,6 +183,9 @@ final class DecidingColumns {
   }
 
   private static IntStream listConditionColumns(PlanNode node) {
+    if (node.getStream().hasTemporalJoin()) {
+      return IntStream.range(0, node.getStream().getTemporalJoin().getKeyCount());
+    }
     JoinNode join = node.getJoin();
     return node.hasJoin()
         ? IntStream.concat(

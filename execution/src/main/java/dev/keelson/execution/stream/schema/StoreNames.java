@@ -26,6 +26,15 @@ public final class StoreNames {
 
   public static final String OVERFLOW_BOUNDS = "overflow-bounds";
 
+  /** For each key of a changelog, its position and its current row. */
+  public static final String LATEST_CHANGES = "latest-changes";
+
+  /** The versions of each key of a temporal join. */
+  public static final String VERSIONS = "versions";
+
+  /** The rows of a temporal join whose versions may still arrive. */
+  public static final String PENDING_EVENTS = "pending-events";
+
   private StoreNames() {}
 
   /** Returns the name of the store with the rows of input {@code inputIndex}. */

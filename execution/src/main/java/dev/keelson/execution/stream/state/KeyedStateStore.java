@@ -122,7 +122,7 @@ public final class KeyedStateStore implements AutoCloseable {
   }
 
   /** As {@link #readValues}, but returns nothing if the values exceed {@code maxBytes}. */
-  Optional<BytesColumn> tryReadValues(StateKeys keys, long maxBytes) {
+  public Optional<BytesColumn> tryReadValues(StateKeys keys, long maxBytes) {
     prepareAccess(keys);
     int keyCount = keys.getKeyCount();
     int[] addresses = findAddresses(keys);

@@ -112,7 +112,7 @@ public final class ResumeCompatibility {
       throws IncompatibleResumeException {
     if (operatorIds.stream()
         .map(StatefulOperator::getKind)
-        .anyMatch(Set.of("buffer", "finalize", "slices")::contains)) {
+        .anyMatch(Set.of("buffer", "finalize", "slices", "temporal-join")::contains)) {
       throw new IncompatibleResumeException(
           "the checkpoint has rows that are not yet final, which this script would never write; keep appending final rows to the same table");
     }

@@ -64,6 +64,8 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
           case "top-rank" -> "deduplication or top-N";
           case "sort" -> "LIMIT";
           case "join" -> "join";
+          case "temporal-join" -> "temporal join";
+          case "changelog" -> "table of the latest changes";
           case "buffer", "finalize" -> "buffer of rows that are not yet final";
           default -> "operator";
         };

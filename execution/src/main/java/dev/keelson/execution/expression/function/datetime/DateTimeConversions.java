@@ -30,6 +30,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -282,6 +283,24 @@ public final class DateTimeConversions {
             .collect(Collectors.toUnmodifiableMap(id -> id.toUpperCase(Locale.ROOT), id -> id));
   }
 
+  /** Returns the zone {@code name}, unless it is invalid or its meaning depends on the function. */
+  public static Optional<ZoneId> findZone(String name) {
+    String upperCaseName = name.toUpperCase(Locale.ROOT);
+    try {
+      return Optional.of(getZone(upperCaseName))
+          .filter(
+              zone ->
+                  !OFFSETS_BY_ABBREVIATION.containsKey(upperCaseName)
+                      || zone.normalized().equals(OFFSETS_BY_ABBREVIATION.get(upperCaseName)));
+    } catch (DateTimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static ZoneId getZone(String upperCaseName) {
+    return ZoneId.of(ZoneIds.BY_UPPER_CASE_NAME.getOrDefault(upperCaseName, upperCaseName));
+  }
+
   private static ZoneId parseZone(CallSignature call, String name) {
     String upperCaseName = name.toUpperCase(Locale.ROOT);
     ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(upperCaseName);
@@ -291,7 +310,7 @@ public final class DateTimeConversions {
       return offset;
     }
     try {
-      return ZoneId.of(ZoneIds.BY_UPPER_CASE_NAME.getOrDefault(upperCaseName, upperCaseName));
+      return getZone(upperCaseName);
     } catch (DateTimeException e) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,

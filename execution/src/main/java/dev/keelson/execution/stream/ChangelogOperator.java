@@ -1,0 +1,265 @@
+package dev.keelson.execution.stream;
+
+import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ByteReader;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.BytesColumn;
+import dev.keelson.columnar.BytesColumnBuilder;
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
+import dev.keelson.execution.Operator;
+import dev.keelson.execution.OperatorSpecification;
+import dev.keelson.execution.changelog.ChangeOrder;
+import dev.keelson.execution.changelog.ChangeRows;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.stream.change.Changes;
+import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.execution.stream.state.KeyedStateStore;
+import dev.keelson.execution.stream.state.RowCodec;
+import dev.keelson.protocol.plan.ChangelogNode;
+import dev.keelson.spi.read.Changelog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Applies the changes of a keyed changelog; see {@code ChangelogNode} in {@code changelog.proto}.
+ * The stored value of a key is the state of its {@link ChangeOrder}, a byte that tells whether it
+ * has a row, and that row without its key. Rows stay encoded until they are emitted.
+ */
+final class ChangelogOperator implements Operator {
+  private final ChangelogNode node;
+  private final List<DataType> inputTypes;
+  private final List<DataType> keyTypes;
+  private final List<DataType> valueTypes;
+  private final int[] keyColumns;
+  private final int[] valueColumns;
+  private final KeyedStateStore store;
+  private final DeadLetterWriter deadLetters;
+  private final BatchConsumer output;
+  private final ChangeOrder order;
+
+  ChangelogOperator(
+      OperatorSpecification specification, OperatorState state, DeadLetterWriter deadLetters) {
+    this.deadLetters = deadLetters;
+    node = specification.node().getStream().getChangelog();
+    inputTypes = specification.inputTypes().getFirst();
+    keyTypes = inputTypes.subList(0, node.getKeyCount());
+    valueTypes =
+        inputTypes.subList(node.getKeyCount(), inputTypes.size() - Changelog.COLUMNS.size());
+    keyColumns = GroupTable.createSequence(0, keyTypes.size());
+    valueColumns = GroupTable.createSequence(keyTypes.size(), valueTypes.size());
+    store = state.restoreStore(StoreNames.LATEST_CHANGES, keyTypes, valueTypes, List.of());
+    output = specification.output();
+    order = new ChangeOrder(node.getEmitsVersions());
+  }
+
+  @Override
+  public void addBatch(int inputIndex, RowBatch batch) {
+    KeyedBatch.readStoredValues(batch, keyTypes, store, part -> new Update(part).applyChanges());
+  }
+
+  /** Applies the changes of one batch. */
+  private final class Update {
+    private final KeyedBatch batch;
+    private final ChangeRows changes;
+    private final long[] partitionHashes;
+    private final RowBatch values;
+    private final BytesColumn encodedValues;
+    private final BitSet incompleteRows = new BitSet();
+
+    private final ByteWriter newValues;
+    private final int[] newValueOffsets;
+    private final boolean[] isKeyRemoved;
+
+    /** The emitted rows without their keys. A key's net change has at most two. */
+    private final BytesColumnBuilder emittedValues;
+
+    /** By emitted row, the input row that has its key. */
+    private final int[] emittedRowIndexes;
+
+    private final long[] emittedWeights;
+
+    // The current key's row, if `hasRow`.
+    private boolean hasRow;
+    private byte[] rowData = {};
+    private int rowStart;
+    private int rowEnd;
+
+    Update(KeyedBatch batch) {
+      this.batch = batch;
+      changes = ChangeRows.selectColumns(batch.rows());
+      partitionHashes = changes.hashPartitions();
+      values = batch.rows().selectColumns(valueColumns);
+      encodedValues = RowCodec.encodeRows(values);
+      values.getColumns().forEach(this::findIncompleteRows);
+      int keyCount = batch.keys().getKeyCount();
+      newValues = new ByteWriter((int) batch.storedValues().computeValueBytes() + keyCount);
+      newValueOffsets = new int[keyCount + 1];
+      isKeyRemoved = new boolean[keyCount];
+      emittedRowIndexes = new int[node.getEmitsVersions() ? values.getRowCount() : 2 * keyCount];
+      emittedWeights = new long[emittedRowIndexes.length];
+      emittedValues = new BytesColumnBuilder(emittedRowIndexes.length);
+    }
+
+    private void findIncompleteRows(Column column) {
+      if (column instanceof BytesColumn strings) {
+        for (int rowIndex = 0; rowIndex < strings.getRowCount(); rowIndex++) {
+          if (Changelog.isUnchangedValue(strings, rowIndex)) {
+            incompleteRows.set(rowIndex);
+          }
+        }
+      }
+    }
+
+    void applyChanges() {
+      for (int keyIndex = 0; keyIndex < isKeyRemoved.length; keyIndex++) {
+        applyKeyChanges(keyIndex);
+        newValueOffsets[keyIndex + 1] = newValues.getSize();
+      }
+      store.writeValues(
+          batch.keys(),
+          new BytesColumn(
+              isKeyRemoved.length, newValues.getArray(), newValueOffsets, isKeyRemoved));
+      if (emittedValues.getRowCount() > 0) {
+        output.addBatch(buildOutput());
+      }
+    }
+
+    private void applyKeyChanges(int keyIndex) {
+      boolean needsEntry = restoreKey(keyIndex);
+      boolean hadRow = hasRow;
+      int oldStart = rowStart;
+      int oldEnd = rowEnd;
+      int rowIndex = 0;
+      for (int position = batch.rowsByKey().getStart(keyIndex);
+          position < batch.rowsByKey().getEnd(keyIndex);
+          position++) {
+        rowIndex = batch.getRowIndex(position);
+        boolean followsRow = hasRow;
+        if (applyChange(rowIndex)) {
+          // The row of a deletion that finds none may be in another partition, which must be
+          // detected.
+          needsEntry = hasRow || !followsRow || order.hasPosition();
+          if (node.getEmitsVersions()) {
+            emitRow(rowIndex, rowData, rowStart, rowEnd, Changes.INSERTION);
+          }
+        }
+      }
+      isKeyRemoved[keyIndex] = !needsEntry;
+      if (needsEntry) {
+        order.writeState(newValues);
+        newValues.writeByte(hasRow ? 1 : 0);
+        newValues.writeBytes(rowData, rowStart, hasRow ? rowEnd - rowStart : 0);
+      }
+      byte[] oldData = batch.storedValues().getData();
+      if (node.getEmitsVersions()
+          || (hadRow
+              && hasRow
+              && Arrays.equals(oldData, oldStart, oldEnd, rowData, rowStart, rowEnd))) {
+        return;
+      }
+      if (hadRow) {
+        emitRow(rowIndex, oldData, oldStart, oldEnd, Changes.DELETION);
+      }
+      if (hasRow) {
+        emitRow(rowIndex, rowData, rowStart, rowEnd, Changes.INSERTION);
+      }
+    }
+
+    /** Returns whether the key is stored. */
+    private boolean restoreKey(int keyIndex) {
+      BytesColumn stored = batch.storedValues();
+      if (stored.isNull(keyIndex)) {
+        order.clearState();
+        hasRow = false;
+        return false;
+      }
+      ByteReader input =
+          new ByteReader(stored.getData(), stored.getStart(keyIndex), stored.getEnd(keyIndex));
+      order.readState(input);
+      hasRow = input.readUnsignedByte() != 0;
+      rowData = stored.getData();
+      rowStart = input.getPosition();
+      rowEnd = stored.getEnd(keyIndex);
+      return true;
+    }
+
+    /** Returns whether the change has become the key's current row, or has deleted it. */
+    private boolean applyChange(int rowIndex) {
+      ChangeOrder.Verdict verdict = order.addChange(changes, rowIndex, partitionHashes[rowIndex]);
+      if (verdict.isRejection()) {
+        rejectChange(rowIndex, verdict.getRejectionReason());
+      }
+      if (verdict != ChangeOrder.Verdict.APPLY) {
+        return false;
+      }
+      if (!incompleteRows.get(rowIndex)) {
+        setRow(encodedValues, rowIndex);
+      } else if (hasRow) {
+        setRow(completeRow(rowIndex), 0);
+      } else {
+        rejectChange(rowIndex, ChangeRows.NO_PREVIOUS_VALUE);
+        return false;
+      }
+      hasRow = !changes.isDeletion(rowIndex);
+      return true;
+    }
+
+    private void setRow(BytesColumn encodedRows, int rowIndex) {
+      rowData = encodedRows.getData();
+      rowStart = encodedRows.getStart(rowIndex);
+      rowEnd = encodedRows.getEnd(rowIndex);
+    }
+
+    /** Returns the encoded row, with the current row's values in place of the omitted ones. */
+    private BytesColumn completeRow(int rowIndex) {
+      RowBatch previous =
+          RowCodec.decodeRows(
+              valueTypes, new BytesColumn(1, rowData, new int[] {rowStart, rowEnd}, null));
+      Column[] columns = new Column[valueTypes.size()];
+      Arrays.setAll(
+          columns,
+          index ->
+              values.getColumn(index) instanceof BytesColumn strings
+                      && Changelog.isUnchangedValue(strings, rowIndex)
+                  ? previous.getColumn(index)
+                  : values.getColumn(index).slice(rowIndex, 1));
+      return RowCodec.encodeRows(new RowBatch(1, columns));
+    }
+
+    private void rejectChange(int rowIndex, String reason) {
+      deadLetters.addChange(
+          node.getTableName(), "malformed", inputTypes, batch.rows(), rowIndex, reason);
+    }
+
+    private void emitRow(int rowIndex, byte[] data, int start, int end, long weight) {
+      emittedRowIndexes[emittedValues.getRowCount()] = rowIndex;
+      emittedWeights[emittedValues.getRowCount()] = weight;
+      emittedValues.appendBytes(data, start, end);
+    }
+
+    private RowBatch buildOutput() {
+      int rowCount = emittedValues.getRowCount();
+      List<Column> columns =
+          new ArrayList<>(
+              batch
+                  .rows()
+                  .selectColumns(keyColumns)
+                  .gather(emittedRowIndexes, 0, rowCount)
+                  .getColumns());
+      columns.addAll(RowCodec.decodeRows(valueTypes, emittedValues.build()).getColumns());
+      if (node.getEmitsVersions()) {
+        for (int index = columns.size(); index < inputTypes.size(); index++) {
+          columns.add(batch.rows().getColumn(index).gather(emittedRowIndexes, 0, rowCount));
+        }
+      } else {
+        columns.add(new LongColumn(rowCount, emittedWeights, null));
+      }
+      return new RowBatch(rowCount, columns.toArray(Column[]::new));
+    }
+  }
+}
