@@ -43,8 +43,10 @@ public final class ArrayPool<A> {
   @SuppressWarnings("ThreadLocalUsage") // All instances of this class are static.
   private final ThreadLocal<SoftReference<ArrayDeque<A>>> threadArrays = new ThreadLocal<>();
 
-  // The most recently released first. Its monitor also guards the next two fields.
+  // The most recently released first. Its monitor also guards the next three fields.
   private final Deque<A> arrays = new ArrayDeque<>();
+  // Those of BATCH_LENGTH, which are too many to skip in each search of the others.
+  private final Deque<A> batchArrays = new ArrayDeque<>();
   private final EvictedArrays<A> evictedArrays = new EvictedArrays<>();
   private long elementCount;
 
@@ -77,6 +79,10 @@ public final class ArrayPool<A> {
 
   private A acquireSharedArray(int length) {
     synchronized (arrays) {
+      if (length <= BATCH_LENGTH && !batchArrays.isEmpty()) {
+        elementCount -= BATCH_LENGTH;
+        return batchArrays.removeFirst();
+      }
       for (Iterator<A> iterator = arrays.iterator(); iterator.hasNext(); ) {
         A array = iterator.next();
         int capacity = Array.getLength(array);
@@ -113,10 +119,11 @@ public final class ArrayPool<A> {
     int capacity = Array.getLength(array);
     if (capacity >= MIN_LENGTH && capacity <= maxElementCount) {
       synchronized (arrays) {
-        arrays.addFirst(array);
+        (capacity == BATCH_LENGTH ? batchArrays : arrays).addFirst(array);
         elementCount += capacity;
         while (elementCount > maxElementCount) {
-          A evictedArray = arrays.removeLast();
+          boolean hasMostlyBatchArrays = 2L * BATCH_LENGTH * batchArrays.size() > elementCount;
+          A evictedArray = (hasMostlyBatchArrays ? batchArrays : arrays).removeLast();
           elementCount -= Array.getLength(evictedArray);
           if (REUSES_EVICTED_ARRAYS) {
             evictedArrays.addArray(evictedArray);

@@ -102,6 +102,10 @@ final class ColumnPacker {
     if (storage == Storage.INLINE) {
       int nullRowCount = listNullRows(column);
       nullCount += nullRowCount;
+      PackedColumn unmeasured = tryPackUnmeasured(column, nullRowCount, rows, bitOffset);
+      if (unmeasured != null) {
+        return unmeasured;
+      }
       long[][] fieldValues = loadFieldValues(column, nullRowCount);
       PackedColumn.Inline inline =
           fieldValues == null ? null : chooseFields(fieldValues, count, nullRowCount);
@@ -112,6 +116,27 @@ final class ColumnPacker {
       storage = Storage.DENSE;
     }
     return new PackedColumn.Dense(detachColumn(column));
+  }
+
+  /** Packs the values in the field of the previous batches, without first finding their range. */
+  private @Nullable PackedColumn tryPackUnmeasured(
+      Column column, int nullRowCount, RowWords rows, int bitOffset) {
+    int count = column.getRowCount();
+    PackedField field =
+        statistics.length == 1 && nullRowCount < count
+            ? statistics[0].findStableField(nullCount > 0)
+            : null;
+    PackedColumn.Inline inline = field == null ? null : createInline(field);
+    long[][] fieldValues = inline == null ? null : loadFieldValues(column, nullRowCount);
+    if (inline == null || fieldValues == null) {
+      return null;
+    }
+    if (packFields(inline, fieldValues, count, nullRowCount, rows, bitOffset)) {
+      statistics[0].addUnmeasuredValues();
+      return inline;
+    }
+    rows.clearHighBits(bitOffset, count);
+    return null;
   }
 
   /** Packs a column of this run again, like {@code last}, the run's last and not sparse. */
@@ -180,6 +205,10 @@ final class ColumnPacker {
       }
       fields[index] = statistics[index].chooseField(nullCount > 0);
     }
+    return createInline(fields);
+  }
+
+  private PackedColumn.@Nullable Inline createInline(PackedField... fields) {
     PackedColumn.Inline inline =
         new PackedColumn.Inline(
             List.of(fields), dictionary == null ? null : dictionary.getEntries());
@@ -188,13 +217,15 @@ final class ColumnPacker {
     return lacksNullCode || wastedBitCount > rowCount * maxWastedBitsPerRow ? null : inline;
   }
 
-  private void packFields(
+  /** Returns whether the fields cover the values, as they do if the statistics include these. */
+  private boolean packFields(
       PackedColumn.Inline inline,
       long[][] fieldValues,
       int count,
       int nullRowCount,
       RowWords rows,
       int bitOffset) {
+    boolean isCovered = true;
     int fieldOffset = bitOffset;
     for (int index = 0; index < fieldValues.length; index++) {
       PackedField field = inline.fields().get(index);
@@ -203,12 +234,14 @@ final class ColumnPacker {
         values = scratch.values;
         Arrays.fill(values, 0, count, field.base());
       }
-      field.packValues(values, count, rows, fieldOffset, scratch.values);
+      isCovered &=
+          field.width() == 0 || field.packValues(values, count, rows, fieldOffset, scratch.values);
       if (nullRowCount > 0) {
         field.packNulls(scratch.rowIndexes, nullRowCount, rows, fieldOffset);
       }
       fieldOffset += field.width();
     }
+    return isCovered;
   }
 
   /** Copies {@code column} if its producer may reuse it, or if it has many unreferenced bytes. */

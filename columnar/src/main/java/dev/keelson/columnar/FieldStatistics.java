@@ -4,6 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The range and unit of the 64-bit values of a run, and a {@link PackedField} that covers them. */
 final class FieldStatistics {
+  /** After this many batches in one field, a value outside that field is unlikely. */
+  private static final int MIN_STABLE_BATCH_COUNT = 4;
+
+  /** The values of a wider field with the largest unit could span more than 63 bits. */
+  private static final int MAX_STABLE_WIDTH = 42;
+
+  private int stableBatchCount;
+  // Whether `field` has values of this run that `min` and `max` do not include.
+  private boolean hasUnmeasuredValues;
   private final long[] batchRange = new long[2];
   private boolean hasValues;
   private long min;
@@ -23,6 +32,8 @@ final class FieldStatistics {
       max = batchMin;
       unit = IntegerUnit.MILLION;
     }
+    // Ascending values will leave their field, and the next one is narrower if all were measured.
+    stableBatchCount = resemblesEarlierValues(batchMin, batchRange[1]) ? stableBatchCount + 1 : 0;
     long largerMin = Math.max(min, batchMin);
     min = Math.min(min, batchMin);
     max = Math.max(max, batchRange[1]);
@@ -32,10 +43,49 @@ final class FieldStatistics {
             .findDivisor(values, 0, count, batchMin);
   }
 
+  private boolean resemblesEarlierValues(long batchMin, long batchMax) {
+    long tolerance = (max - min) >>> 4;
+    return Math.abs(batchMin - min) <= tolerance && Math.abs(batchMax - max) <= tolerance;
+  }
+
+  /** Returns a field in which the next batch is worth packing without measuring it, or null. */
+  @Nullable PackedField findStableField(boolean hasNulls) {
+    return field != null
+            && hasValues
+            && stableBatchCount >= MIN_STABLE_BATCH_COUNT
+            && (field.isNullable() || !hasNulls)
+            && field.width() > 0
+            && field.width() <= MAX_STABLE_WIDTH
+            && field.base() <= getMaxValue(field)
+        ? field
+        : null;
+  }
+
+  private static long getMaxValue(PackedField field) {
+    return field.base() + field.getMaxCode() * field.unit().size;
+  }
+
+  /** Records a batch that fits the stable field. */
+  void addUnmeasuredValues() {
+    hasUnmeasuredValues = true;
+  }
+
   /** Returns the previous field while it covers all values, so that few rows are packed again. */
   PackedField chooseField(boolean hasNulls) {
     if (field == null || (hasNulls && !field.isNullable()) || !isCoveredBy(field)) {
+      if (field != null && hasUnmeasuredValues) {
+        // The second value keeps the field's unit.
+        addValues(
+            new long[] {
+              field.base(),
+              Math.min(field.base() + field.unit().size, getMaxValue(field)),
+              getMaxValue(field)
+            },
+            3);
+        hasUnmeasuredValues = false;
+      }
       field = createNarrowestField(hasNulls);
+      stableBatchCount = 0;
     }
     return field;
   }
@@ -46,6 +96,7 @@ final class FieldStatistics {
       field = null;
     }
     hasValues = false;
+    hasUnmeasuredValues = false;
     min = 0;
     max = 0;
   }

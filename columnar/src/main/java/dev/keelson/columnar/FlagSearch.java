@@ -18,6 +18,16 @@ final class FlagSearch {
 
   private FlagSearch() {}
 
+  static boolean containsTrue(boolean[] flags) {
+    for (int start = 0; start < flags.length; start += CHUNK_LENGTH) {
+      int length = Math.min(CHUNK_LENGTH, flags.length - start);
+      if (Arrays.mismatch(flags, start, start + length, ALL_FALSE, 0, length) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Stores the indexes at which {@code flags[0..count)} equals {@code value} in {@code rowIndexes},
    * which must have {@code count} elements, and returns their number.

@@ -42,12 +42,10 @@ record PackedField(long base, IntegerUnit unit, int width, boolean isNullable) {
 
   /**
    * Stores {@code values[0..count)} in the rows at {@code bitOffset}, below which all fields must
-   * have been stored. Every value must have a code.
+   * have been stored. The width must not be 0. Returns whether every value has a code; if not, the
+   * rows are invalid from that offset on.
    */
-  void packValues(long[] values, int count, RowWords rows, int bitOffset, long[] scratch) {
-    if (width == 0) {
-      return;
-    }
+  boolean packValues(long[] values, int count, RowWords rows, int bitOffset, long[] scratch) {
     long[] source = values;
     long sourceBase = base;
     if (unit != IntegerUnit.ONE) {
@@ -57,15 +55,18 @@ record PackedField(long base, IntegerUnit unit, int width, boolean isNullable) {
     }
     int shift = bitOffset % Long.SIZE;
     long[] words = rows.getWords(bitOffset / Long.SIZE);
-    if (shift == 0) {
-      setLowBits(source, sourceBase, 0, count, words);
-    } else {
-      addHighBits(source, sourceBase, shift, count, words);
-    }
+    long usedBits =
+        shift == 0
+            ? setLowBits(source, sourceBase, 0, count, words)
+            : addHighBits(source, sourceBase, shift, count, words);
     if (shift + width > Long.SIZE) {
       setLowBits(
           source, sourceBase, Long.SIZE - shift, count, rows.getWords(bitOffset / Long.SIZE + 1));
     }
+    if (isNullable) {
+      usedBits |= findUsedBits(source, sourceBase - 1, count);
+    }
+    return (usedBits & ~getMask()) == 0;
   }
 
   /** Replaces the packed values of the rows {@code nullRows[0..count)} by NULL. */
@@ -106,16 +107,32 @@ record PackedField(long base, IntegerUnit unit, int width, boolean isNullable) {
     }
   }
 
-  private static void setLowBits(long[] values, long base, int shift, int count, long[] words) {
+  private static long findUsedBits(long[] values, long base, int count) {
+    long usedBits = 0;
     for (int row = 0; row < count; row++) {
-      words[row] = (values[row] - base) >>> shift;
+      usedBits |= values[row] - base;
     }
+    return usedBits;
   }
 
-  private static void addHighBits(long[] values, long base, int shift, int count, long[] words) {
+  private static long setLowBits(long[] values, long base, int shift, int count, long[] words) {
+    long usedBits = 0;
     for (int row = 0; row < count; row++) {
-      words[row] |= (values[row] - base) << shift;
+      long code = values[row] - base;
+      usedBits |= code;
+      words[row] = code >>> shift;
     }
+    return usedBits;
+  }
+
+  private static long addHighBits(long[] values, long base, int shift, int count, long[] words) {
+    long usedBits = 0;
+    for (int row = 0; row < count; row++) {
+      long code = values[row] - base;
+      usedBits |= code;
+      words[row] |= code << shift;
+    }
+    return usedBits;
   }
 
   private static void setBits(long bits, int[] rowIndexes, int count, long[] words) {

@@ -22,6 +22,11 @@ public final class RowHasher {
 
   /** Stores the hash of the columns {@code keyColumnIndexes} of row r in {@code hashes[r]}. */
   public static void hashRows(RowBatch batch, int[] keyColumnIndexes, long[] hashes) {
+    if (keyColumnIndexes.length == 1
+        && batch.getColumn(keyColumnIndexes[0]) instanceof LongColumn key) {
+      hashLongs(key.getValues(), batch.getRowCount(), hashes);
+      return;
+    }
     Arrays.fill(hashes, 0, batch.getRowCount(), SEED);
     for (int columnIndex : keyColumnIndexes) {
       combineColumn(batch.getColumn(columnIndex), hashes);
@@ -72,6 +77,12 @@ public final class RowHasher {
         combineLongs(decimals.getLowWords(), rowCount, hashes);
       }
       case BytesColumn strings -> combineBytes(strings, hashes);
+    }
+  }
+
+  private static void hashLongs(long[] values, int rowCount, long[] hashes) {
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combine(SEED, values[row]);
     }
   }
 

@@ -8,6 +8,13 @@ import java.util.List;
 public final class RowScatterer {
   private final RowPacker packer;
   private final int partitionCount;
+
+  /** Consecutive batches that {@link WordScatterer} moves together. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Group(int endBatch, int endRow, int[] partitionRowCounts) {}
+
+  private final List<Group> finishedGroups = new ArrayList<>();
+  // Those of the open group.
   private final int[] partitionRowCounts;
   private final List<PackedBatch> batches = new ArrayList<>();
 
@@ -47,6 +54,7 @@ public final class RowScatterer {
     if (count == 0) {
       return;
     }
+    finishFullGroup();
     PackedBatch packed = packer.packBatch(batch);
     int[] rowPartitions = ArrayPool.INTS.acquireArray(count);
     System.arraycopy(partitions, 0, rowPartitions, 0, count);
@@ -61,6 +69,15 @@ public final class RowScatterer {
     bufferedBytes += packed.getRetainedBytes() + (long) Integer.BYTES * rowPartitions.length;
     for (int index = 0; index < packed.getColumnCount(); index++) {
       bufferedBytes += computeSortedBytes(packed.getColumn(index));
+    }
+  }
+
+  private void finishFullGroup() {
+    int startRow = finishedGroups.isEmpty() ? 0 : finishedGroups.getLast().endRow();
+    if (rowCount - startRow >= WordScatterer.getGroupRowCount(partitionCount)) {
+      finishedGroups.add(new Group(batches.size(), rowCount, partitionRowCounts.clone()));
+      Arrays.fill(partitionRowCounts, 0);
+      bufferedBytes += (long) Integer.BYTES * partitionCount;
     }
   }
 
@@ -88,8 +105,13 @@ public final class RowScatterer {
       return new PartitionedRows(
           startRows, new PackedBatch(0, new RowWords(0), new PackedColumn[0]));
     }
-    for (int partition = 0; partition < partitionCount; partition++) {
-      startRows[partition + 1] = startRows[partition] + partitionRowCounts[partition];
+    finishedGroups.add(new Group(batches.size(), rowCount, partitionRowCounts));
+    for (Group group : finishedGroups) {
+      int[] rowCounts = group.partitionRowCounts();
+      for (int partition = 0, endRow = 0; partition < partitionCount; partition++) {
+        endRow += rowCounts[partition];
+        startRows[partition + 1] += endRow;
+      }
     }
     PackedBatch sortedRows =
         partitionCount == 1 && batches.size() == 1
@@ -100,19 +122,17 @@ public final class RowScatterer {
   }
 
   private PackedBatch scatterBatches(int[] startRows) {
-    int[] nextPositions = partitionRowCounts;
-    System.arraycopy(startRows, 0, nextPositions, 0, partitionCount);
-    for (int index = 0; index < batches.size(); index++) {
-      assignPositions(destinations.get(index), batches.get(index).getRowCount(), nextPositions);
-    }
     packer.unifyLayouts(batches);
-    return new RunPermutation(batches, destinations, rowCount).permuteRows();
-  }
-
-  private static void assignPositions(int[] partitions, int count, int[] nextPositions) {
-    for (int row = 0; row < count; row++) {
-      partitions[row] = nextPositions[partitions[row]]++;
+    WordScatterer words = new WordScatterer(startRows, batches.getLast().getWordCount());
+    int startBatch = 0;
+    for (Group group : finishedGroups) {
+      words.addGroup(
+          batches.subList(startBatch, group.endBatch()),
+          destinations.subList(startBatch, group.endBatch()),
+          group.partitionRowCounts());
+      startBatch = group.endBatch();
     }
+    return new RunPermutation(batches, destinations, rowCount).permuteColumns(words.getRows());
   }
 
   /** Discards the buffered rows. */
@@ -122,6 +142,7 @@ public final class RowScatterer {
     }
     batches.forEach(PackedBatch::releaseArrays);
     batches.clear();
+    finishedGroups.clear();
     while (!destinations.isEmpty()) {
       ArrayPool.INTS.releaseArray(destinations.removeLast());
     }

@@ -30,6 +30,16 @@ final class RowWords {
     return words[wordIndex];
   }
 
+  /**
+   * Clears the bits of one word of {@code count} rows, from {@code bitOffset} to that word's end.
+   */
+  void clearHighBits(int bitOffset, int count) {
+    long[] array = getWords(bitOffset / Long.SIZE);
+    for (int row = 0; row < count; row++) {
+      array[row] &= (1L << bitOffset) - 1;
+    }
+  }
+
   long getRetainedBytes() {
     long byteCount = 0;
     for (long[] array : words) {

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Copies packed batches of one layout into one batch, with each row at a given position. */
+/**
+ * Copies the values beside the rows of packed batches of one layout into one batch, with each row
+ * at a given position.
+ */
 final class RunPermutation {
   private final List<PackedBatch> batches;
   private final List<int[]> destinations;
@@ -17,7 +20,8 @@ final class RunPermutation {
     this.rowCount = rowCount;
   }
 
-  PackedBatch permuteRows() {
+  /** Returns the batch of {@code sortedRows}, whose words are already at their positions. */
+  PackedBatch permuteColumns(RowWords sortedRows) {
     PackedBatch last = batches.getLast();
     PackedColumn[] columns = new PackedColumn[last.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
@@ -33,33 +37,7 @@ final class RunPermutation {
                 new PackedColumn.Outliers(outliers.prediction(), sortSparseColumn(index));
           };
     }
-    return new PackedBatch(rowCount, scatterPackedRows(), columns);
-  }
-
-  /** Moves one word of all rows at a time, so that the cache holds only one line per partition. */
-  private RowWords scatterPackedRows() {
-    RowWords sortedRows = new RowWords(rowCount);
-    int wordCount = batches.getLast().getWordCount();
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      long[] target = sortedRows.getWords(wordIndex);
-      // Sequential stores load the array into the cache faster than the scattered ones would.
-      Arrays.fill(target, 0, rowCount, 0);
-      for (int index = 0; index < batches.size(); index++) {
-        PackedBatch batch = batches.get(index);
-        scatterWords(
-            batch.getRows().getWords(wordIndex),
-            batch.getRowCount(),
-            destinations.get(index),
-            target);
-      }
-    }
-    return sortedRows;
-  }
-
-  private static void scatterWords(long[] source, int count, int[] positions, long[] target) {
-    for (int row = 0; row < count; row++) {
-      target[positions[row]] = source[row];
-    }
+    return new PackedBatch(rowCount, sortedRows, columns);
   }
 
   private PackedColumn scatterLongColumn(int columnIndex) {
@@ -67,7 +45,8 @@ final class RunPermutation {
     boolean[] nulls = null;
     for (int index = 0; index < batches.size(); index++) {
       LongColumn source = (LongColumn) getValues(batches.get(index), columnIndex);
-      scatterWords(source.getValues(), source.getRowCount(), destinations.get(index), values);
+      WordScatterer.scatterWords(
+          source.getValues(), source.getRowCount(), destinations.get(index), values);
       boolean[] sourceNulls = source.getNulls();
       if (sourceNulls != null) {
         nulls = nulls == null ? new boolean[rowCount] : nulls;

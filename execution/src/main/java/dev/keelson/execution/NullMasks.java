@@ -71,8 +71,18 @@ public final class NullMasks {
     }
   }
 
+  private static void invertConditions(long[] conditions, boolean[] flags) {
+    for (int row = 0; row < flags.length; row++) {
+      flags[row] = (~conditions[row] & 1) != 0;
+    }
+  }
+
   private static boolean[] computeNulls(Column column, long[] conditions) {
     boolean[] nulls = new boolean[column.getRowCount()];
+    if (column.getNulls() == null) {
+      invertConditions(conditions, nulls);
+      return nulls;
+    }
     for (int row = 0; row < nulls.length; row++) {
       nulls[row] = ((int) conditions[row] & (column.isNull(row) ? 0 : 1)) == 0;
     }

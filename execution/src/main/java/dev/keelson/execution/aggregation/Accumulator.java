@@ -16,6 +16,9 @@ public interface Accumulator {
   /** Makes the groups {@code [0, groupCount)} usable. A new group has no rows. */
   void ensureCapacity(int groupCount);
 
+  /** May allocate space for {@code groupCount} groups, without creating them. */
+  default void reserveCapacity(int groupCount) {}
+
   void addRows(int[] groupIndexes, RowBatch arguments);
 
   /** Adds the rows that {@code states} summarize. See {@link #gatherStates}. */

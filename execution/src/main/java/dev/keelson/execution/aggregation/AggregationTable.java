@@ -64,6 +64,9 @@ final class AggregationTable {
     if (concatenatedKeys == null) {
       concatenatedKeys = new ConcatenatedKeys(keyTypes, keys);
       groups = new GroupTable(concatenatedKeys.getTypes(), expectedGroupCount);
+      for (Accumulator accumulator : accumulators) {
+        accumulator.reserveCapacity(expectedGroupCount);
+      }
     }
     if (keyCount > 0 || getGroupCount() == 0) {
       groups.findOrAddGroups(concatenatedKeys.concatenateKeys(keys), groupIndexes);

@@ -35,6 +35,11 @@ final class CountAccumulator implements RetractableAccumulator {
   }
 
   @Override
+  public void reserveCapacity(int groupCount) {
+    ensureCapacity(groupCount);
+  }
+
+  @Override
   public void addRows(int[] groupIndexes, RowBatch arguments) {
     addCounts(groupIndexes, arguments, 1);
   }

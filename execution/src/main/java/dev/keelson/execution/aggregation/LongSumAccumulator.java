@@ -32,6 +32,11 @@ final class LongSumAccumulator extends SumAccumulator {
   @Override
   public void ensureCapacity(int groupCount) {
     super.ensureCapacity(groupCount);
+    reserveCapacity(groupCount);
+  }
+
+  @Override
+  public void reserveCapacity(int groupCount) {
     sums = ArrayGrowth.ensureLength(sums, groupCount);
   }
 

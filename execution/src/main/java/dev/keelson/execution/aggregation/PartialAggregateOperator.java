@@ -42,9 +42,9 @@ public final class PartialAggregateOperator implements Operator {
     this.keyColumns = ColumnIndexes.toArray(node.getKeyColumnsList());
     this.keyTypes = ColumnIndexes.selectTypes(inputTypes, keyColumns);
     this.calls = node.getCallsList();
-    this.policy = new PartialAggregationPolicy(node);
-    this.table = new AggregationTable(keyTypes, calls);
     this.reservation = context.createReservation("Partial aggregation");
+    this.policy = new PartialAggregationPolicy(node, reservation);
+    this.table = new AggregationTable(keyTypes, calls, policy.getExpectedGroupCount());
     this.context = context;
     this.output = output;
     for (AggregateCall call : calls) {
@@ -91,7 +91,7 @@ public final class PartialAggregateOperator implements Operator {
 
   @Override
   public void finishInput(int inputIndex) {
-    policy.finishTask(tableRowCount, table.getGroupCount());
+    policy.finishTask(tableRowCount, table.getGroupCount(), table.getRetainedBytes());
     flushOutput();
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.execution.aggregation;
 
 import com.google.common.collect.MapMaker;
+import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.plan.AggregateNode;
 import java.util.Map;
@@ -45,7 +46,16 @@ final class PartialAggregationPolicy {
   private static final int MIN_FINAL_SAMPLE_GROUP_COUNT = 1 << 15;
 
   private record Outcome(
-      Mode mode, long rowCountUntilRetry, int failedSampleCount, boolean mayHaveCycles) {}
+      Mode mode,
+      long rowCountUntilRetry,
+      int failedSampleCount,
+      boolean mayHaveCycles,
+      TableSize onlyTable) {}
+
+  /** The final size of a table that received all rows of a task. */
+  private record TableSize(int groupCount, long byteCount) {
+    static final TableSize NONE = new TableSize(0, 0);
+  }
 
   /** The keys are compared by identity. The tasks of a stage on one worker have the same node. */
   private static final Map<AggregateNode, Outcome> LAST_OUTCOMES =
@@ -56,11 +66,14 @@ final class PartialAggregationPolicy {
   private long rowCountUntilRetry;
   private int failedSampleCount;
   private boolean mayHaveCycles;
+  private boolean hasEmittedTable;
+  // That of the previous task, for which the first table is sized.
+  private TableSize expectedSize = TableSize.NONE;
 
   /** Whether rows have returned to a group of the table that a small table would have emitted. */
   private boolean hasDistantRepeats;
 
-  PartialAggregationPolicy(AggregateNode node) {
+  PartialAggregationPolicy(AggregateNode node, MemoryReservation reservation) {
     this.node = node;
     Outcome outcome = LAST_OUTCOMES.get(node);
     if (outcome != null) {
@@ -68,17 +81,25 @@ final class PartialAggregationPolicy {
       rowCountUntilRetry = outcome.rowCountUntilRetry();
       failedSampleCount = outcome.failedSampleCount();
       mayHaveCycles = outcome.mayHaveCycles();
+      if (outcome.onlyTable().groupCount() >= RowBatch.TARGET_ROW_COUNT
+          && reservation.tryResize(outcome.onlyTable().byteCount())) {
+        expectedSize = outcome.onlyTable();
+      }
     }
   }
 
   /** Judges the task's last table, and leaves the outcome for the next task. */
-  void finishTask(long rowCount, int groupCount) {
+  void finishTask(long rowCount, int groupCount, long byteCount) {
     if (groupCount >= MIN_FINAL_SAMPLE_GROUP_COUNT
         && groupCount > MAX_UNCACHED_GROUPS_PER_ROW * rowCount) {
       switchMode(Mode.SMALL_TABLES, rowCount);
     }
+    TableSize onlyTable =
+        mode == Mode.LARGE_TABLE && !hasEmittedTable
+            ? new TableSize(groupCount, byteCount)
+            : TableSize.NONE;
     LAST_OUTCOMES.put(
-        node, new Outcome(mode, rowCountUntilRetry, failedSampleCount, mayHaveCycles));
+        node, new Outcome(mode, rowCountUntilRetry, failedSampleCount, mayHaveCycles, onlyTable));
   }
 
   void observeGroups(int[] groupIndexes, int rowCount, int groupCount) {
@@ -109,7 +130,11 @@ final class PartialAggregationPolicy {
 
   /** Returns the group count for which to size the next table. */
   int getExpectedGroupCount() {
-    return mode == Mode.SMALL_TABLES ? SMALL_TABLE_GROUP_COUNT + RowBatch.TARGET_ROW_COUNT : 0;
+    int groupCount =
+        mode == Mode.SMALL_TABLES ? SMALL_TABLE_GROUP_COUNT : expectedSize.groupCount();
+    return groupCount == 0
+        ? 0
+        : groupCount + expectedSize.groupCount() / 16 + RowBatch.TARGET_ROW_COUNT;
   }
 
   /**
@@ -117,6 +142,17 @@ final class PartialAggregationPolicy {
    * rows.
    */
   boolean shouldEmitTable(long rowCount, int groupCount, long byteCount, boolean exceedsMemory) {
+    long usedBytes =
+        groupCount < expectedSize.groupCount()
+            ? byteCount * groupCount / expectedSize.groupCount()
+            : byteCount;
+    boolean shouldEmit = judgeTable(rowCount, groupCount, usedBytes, exceedsMemory);
+    hasEmittedTable |= shouldEmit;
+    expectedSize = shouldEmit ? TableSize.NONE : expectedSize;
+    return shouldEmit;
+  }
+
+  private boolean judgeTable(long rowCount, int groupCount, long byteCount, boolean exceedsMemory) {
     double groupsPerRow = (double) groupCount / rowCount;
     int sampleGroupCount =
         failedSampleCount == 1 && mayHaveCycles

@@ -5,6 +5,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.execution.NullMasks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ final class CaseEvaluator extends Evaluator {
     if (arguments.size() == 3 && type.getLayout() == ColumnLayout.LONG) {
       LongColumn condition = (LongColumn) scope.evaluate(arguments.get(0));
       if (scope.canSpeculate(arguments.get(1)) && scope.canSpeculate(arguments.get(2))) {
+        if (arguments.get(2) instanceof Constant constant && constant.getValue().isNull(0)) {
+          return NullMasks.maskRows(
+              scope.evaluate(arguments.get(1)), condition.getValues(), scope.getArena());
+        }
         return blendColumns(
             condition.getValues(),
             (LongColumn) scope.evaluate(arguments.get(1)),

@@ -24,6 +24,7 @@ public final class ProjectOperator implements Operator {
   private final BatchConsumer output;
   private final ExpressionMemory memory;
   private final ArrayArena arena;
+  private final ArrayArena outputArena;
 
   /** Whether the consumer retains batches that the producer reuses. A filter copies most anyway. */
   private final boolean copiesInput;
@@ -42,8 +43,9 @@ public final class ProjectOperator implements Operator {
     this.copiedColumns = CopiedColumns.ofProject(node);
     this.context = context;
     this.output = output;
-    this.arena = ArrayArena.forConsumer(output);
+    this.outputArena = ArrayArena.forConsumer(output);
     this.copiesInput = filter != null && output.retainsBatches();
+    this.arena = copiesInput ? ArrayArena.createReusing() : outputArena;
     this.memory = compiler.getMemory();
     this.hasBytesCall = compiler.hasBytesCall();
   }
@@ -97,7 +99,7 @@ public final class ProjectOperator implements Operator {
       if (selectedCount == 0) {
         return;
       }
-      scope = scope.selectRows(selectedRowIndexes, selectedCount);
+      scope = scope.selectRows(selectedRowIndexes, selectedCount, outputArena);
     }
     RowBatch result = projection.projectRows(scope);
     output.addBatch(

@@ -3,6 +3,7 @@ package dev.keelson.execution.expression;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.columnar.RowRanges;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Scope {
   private final RowBatch batch;
   private final @Nullable Scope parent;
   private final int[] parentRowIndexes;
+  private @Nullable RowRanges parentRanges;
   private final int rowCount;
   private final ArrayArena arena;
   private final IdentityHashMap<Evaluator, Column> results = new IdentityHashMap<>();
@@ -69,7 +71,12 @@ final class Scope {
    * while it is in use.
    */
   Scope selectRows(int[] rowIndexes, int count) {
-    return count == rowCount ? this : new Scope(batch, this, rowIndexes, count, arena);
+    return selectRows(rowIndexes, count, arena);
+  }
+
+  /** As {@link #selectRows(int[], int)}. A scope of fewer rows allocates in {@code childArena}. */
+  Scope selectRows(int[] rowIndexes, int count, ArrayArena childArena) {
+    return count == rowCount ? this : new Scope(batch, this, rowIndexes, count, childArena);
   }
 
   Column evaluate(Evaluator evaluator) {
@@ -91,7 +98,16 @@ final class Scope {
   Column readInput(int columnIndex) {
     return parent == null
         ? batch.getColumn(columnIndex)
-        : parent.readInput(columnIndex).gather(parentRowIndexes, 0, rowCount, arena);
+        : selectOwnRows(parent.readInput(columnIndex));
+  }
+
+  private Column selectOwnRows(Column parentColumn) {
+    if (parentRanges == null) {
+      parentRanges = RowRanges.findRanges(parentRowIndexes, rowCount);
+    }
+    return parentRanges == null
+        ? parentColumn.gather(parentRowIndexes, 0, rowCount, arena)
+        : parentRanges.selectRows(parentColumn, arena);
   }
 
   private @Nullable Column findResult(Evaluator evaluator) {
@@ -101,7 +117,7 @@ final class Scope {
     }
     result = parent.findResult(evaluator);
     if (result != null) {
-      result = result.gather(parentRowIndexes, 0, rowCount, arena);
+      result = selectOwnRows(result);
       results.put(evaluator, result);
     }
     return result;

@@ -4,7 +4,6 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.columnar.RowBatches;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.hash.ArrayGrowth;
@@ -92,7 +91,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
     usesBuckets = true;
     unpackedRows = new ReusedRowBuffer(types);
     unpackedReservation.resize(0);
-    rows.drainRows(batch -> RowBatches.emitInPieces(batch, this::addToBuckets));
+    rows.drainRows(this::addToBuckets);
   }
 
   private void addToBuckets(RowBatch batch) {

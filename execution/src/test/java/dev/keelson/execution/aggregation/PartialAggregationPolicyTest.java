@@ -2,6 +2,7 @@ package dev.keelson.execution.aggregation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.FixedReservation;
 import dev.keelson.protocol.plan.AggregateNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,24 +13,41 @@ class PartialAggregationPolicyTest {
 
   @Test
   void nextTaskOfTheSameStageSkipsAFailedSample() {
-    PartialAggregationPolicy policy = new PartialAggregationPolicy(node);
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node, new FixedReservation());
     assertThat(policy.shouldEmitTable(70_000, 69_000, 1 << 20, false)).isTrue();
-    policy.finishTask(0, 0);
+    policy.finishTask(0, 0, 0);
 
-    PartialAggregationPolicy nextPolicy = new PartialAggregationPolicy(node);
+    PartialAggregationPolicy nextPolicy =
+        new PartialAggregationPolicy(node, new FixedReservation());
     assertThat(nextPolicy.passesThrough(2_000_000)).isTrue();
     assertThat(nextPolicy.passesThrough(1)).isFalse();
-    assertThat(new PartialAggregationPolicy(node.toBuilder().build()).passesThrough(1)).isFalse();
+    assertThat(
+            new PartialAggregationPolicy(node.toBuilder().build(), new FixedReservation())
+                .passesThrough(1))
+        .isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"69999, true", "5, false"})
   void usesSmallTablesIfOnlyRecentGroupsRepeat(int groupIndex, boolean usesSmallTables) {
-    PartialAggregationPolicy policy = new PartialAggregationPolicy(node);
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node, new FixedReservation());
 
     policy.observeGroups(new int[] {groupIndex}, 1, 70_000);
 
     assertThat(policy.shouldEmitTable(280_000, 70_000, 1 << 20, false)).isEqualTo(usesSmallTables);
     assertThat(policy.usesSmallTables()).isEqualTo(usesSmallTables);
+  }
+
+  @Test
+  void sizesTheFirstTableLikeThePreviousTasksAndJudgesOnlyItsUsedPart() {
+    new PartialAggregationPolicy(node, new FixedReservation())
+        .finishTask(3_000_000, 800_000, 40 << 20);
+    PartialAggregationPolicy policy = new PartialAggregationPolicy(node, new FixedReservation());
+    policy.observeGroups(new int[] {0}, 1, 70_000);
+
+    assertThat(policy.getExpectedGroupCount()).isBetween(800_000, 900_000);
+    assertThat(policy.shouldEmitTable(100_000, 70_000, 40 << 20, false)).isFalse();
+    assertThat(policy.shouldEmitTable(200_000, 90_000, 40 << 20, true)).isTrue();
+    assertThat(policy.getExpectedGroupCount()).isZero();
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.planner.logical.LogicalPlan.Edge;
 import dev.keelson.planner.logical.RowEstimator;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
 import dev.keelson.protocol.plan.JoinNode;
+import dev.keelson.protocol.planner.ExchangeLayout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,16 +20,20 @@ import java.util.Set;
  */
 final class PartitioningChooser {
   private static final int MAX_SEARCH_DEPTH = 4;
+  private static final int SIMILAR_COUNT_DIVISOR = 3;
 
   /** Positions in the exchange's keys; for a join also its other input's partitions and rows. */
   private record Preference(List<Integer> keyIndexes, int partitionCount, double otherRowCount) {}
 
   private final NodePlacer placer;
+  private final RemainingPlan plan;
   private final Sizing sizing;
   private final LogicalPlan.Consumers consumers;
 
-  PartitioningChooser(NodePlacer placer, Sizing sizing, LogicalPlan.Consumers consumers) {
+  PartitioningChooser(
+      NodePlacer placer, RemainingPlan plan, Sizing sizing, LogicalPlan.Consumers consumers) {
     this.placer = placer;
+    this.plan = plan;
     this.sizing = sizing;
     this.consumers = consumers;
   }
@@ -53,7 +58,7 @@ final class PartitioningChooser {
                 preference
                     .map(Preference::partitionCount)
                     .filter(count -> 4 * count >= partitionCount)
-                    .orElse(partitionCount));
+                    .orElseGet(() -> findSimilarCount(exchange, partitionCount)));
     // An aggregate that meets a larger input in that input's tasks leaves nothing to choose.
     if (consumer.getOperator().hasAggregate()
         && preference.isPresent()
@@ -65,6 +70,17 @@ final class PartitioningChooser {
       placer.assumeSize(exchange);
     }
     exchange.setOperator(exchange.getOperator().toBuilder().setExchangeWrite(write));
+  }
+
+  /** A view with several consumers may be joined with a table that has been shuffled early. */
+  private int findSimilarCount(LogicalNode exchange, int partitionCount) {
+    return plan.getPlan().listNodes().stream()
+        .filter(
+            node -> consumers.isShared(exchange) && plan.hasLayout(node, ExchangeLayout.Kind.HASH))
+        .map(leaf -> plan.getLayout(leaf).getPartitionCount())
+        .filter(count -> Math.abs(count - partitionCount) <= partitionCount / SIMILAR_COUNT_DIVISOR)
+        .findFirst()
+        .orElse(partitionCount);
   }
 
   /**

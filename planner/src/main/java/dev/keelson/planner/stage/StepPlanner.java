@@ -90,7 +90,7 @@ public final class StepPlanner {
     plan.getPlan().listNodes().forEach(placer::placeNode);
 
     LogicalPlan.Consumers consumers = plan.getPlan().findConsumers();
-    PartitioningChooser chooser = new PartitioningChooser(placer, sizing, consumers);
+    PartitioningChooser chooser = new PartitioningChooser(placer, plan, sizing, consumers);
     Map<TaskGroup, List<LogicalNode>> targets = new LinkedHashMap<>();
     for (LogicalNode node : plan.getPlan().listNodes()) {
       ExchangeWriteNode write = node.getOperator().getExchangeWrite();
