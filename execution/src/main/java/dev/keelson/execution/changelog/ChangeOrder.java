@@ -3,7 +3,7 @@ package dev.keelson.execution.changelog;
 import dev.keelson.columnar.ByteReader;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.util.Arrays;
 
 /**

@@ -6,7 +6,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import dev.keelson.spi.read.RecordLocation;
 
 /** The {@link Changelog#COLUMNS} of a batch. */

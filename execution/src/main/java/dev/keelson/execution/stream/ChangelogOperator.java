@@ -19,7 +19,7 @@ import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.protocol.plan.ChangelogNode;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -13,7 +13,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatchBuilder;
 import dev.keelson.execution.changelog.ChangeRows;
 import dev.keelson.protocol.plan.Fragment;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import dev.keelson.spi.read.RecordLocation;
 import java.util.List;
 import java.util.OptionalInt;

@@ -24,7 +24,7 @@ import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.plan.TemporalJoinNode;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -9,8 +9,8 @@ import dev.keelson.execution.ColumnIndexes;
 import dev.keelson.execution.changelog.ChangeOrder;
 import dev.keelson.execution.changelog.ChangeRows;
 import dev.keelson.protocol.plan.AggregateCall;
+import dev.keelson.spi.Changelog;
 import dev.keelson.spi.function.BuiltInAggregate;
-import dev.keelson.spi.read.Changelog;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.keelson.planner.optimizer;
 
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.protocol.plan.StreamNode;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.util.BitSet;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package dev.keelson.planner.state;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.state.Derivation.Term;
 import dev.keelson.protocol.plan.StreamNode;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.util.List;
 import java.util.Optional;
 

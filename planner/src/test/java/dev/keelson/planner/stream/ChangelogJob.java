@@ -13,7 +13,7 @@ import dev.keelson.execution.stream.state.StoreSizes;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;

@@ -10,7 +10,7 @@ import com.google.common.primitives.Longs;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.planner.stream.ChangelogJob.Change;
 import dev.keelson.planner.stream.ChangelogJob.Event;
-import dev.keelson.spi.read.Changelog;
+import dev.keelson.spi.Changelog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

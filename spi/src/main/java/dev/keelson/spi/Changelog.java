@@ -1,4 +1,4 @@
-package dev.keelson.spi.read;
+package dev.keelson.spi;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BytesColumn;
