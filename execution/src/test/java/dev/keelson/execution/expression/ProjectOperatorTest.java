@@ -5,6 +5,7 @@ import static dev.keelson.execution.expression.TestExpressions.createColumn;
 import static dev.keelson.execution.expression.TestExpressions.createConstant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
@@ -89,6 +90,26 @@ class ProjectOperatorTest {
     values[0] = 8;
 
     assertThat(ColumnValues.getRows(List.of(wideType), copy)).hasToString("[[7]]");
+  }
+
+  @Test
+  void keepsWidenedDecimalsForRetainingConsumerWhenFilterPassesAllRows() {
+    DataType wideType = DataType.ofDecimal(38, 0);
+    Expression column = createColumn(0, DataType.BIGINT);
+    ProjectNode.Builder node =
+        ProjectNode.newBuilder()
+            .setCondition(
+                createCall("greater", DataType.BOOLEAN, column, createConstant(DataType.BIGINT, 0)))
+            .addProjections(createCall("cast", wideType, column));
+    ArrayArena arena = ArrayArena.createReusing();
+    RowBatch input =
+        new RowBatch(2, new LongColumn(2, new long[] {6, 7}, null))
+            .gather(new int[] {1}, 0, 1, arena);
+    List<RowBatch> outputs = projectRows(node, input);
+
+    input.getLongColumn(0).getValues()[0] = 8;
+
+    assertThat(ColumnValues.getRows(List.of(wideType), outputs.getFirst())).hasToString("[[7]]");
   }
 
   @Test

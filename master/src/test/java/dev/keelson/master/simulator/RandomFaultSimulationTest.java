@@ -83,10 +83,7 @@ class RandomFaultSimulationTest {
 
     runJobs(cluster, 60, JobShape.Edge.RANGES, RandomFaultSimulationTest::injectSharedClusterFault);
 
-    cluster.waitUntil(
-        () ->
-            stream.computeLagMillis() < 1_000
-                || stream.getJob().getFailure().getCode().equals("WORKER_CRASHED"));
+    cluster.waitUntil(() -> stream.computeLagMillis() < 1_000);
     cluster.waitUntil(
         () ->
             cluster.hosts.stream()
