@@ -5,6 +5,7 @@ import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.master.stream.edit.ComparedPlan.SinkColumn;
 import dev.keelson.master.stream.resume.IncompatibleResumeException;
 import dev.keelson.master.stream.resume.StatefulOperator;
+import dev.keelson.planner.state.Aggregation;
 import dev.keelson.planner.state.Aggregation.AggregateId;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.ExchangeId;
@@ -12,7 +13,9 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamNode;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Refuses the new state of an edit that would make a sink wrong.
@@ -20,7 +23,10 @@ import java.util.Set;
  * @param keptOperatorIds the operators of {@code current} that continue one of {@code previous}
  */
 record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> keptOperatorIds) {
-  /** Throws if one of {@code newAggregateIds} is written to one of {@code totalColumnIds}. */
+  /**
+   * Throws if one of {@code newAggregateIds} is written to one of {@code totalColumnIds}, or is
+   * combined with a total that has earlier events.
+   */
   void checkColumns(Set<AggregateId> newAggregateIds, Set<String> totalColumnIds, SinkMapping sinks)
       throws IncompatibleResumeException {
     for (Map.Entry<String, SinkColumn> column : current.indexSharedColumns(sinks).entrySet()) {
@@ -32,6 +38,43 @@ record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> ke
                       current.lineage().getAggregateSql(id), column.getValue().formatName()));
         }
       }
+    }
+    Predicate<AggregateId> isNew =
+        id -> newAggregateIds.contains(id) || !keptOperatorIds.contains(id.operatorId());
+    for (SinkColumn column : current.listTotalColumns()) {
+      checkSameEvents(column, newAggregateIds::contains);
+    }
+    for (Aggregation aggregation : current.state().aggregationsById().values()) {
+      for (Aggregation.Aggregate aggregate : aggregation.aggregates()) {
+        checkDistinctValues(aggregate, isNew.test(aggregate.id()));
+      }
+    }
+  }
+
+  private void checkSameEvents(SinkColumn column, Predicate<AggregateId> isNew)
+      throws IncompatibleResumeException {
+    Optional<AggregateId> newId = column.aggregateIds().stream().filter(isNew).findAny();
+    Optional<AggregateId> keptId = column.aggregateIds().stream().filter(isNew.negate()).findAny();
+    if (newId.isPresent() && keptId.isPresent()) {
+      throw new IncompatibleResumeException(
+          "column %s combines the new %s with the kept %s, which cover different events. Write them to separate columns, or compute the column in a new job"
+              .formatted(
+                  column.formatName(),
+                  current.lineage().getAggregateSql(newId.get()),
+                  current.lineage().getAggregateSql(keptId.get())));
+    }
+  }
+
+  /** A new total would miss each value that a kept store has, and a kept total would repeat one. */
+  private void checkDistinctValues(Aggregation.Aggregate aggregate, boolean isNew)
+      throws IncompatibleResumeException {
+    if (aggregate
+        .distinctOperatorId()
+        .filter(id -> keptOperatorIds.contains(id) == isNew)
+        .isPresent()) {
+      throw new IncompatibleResumeException(
+          "%s shares its distinct values with an aggregate that covers other events. Compute it in a new job"
+              .formatted(current.formatAggregate(aggregate.id())));
     }
   }
 
@@ -51,6 +94,18 @@ record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> ke
                 .formatted(
                     operator.formatDescription(),
                     current.job().getSinks(sinkIndex).getTable().getName()));
+      }
+    }
+    StreamNode node = operator.getNode().getStream();
+    if (node.hasChangelog() || node.hasTemporalJoin()) {
+      String tableName =
+          node.hasChangelog()
+              ? node.getChangelog().getTableName()
+              : node.getTemporalJoin().getTableName();
+      if (hasSource(checkpoint, tableName)) {
+        throw new IncompatibleResumeException(
+            "the %s is new or stores other columns, so it would lack the rows of table %s that the job has already read. Compute it in a new job"
+                .formatted(operator.formatDescription(), tableName));
       }
     }
     if (getsEarlierRows(
@@ -79,8 +134,12 @@ record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> ke
           kinds,
           checkpoint);
     }
+    // A partial aggregation of changes counts as append-only, although its sums subtract rows.
     return node.getInputNodesList().stream()
-        .filter(input -> kinds.getKind(stage.getStageId(), input) == Kind.CHANGING)
+        .filter(
+            input ->
+                !stage.getFragment().getNodes(input).hasStream()
+                    || kinds.getKind(stage.getStageId(), input) == Kind.CHANGING)
         .anyMatch(
             input ->
                 isKept(stage.getFragment().getNodes(input).getStream(), checkpoint)
@@ -89,7 +148,11 @@ record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> ke
 
   private boolean isKept(StreamNode node, StreamCheckpoint checkpoint) {
     return keptOperatorIds.contains(node.getOperatorId())
-        || checkpoint.getSourcesList().stream()
-            .anyMatch(source -> source.getSourceId().equals(node.getSource().getSourceId()));
+        || hasSource(checkpoint, node.getSource().getSourceId());
+  }
+
+  private static boolean hasSource(StreamCheckpoint checkpoint, String sourceId) {
+    return checkpoint.getSourcesList().stream()
+        .anyMatch(source -> source.getSourceId().equals(sourceId));
   }
 }

@@ -84,6 +84,9 @@ class StateEditTest extends ResumeTestSupport {
       SUM(v) a            | SUM(v) + COUNT(*) a  | would overwrite the totals in column totals.a
       COUNT(DISTINCT v) a | COUNT(DISTINCT w) a  | would overwrite the totals in column totals.a
       COUNT(v) a          | COUNT(DISTINCT v) a  | would overwrite the totals in column totals.a
+      COUNT(DISTINCT v) a | COUNT(DISTINCT v) a, SUM(DISTINCT v) b | shares its distinct values
+      COUNT(DISTINCT v) a | SUM(DISTINCT v) b    | shares its distinct values
+      SUM(v) a            | SUM(v) a, SUM(v) / COUNT(*) b | cover different events
       SUM(v) a, SUM(w) b  | SUM(v) a, SUM(v) b   | would continue two totals
       SUM(v) a            | CAST(SUM(v * 1.5) AS BIGINT) a | Cast the arguments
       """)
