@@ -118,7 +118,8 @@ public record CatalogAdmission(LeaderContext context) {
                           .setContent(content.substring(0, partBytes))));
       content = content.substring(partBytes);
     }
-    Submission.Builder result = submission.toBuilder().setCatalogTransaction(content);
+    Submission.Builder result =
+        submission.toBuilder().setCatalogTransaction(content).setHasDdl(transaction.getHasDdl());
     if (submission.getIsStream()) {
       transaction
           .getReadsList()

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The tables that jobs have pinned, from their planning until no job can read them any more.
@@ -75,7 +76,9 @@ public final class PinnedTables {
         (table, pinMillis) -> pins.merge(table, pinMillis, Math::min);
     // Pins move from a session to the log, so reading in this order misses none.
     sessions.forEach(session -> session.pinMillisByTable.forEach(collector));
-    state.getJobs().listJobs().stream()
+    Stream.concat(
+            state.getJobs().listUnfinishedJobs().stream(),
+            state.getJobs().listWritingJobs().stream())
         .filter(PinnedTables::holdsPins)
         .forEach(job -> job.getSubmission().getPinMillisMap().forEach(collector));
     return pins;

@@ -1,12 +1,15 @@
 package dev.keelson.master.garbage;
 
+import com.google.common.collect.Streams;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.master.commit.CommitContent;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.PublishRequests;
 import dev.keelson.master.request.RequestArchive;
 import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.FinishedQueries;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.state.JobStore;
 import dev.keelson.master.state.TableOutcomes;
 import dev.keelson.planner.catalog.CatalogExport;
 import dev.keelson.protocol.log.Blob;
@@ -131,8 +134,7 @@ public final class GarbageCollector {
     boolean canArchive = archiving.isDone();
     CatalogExport.Content catalog = context.state().getCatalog().getContent();
     List<Garbage> garbageEntries = context.state().getGarbage().listGarbage();
-    List<JobRecord> finishedJobs =
-        context.state().getJobs().listJobs().stream().filter(JobRecords::isFinished).toList();
+    List<JobRecord> finishedJobs = listFinishedJobs();
     if (canArchive) {
       // The next pass repeats what an outage has interrupted.
       archiving =
@@ -200,15 +202,25 @@ public final class GarbageCollector {
     }
   }
 
+  /** Omits the queries that need no sweep. */
+  private List<JobRecord> listFinishedJobs() {
+    JobStore jobs = context.state().getJobs();
+    return Streams.concat(
+            jobs.listWritingJobs().stream(),
+            jobs.getFinishedQueries().listUnsweptQueries().stream(),
+            resweptJobIds.stream()
+                .flatMap(jobId -> jobs.findJob(jobId).stream())
+                .filter(job -> JobRecords.isQuery(job) && job.getIsSwept()))
+        .filter(JobRecords::isFinished)
+        .toList();
+  }
+
   /** Deletes nothing, so the masters' memory stays bounded while deletions are not allowed. */
   private void expireQueries(long nowMillis) {
-    List<JobRecord> queries =
-        context.state().getJobs().listJobs().stream()
-            .filter(job -> JobRecords.isFinished(job) && JobRecords.isQuery(job))
-            .filter(isResultInUse.negate())
-            .toList();
+    FinishedQueries.Prefix queries =
+        context.state().getJobs().getFinishedQueries().getPrefix(QueryHistory.MAX_JOBS_PER_PASS);
     Sweep.Builder sweep = Sweep.newBuilder();
-    for (JobRecord job : queryHistory.listExpiredJobs(queries, nowMillis)) {
+    for (JobRecord job : queryHistory.listExpiredJobs(queries, isResultInUse, nowMillis)) {
       sweep.addExpiredJobIds(job.getJobId());
       jobSweeps.cancelSweeps("job " + job.getJobId());
     }

@@ -1,9 +1,11 @@
 package dev.keelson.master.garbage;
 
+import dev.keelson.master.state.FinishedQueries;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Bounds the finished jobs without sinks, separately from all other jobs.
@@ -14,18 +16,24 @@ import java.util.List;
 record QueryHistory(int maxJobCount, long maxBytes) {
   private static final long MIN_RETENTION_MILLIS = 120_000;
   // Bounds the record that a pass appends.
-  private static final int MAX_JOBS_PER_PASS = 10_000;
+  static final int MAX_JOBS_PER_PASS = 10_000;
 
-  /** Returns those of {@code queries} that leave the history at {@code nowMillis}, oldest first. */
-  List<JobRecord> listExpiredJobs(List<JobRecord> queries, long nowMillis) {
+  /**
+   * Returns the queries of {@code prefix} that leave the history at {@code nowMillis}, oldest
+   * first.
+   */
+  List<JobRecord> listExpiredJobs(
+      FinishedQueries.Prefix prefix, Predicate<JobRecord> isExempt, long nowMillis) {
+    List<JobRecord> queries = prefix.queries().stream().filter(isExempt.negate()).toList();
     List<JobRecord> expiredJobs = new ArrayList<>();
-    long remainingBytes = queries.stream().mapToLong(JobRecord::getSerializedSize).sum();
+    long remainingBytes =
+        prefix.omittedBytes() + queries.stream().mapToLong(JobRecord::getSerializedSize).sum();
     List<JobRecord> sortedQueries =
         queries.stream().sorted(Comparator.comparingLong(JobRecord::getEndTimeMillis)).toList();
-    for (int index = 0; index < queries.size() && expiredJobs.size() < MAX_JOBS_PER_PASS; index++) {
+    for (int index = 0; index < queries.size(); index++) {
       JobRecord job = sortedQueries.get(index);
       if (remainingBytes > maxBytes
-          || (queries.size() - index > maxJobCount
+          || (prefix.omittedCount() + queries.size() - index > maxJobCount
               && job.getIsSwept()
               && nowMillis - job.getEndTimeMillis() >= MIN_RETENTION_MILLIS)) {
         expiredJobs.add(job);

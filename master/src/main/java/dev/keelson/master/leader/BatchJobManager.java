@@ -24,6 +24,7 @@ import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class BatchJobManager {
   private static final Logger logger = LoggerFactory.getLogger(BatchJobManager.class);
   private static final int MAX_LOGGED_FAILURE_COUNT = 10;
+
+  /** A step of this size is in its log record, also after its encryption. */
+  private static final int MAX_UNLOGGED_STEP_BYTES = BlobStore.MAX_TRANSIENT_INLINE_BYTES / 2;
 
   /** The logged state of a live batch job, with its blobs read. */
   record BatchJob(JobPlan plan, List<PlanStep> steps, List<SchedulerDecision> decisions) {}
@@ -123,6 +127,9 @@ final class BatchJobManager {
    * with small plans overtake one that waits for the plan budget.
    */
   private void admitQueuedJobs() {
+    if (queuedJobs.isEmpty()) {
+      return;
+    }
     boolean isBudgetAwaited = false;
     for (String jobId : admissionQueue.listAdmissibleJobIds()) {
       BatchJob job = queuedJobs.get(jobId);
@@ -178,6 +185,10 @@ final class BatchJobManager {
                       failure.getFailure().getCode(),
                       failure.getFailure().getMessage()));
     }
+  }
+
+  boolean hasJob(String jobId) {
+    return isQueued(jobId) || admittedJobs.containsKey(jobId);
   }
 
   boolean isQueued(String jobId) {
@@ -243,6 +254,16 @@ final class BatchJobManager {
       loop.execute(() -> scheduler.skipPlanStep(jobId));
       return;
     }
+    if (canRunUnlogged(jobId, step.get())) {
+      PlanStep.Builder builder = step.get().toBuilder();
+      builder.getStagesBuilderList().forEach(stage -> stage.setPlanningEpoch(context.epoch()));
+      PlanStep markedStep = builder.build();
+      context
+          .log()
+          .startStepAppend(jobId, () -> context.blobs().writeEncryptedBlob(jobId, markedStep));
+      addStep(jobId, job, markedStep);
+      return;
+    }
     long plannedMillis = loop.getNowMillis();
     context
         .log()
@@ -258,10 +279,29 @@ final class BatchJobManager {
         step.get().getSerializedSize(),
         plannedMillis - startMillis,
         loop.getNowMillis() - plannedMillis);
+    addStep(jobId, job, step.get());
+  }
+
+  /**
+   * Returns whether the step's stages may start while its record is in flight. If that is lost, the
+   * next leader discards their outputs, and they have had no other effect.
+   */
+  private boolean canRunUnlogged(String jobId, PlanStep step) {
+    return findJob(jobId).filter(JobRecords::isQuery).isPresent()
+        && !step.getRestartsJob()
+        && step.getSerializedSize() <= MAX_UNLOGGED_STEP_BYTES
+        && step.getStagesList().stream().noneMatch(Stage::getIsNondeterministic);
+  }
+
+  private Optional<JobRecord> findJob(String jobId) {
+    return context.log().findDeferredJob(jobId).or(() -> context.state().getJobs().findJob(jobId));
+  }
+
+  private void addStep(String jobId, AdmittedJob job, PlanStep step) {
     loop.execute(
         () -> {
-          job.plannerState = step.get().getPlannerState();
-          scheduler.addPlanStep(jobId, step.get());
+          job.plannerState = step.getPlannerState();
+          scheduler.addPlanStep(jobId, step);
         });
   }
 
@@ -293,15 +333,9 @@ final class BatchJobManager {
   private void completeJob(SchedulerCommand.CompleteJob completion) {
     JobSummary summary =
         retainSummary(completion.jobId(), JobSummary.createForBatch(completion.progress()));
-    context
-        .state()
-        .getJobs()
-        .findJob(completion.jobId())
+    findJob(completion.jobId())
         .filter(JobRecords::isLive)
-        .ifPresent(
-            job ->
-                executor.executeSequentially(
-                    job.getJobId(), () -> commits.commitBatchJob(job, completion, summary)));
+        .ifPresent(job -> commits.startBatchCommit(job, completion, summary));
   }
 
   private void failJob(SchedulerCommand.FailJob failure) {

@@ -14,6 +14,7 @@ import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.commit.SinkOperation;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.MasterMessage;
@@ -88,6 +89,9 @@ final class CommitManager {
   }
 
   void handleJobChange(String jobId) {
+    if (context.state().getJobs().findJob(jobId).filter(JobRecords::isQuery).isPresent()) {
+      return;
+    }
     streamLoop.execute(
         () ->
             context
@@ -97,8 +101,31 @@ final class CommitManager {
                 .ifPresent(job -> commits.updateJob(job, streamLoop.getNowMillis())));
   }
 
-  /** Stores the commit of a batch job whose tasks have finished, and has it verified. Blocks. */
-  void commitBatchJob(JobRecord job, SchedulerCommand.CompleteJob completion, JobSummary summary)
+  /** Commits a batch job whose tasks have finished. Does not block. */
+  void startBatchCommit(
+      JobRecord job, SchedulerCommand.CompleteJob completion, JobSummary summary) {
+    String jobId = job.getJobId();
+    BatchCommit results =
+        BatchCommit.newBuilder().addAllResults(completion.resultOutputs()).build();
+    if (JobRecords.isQuery(job)
+        && results.getSerializedSize() <= BlobStore.MAX_RETAINED_INLINE_BYTES
+        && !executor.hasSequentialTasks(jobId)) {
+      // Such a blob needs no storage call, and so no other thread.
+      Blob content = context.blobs().writeBlob(jobId, results, BlobStore.MAX_RETAINED_INLINE_BYTES);
+      context
+          .log()
+          .startAppend(
+              LogRecord.newBuilder()
+                  .setJobId(jobId)
+                  .setCommitDecision(createDecision(job, content, completion, summary)));
+    } else {
+      executor.executeSequentially(jobId, () -> commitBatchJob(job, completion, summary));
+    }
+  }
+
+  /** Stores the commit, and has it verified. Blocks. */
+  private void commitBatchJob(
+      JobRecord job, SchedulerCommand.CompleteJob completion, JobSummary summary)
       throws InterruptedException {
     String jobId = job.getJobId();
     Blob content =
@@ -112,12 +139,7 @@ final class CommitManager {
                             jobId,
                             createBatchCommit(job, completion),
                             BlobStore.MAX_RETAINED_INLINE_BYTES));
-    CommitDecision decision =
-        CommitDecision.newBuilder()
-            .setCommit(Commit.newBuilder().setCheckpointId(1).setContent(content))
-            .setSummaryJson(summary.encode())
-            .setHasNoFiles(hasNoFiles(job, content, completion))
-            .build();
+    CommitDecision decision = createDecision(job, content, completion, summary);
     if (job.getSubmission().getSinksCount() == 0) {
       context
           .log()
@@ -131,6 +153,15 @@ final class CommitManager {
                 new SinkOperation.Verification(jobId, job.getSubmission(), decision));
           }
         });
+  }
+
+  private static CommitDecision createDecision(
+      JobRecord job, Blob content, SchedulerCommand.CompleteJob completion, JobSummary summary) {
+    return CommitDecision.newBuilder()
+        .setCommit(Commit.newBuilder().setCheckpointId(1).setContent(content))
+        .setSummaryJson(summary.encode())
+        .setHasNoFiles(hasNoFiles(job, content, completion))
+        .build();
   }
 
   private static boolean hasNoFiles(

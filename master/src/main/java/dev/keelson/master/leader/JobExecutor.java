@@ -69,6 +69,10 @@ final class JobExecutor {
                 threads);
   }
 
+  boolean hasSequentialTasks(String jobId) {
+    return lastTaskByJobId.containsKey(jobId);
+  }
+
   LeaderEnvironment.StepPlanner getPlanner() {
     return planner;
   }

@@ -6,11 +6,13 @@ import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.migration.StoredBatchPlan;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
+import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
@@ -174,8 +176,39 @@ public final class JobManager {
     return new JobHandover(context, machines, streamJobs, jobId, steps);
   }
 
+  /** Starts a query whose submission is not in the log yet. Any thread may call it. */
+  public void startDeferredJob(DeferredSubmission submission, JobPlan plan, List<PlanStep> steps) {
+    String jobId = submission.getJobId();
+    loop.execute(
+        () -> {
+          sessions.trackBatchJob(jobId);
+          batchJobs.addJob(jobId, new BatchJobManager.BatchJob(plan, steps, List.of()));
+        });
+    submission.addListener(
+        () ->
+            loop.execute(
+                () -> {
+                  // No outcome is reported for a job that the log has refused, or has added as
+                  // finished.
+                  if (batchJobs.hasJob(jobId) && !context.state().getJobs().isJobLive(jobId)) {
+                    removeQuery(jobId);
+                  }
+                }));
+  }
+
+  private void removeQuery(String jobId) {
+    batchJobs.removeJob(jobId);
+    sessions.releaseQuery(jobId);
+  }
+
   void retireJob(JobRecord job) {
     String jobId = job.getJobId();
+    if (JobRecords.isQuery(job) && job.getOutcome() == JobOutcome.SUCCEEDED) {
+      if (batchJobs.hasJob(jobId)) {
+        removeQuery(jobId);
+      }
+      return;
+    }
     logger.info("Job {} has ended as {}", jobId, job.getOutcome());
     batchJobs.removeJob(jobId);
     streamJobs.removeJob(jobId);

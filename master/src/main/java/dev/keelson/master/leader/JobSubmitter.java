@@ -18,6 +18,7 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.planner.analysis.ScriptOptions;
 import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
@@ -28,8 +29,11 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.CommonOptions;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -43,6 +47,13 @@ import org.slf4j.LoggerFactory;
 /** Logs and starts the job of a submission, on the caller's thread. Thread-safe. */
 public final class JobSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(JobSubmitter.class);
+
+  /**
+   * How long the acknowledgement of a short query waits for its result, which saves log records.
+   */
+  private static final Duration MAX_DEFERRAL = Duration.ofMillis(250);
+
+  private static final double MAX_SHORT_QUERY_TASK_SECONDS = 1;
 
   private final LeaderContext context;
   private final EventLoop loop;
@@ -89,10 +100,13 @@ public final class JobSubmitter {
   public String submitJob(
       SubmitJobRequest request, OptionalLong generation, BooleanSupplier isClientDisconnected)
       throws InterruptedException {
+    long digest = digests.computeRequestDigest(request);
     JobRecord job =
         gate.runAttempt(
-            request.requestId(), generation, () -> createJob(request, isClientDisconnected));
-    checkSameRequest(request, job);
+            request.requestId(),
+            generation,
+            () -> createJob(request, digest, isClientDisconnected));
+    checkSameRequest(request, digest, job);
     return job.getJobId();
   }
 
@@ -114,8 +128,9 @@ public final class JobSubmitter {
     }
   }
 
-  private void checkSameRequest(SubmitJobRequest request, JobRecord job) {
-    if (!digests.isSameRequest(request, job.getSubmission())) {
+  private void checkSameRequest(SubmitJobRequest request, long digest, JobRecord job) {
+    if (digest != job.getSubmission().getRequestDigest()
+        && !digests.isSameRequest(request, job.getSubmission())) {
       throw new RequestRefusedException(
           Reason.INVALID_REQUEST,
           "Request id '%s' belongs to job %s, which has another script or other options"
@@ -142,15 +157,12 @@ public final class JobSubmitter {
   }
 
   private Optional<JobRecord> createJob(
-      SubmitJobRequest request, BooleanSupplier isClientDisconnected) throws InterruptedException {
+      SubmitJobRequest request, long digest, BooleanSupplier isClientDisconnected)
+      throws InterruptedException {
     try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options())) {
       SubmissionRequester requester =
           new SubmissionRequester(
-              context,
-              request.requestId(),
-              digests.computeRequestDigest(request),
-              permit.getGroup().name(),
-              isClientDisconnected);
+              context, request.requestId(), digest, permit.getGroup().name(), isClientDisconnected);
       requester.refuseRetryAfterLeaderFailure();
       String loadKey =
           ScriptOptions.findValue(BatchOptions.LOAD_KEY, request.script(), request.options())
@@ -260,6 +272,9 @@ public final class JobSubmitter {
                         new CatalogConflict(
                             "Other jobs keep changing the script's catalog entries", "", false)));
       }
+      if (planned.isDeferred()) {
+        return Optional.empty();
+      }
       startJob(planned);
       logger.info(
           "Job {} is submitted after {} ms",
@@ -296,9 +311,29 @@ public final class JobSubmitter {
                     planned.jobId(), submission.build(), planned.catalogTransaction()));
     if (planned.plan().hasStream()) {
       streamAdmission.appendSubmission(record);
+    } else if (planned.isDeferred()) {
+      startAndLogQuery(planned, record.getSubmission());
     } else {
       context.log().appendRecord(record);
     }
+  }
+
+  private void startAndLogQuery(PlannedSubmission planned, Submission submission) {
+    DeferredSubmission deferred =
+        context
+            .log()
+            .deferSubmission(
+                planned.jobId(),
+                submission,
+                builder ->
+                    planner.storePlan(planned.jobId(), planned.plan(), planned.steps(), builder));
+    jobs.startDeferredJob(deferred, planned.plan(), planned.steps());
+    PlanStep step = planned.steps().getFirst();
+    double taskSeconds =
+        step.getRemainingCost()
+            + step.getStagesList().stream().mapToDouble(Stage::getEstimatedCost).sum();
+    deferred.waitUntilApplied(
+        taskSeconds <= MAX_SHORT_QUERY_TASK_SECONDS ? MAX_DEFERRAL : Duration.ZERO);
   }
 
   private void startJob(PlannedSubmission planned) {

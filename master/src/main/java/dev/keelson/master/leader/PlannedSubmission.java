@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param resumedCheckpoint empty unless the job resumes another
  * @param edit present if the job has yet to be adapted to the job that it replaces, and to be
  *     verified
+ * @param isDeferred whether the job starts before it is logged; {@code submission} then has no plan
  * @param reservationReleaser releases the job id, the input pins and the plan budget
  */
 record PlannedSubmission(
@@ -28,6 +29,7 @@ record PlannedSubmission(
     List<PlanStep> steps,
     StreamCheckpoint resumedCheckpoint,
     Optional<PlannedResume> edit,
+    boolean isDeferred,
     Runnable reservationReleaser)
     implements AutoCloseable {
   @Override

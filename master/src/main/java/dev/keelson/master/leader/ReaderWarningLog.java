@@ -40,9 +40,13 @@ final class ReaderWarningLog {
             snapshot -> logWarnings(report.getExecution().getJobId(), snapshot.getWarningsList()));
   }
 
+  private boolean isJobLive(String jobId) {
+    return log.findDeferredJob(jobId).isPresent() || state.getJobs().isJobLive(jobId);
+  }
+
   private synchronized void logWarnings(String jobId, List<String> warnings) {
-    warningsByJobId.keySet().removeIf(id -> !state.getJobs().isJobLive(id));
-    if (!state.getJobs().isJobLive(jobId)) {
+    warningsByJobId.keySet().removeIf(id -> !isJobLive(id));
+    if (!isJobLive(jobId)) {
       return;
     }
     Set<String> loggedWarnings = warningsByJobId.computeIfAbsent(jobId, _ -> new HashSet<>());

@@ -34,6 +34,7 @@ import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
 import dev.keelson.protocol.plan.SourcePositions;
+import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.function.Release;
@@ -45,12 +46,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a submission, pins its inputs and verifies its sinks, on the caller's thread. Thread-safe.
  */
 final class SubmissionPlanner {
   private static final ClusterShape ASSUMED_SHAPE = new ClusterShape(1, 8, 1L << 30);
+  private static final long MAX_SHAPE_AGE_MILLIS = 50;
+
+  /** Such a plan needs no storage call and no share of the {@link PlanBudget}. */
+  private static final long MAX_DEFERRED_PLAN_BYTES = PlanBudget.MAX_EXEMPT_BYTES;
+
+  private record RecentShape(ClusterShape shape, long expiryMillis) {}
 
   private final LeaderContext context;
   private final EventLoop loop;
@@ -61,6 +69,7 @@ final class SubmissionPlanner {
   private final InputPinner inputPinner;
   private final RequestDigests digests;
   private final PlanBudget planBudget;
+  private volatile @Nullable RecentShape recentShape;
 
   SubmissionPlanner(
       LeaderContext context,
@@ -82,7 +91,7 @@ final class SubmissionPlanner {
   }
 
   PlannedSubmission planSubmission(
-      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester)
+      SubmitJobRequest request, Instant now, SubmissionRequester requester)
       throws InterruptedException {
     return planSubmission(request, now, requester, false);
   }
@@ -91,14 +100,13 @@ final class SubmissionPlanner {
    * Plans a script that resumes another job, without adapting it to that job's checkpoint or
    * verifying its sinks.
    */
-  PlannedSubmission planEdit(
-      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester)
+  PlannedSubmission planEdit(SubmitJobRequest request, Instant now, SubmissionRequester requester)
       throws InterruptedException {
     return planSubmission(request, now, requester, true);
   }
 
   private PlannedSubmission planSubmission(
-      SubmitJobRequest request, Instant now, PlanningSupervisor.Requester requester, boolean isEdit)
+      SubmitJobRequest request, Instant now, SubmissionRequester requester, boolean isEdit)
       throws InterruptedException {
     String jobId = context.jobIds().reserveId(now);
     PinnedTables.Session pins = context.pinnedTables().openSession();
@@ -114,13 +122,11 @@ final class SubmissionPlanner {
       String jobId,
       Instant now,
       SubmitJobRequest request,
-      PlanningSupervisor.Requester requester,
+      SubmissionRequester requester,
       PinnedTables.Session pins,
       boolean isEdit)
       throws InterruptedException {
-    // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
-    // inherited publications.
-    Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
+    Optional<ClusterShape> shape = findClusterShape();
     StreamCheckpoint checkpoint = streamAdmission.readResumedCheckpoint(request);
     ScriptRequest script =
         new ScriptRequest(
@@ -159,7 +165,7 @@ final class SubmissionPlanner {
     Submission.Builder submission =
         Submission.newBuilder()
             .setRequestId(request.requestId())
-            .setRequestDigest(digests.computeRequestDigest(request))
+            .setRequestDigest(requester.requestDigest())
             .setBaseDirectory(getBaseDirectory(request))
             .setIsStream(plan.hasStream())
             .setSqlVersion(script.getRules().sqlVersion())
@@ -193,6 +199,7 @@ final class SubmissionPlanner {
           steps,
           checkpoint,
           Optional.of(resume),
+          false,
           () -> releaseReservations(jobId, pins));
     }
     if (resume != null) {
@@ -205,17 +212,19 @@ final class SubmissionPlanner {
       }
     }
     commits.verifySinks(jobId, submission.build(), checkpoint);
+    boolean hasNoFiles = plan.getSinksCount() == 0 && !refersToJobDirectory(plan, jobId);
+    boolean isDeferred =
+        hasNoFiles
+            && planBytes <= MAX_DEFERRED_PLAN_BYTES
+            && canDeferSubmission(plan, steps, transaction);
     if (plan.hasComputedResults()) {
       submission
           .setImmediateCommit(storeResults(jobId, plan))
           .addAllWarnings(plan.getWarningsList());
-    } else {
+    } else if (!isDeferred) {
       storePlan(jobId, plan, steps, submission);
     }
-    submission.setHasNoFiles(
-        plan.getSinksCount() == 0
-            && submission.getPlan().getUri().isEmpty()
-            && !refersToJobDirectory(plan, jobId));
+    submission.setHasNoFiles(hasNoFiles && submission.getPlan().getUri().isEmpty());
     return new PlannedSubmission(
         jobId,
         submission.build(),
@@ -224,7 +233,32 @@ final class SubmissionPlanner {
         steps,
         checkpoint,
         Optional.empty(),
+        isDeferred,
         () -> releaseReservations(jobId, pins));
+  }
+
+  /**
+   * Returns whether the first step of a job without sinks has no effect if the job is never logged.
+   */
+  private static boolean canDeferSubmission(
+      JobPlan plan, List<PlanStep> steps, CatalogTransaction transaction) {
+    return !steps.isEmpty()
+        && !transaction.getHasDdl()
+        && plan.getWarningsCount() == 0
+        && steps.getFirst().getStagesList().stream().noneMatch(Stage::getIsNondeterministic);
+  }
+
+  private Optional<ClusterShape> findClusterShape() {
+    long nowMillis = loop.getNowMillis();
+    if (recentShape instanceof RecentShape recent && nowMillis < recent.expiryMillis()) {
+      return Optional.of(recent.shape());
+    }
+    // The loop runs only after recovery, so this call also waits until `readIsolation` knows the
+    // inherited publications.
+    Optional<ClusterShape> shape = loop.call(workers::findClusterShape);
+    shape.ifPresent(
+        value -> recentShape = new RecentShape(value, loop.getNowMillis() + MAX_SHAPE_AGE_MILLIS));
+    return shape;
   }
 
   /** Returns whether {@code plan} names a file that planning has stored, such as a table copy. */
@@ -248,7 +282,7 @@ final class SubmissionPlanner {
       ScriptRequest script,
       StreamCheckpoint checkpoint,
       TablePins pins,
-      PlanningSupervisor.Requester requester)
+      SubmissionRequester requester)
       throws InterruptedException {
     List<String> operatorIds = StatefulOperator.listIds(checkpoint);
     List<String> sourceIds =
@@ -266,7 +300,7 @@ final class SubmissionPlanner {
   }
 
   private JobPlan planAndPinInputs(
-      ScriptRequest script, TablePins pins, PlanningSupervisor.Requester requester)
+      ScriptRequest script, TablePins pins, SubmissionRequester requester)
       throws InterruptedException {
     return inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
   }
@@ -311,7 +345,7 @@ final class SubmissionPlanner {
       ScriptRequest script,
       ReadIsolation.ReadSession session,
       TablePins pins,
-      PlanningSupervisor.Requester requester)
+      SubmissionRequester requester)
       throws InterruptedException {
     ConnectorContext shared = context.connectorContext();
     ConnectorContext observed =

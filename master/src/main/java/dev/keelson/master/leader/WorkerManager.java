@@ -183,7 +183,11 @@ public final class WorkerManager {
     List<String> endedJobIds =
         listJobIds(registration)
             .distinct()
-            .filter(jobId -> !coordinator.hasJob(jobId) && !state.getJobs().isJobLive(jobId))
+            .filter(
+                jobId ->
+                    !coordinator.hasJob(jobId)
+                        && !scheduler.hasJob(jobId)
+                        && !state.getJobs().isJobLive(jobId))
             .toList();
     if (!endedJobIds.isEmpty()) {
       sessions.sendEndedJobs(status.index(), endedJobIds);
@@ -307,6 +311,7 @@ public final class WorkerManager {
       streamLoop.execute(() -> probeLaggingWorkers(nowMillis));
     }
     sessions.broadcastDirectoryChanges(nowMillis);
+    sessions.sendEndedQueries(nowMillis);
   }
 
   /** Runs on the stream loop. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkerSessions {
   private static final int MAX_DIRECTORY_MESSAGES_PER_SECOND = 1000;
+  private static final long RELEASE_INTERVAL_MILLIS = 50;
 
   /** One registration. */
   static final class Session {
@@ -45,6 +47,8 @@ final class WorkerSessions {
   private final List<DirectoryUpdate.Entry> directoryChanges = new ArrayList<>();
   // The workers that got a stage of each batch job that started in this epoch.
   private final Map<String, BitSet> workerIndexesByJobId = new HashMap<>();
+  private final Map<Integer, List<String>> endedQueryIdsByWorkerIndex = new HashMap<>();
+  private long nextReleaseMillis;
   private long nextBroadcastMillis;
   private long suspectTimeoutMillis;
   private boolean hasTimeoutChanged;
@@ -141,11 +145,34 @@ final class WorkerSessions {
 
   /** Tells each worker that may know the job to stop its tasks and delete its local data. */
   void releaseJob(String jobId) {
+    untrackJob(jobId).forEach(index -> sendEndedJobs(index, List.of(jobId)));
+  }
+
+  /**
+   * Like {@link #releaseJob}, in one message with the other queries that end at about that time.
+   */
+  void releaseQuery(String jobId) {
+    untrackJob(jobId)
+        .forEach(
+            index ->
+                endedQueryIdsByWorkerIndex
+                    .computeIfAbsent(index, _ -> new ArrayList<>())
+                    .add(jobId));
+  }
+
+  /** Returns the indexes of the workers that may know the job. */
+  private IntStream untrackJob(String jobId) {
     BitSet workerIndexes = workerIndexesByJobId.remove(jobId);
-    for (Session session : sessionsByIndex.values()) {
-      if (workerIndexes == null || workerIndexes.get(session.workerIndex)) {
-        sendEndedJobs(session.workerIndex, List.of(jobId));
-      }
+    return workerIndexes == null
+        ? sessionsByIndex.keySet().stream().mapToInt(Integer::intValue)
+        : workerIndexes.stream();
+  }
+
+  void sendEndedQueries(long nowMillis) {
+    if (nowMillis >= nextReleaseMillis && !endedQueryIdsByWorkerIndex.isEmpty()) {
+      nextReleaseMillis = nowMillis + RELEASE_INTERVAL_MILLIS;
+      endedQueryIdsByWorkerIndex.forEach(this::sendEndedJobs);
+      endedQueryIdsByWorkerIndex.clear();
     }
   }
 

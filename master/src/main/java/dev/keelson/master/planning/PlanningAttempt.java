@@ -18,7 +18,13 @@ import java.util.function.Supplier;
 /** One call of a planner on a thread of its own, with the resources that it has used. */
 final class PlanningAttempt<T> {
   /** A planner that allocates more may have touched much of its stack, so its thread ends. */
-  private static final long MAX_REUSE_ALLOCATION_BYTES = 8 << 20;
+  private static final long MAX_REUSE_ALLOCATION_BYTES = 32 << 20;
+
+  /** A planner polls at every node, and the check is a native call. */
+  private static final int MAX_POLLS_PER_CHECK = 16;
+
+  /** A planner that allocates more between two checks is checked at every poll. */
+  private static final int MAX_BYTES_PER_CHECK = 64 << 10;
 
   private static final long PAUSE_NANOS = 500_000;
   private static final ThreadMXBean THREAD_COUNTERS =
@@ -36,6 +42,11 @@ final class PlanningAttempt<T> {
   private final long maxUncheckedBytes;
   private volatile long checkedAllocationBytes;
   private volatile boolean isInterrupted;
+
+  // Only the planner's thread accesses these.
+  private int uncheckedPollCount;
+  private int pollsPerCheck = 1;
+  private long lastPollBytes;
 
   /**
    * The planner pauses once it has allocated {@code maxUncheckedBytes} since {@link
@@ -122,11 +133,17 @@ final class PlanningAttempt<T> {
 
   /** Keeps the planner from filling the heap while its supervisor gets no CPU time. */
   private void waitForSupervisor() {
-    while (THREAD_COUNTERS.getCurrentThreadAllocatedBytes()
-                - startAllocatedBytes
-                - checkedAllocationBytes
-            > maxUncheckedBytes
-        && !thread.isInterrupted()) {
+    if (++uncheckedPollCount < pollsPerCheck) {
+      return;
+    }
+    long allocatedBytes = THREAD_COUNTERS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
+    pollsPerCheck =
+        allocatedBytes - lastPollBytes < MAX_BYTES_PER_CHECK
+            ? Math.min(pollsPerCheck + 1, MAX_POLLS_PER_CHECK)
+            : 1;
+    uncheckedPollCount = 0;
+    lastPollBytes = allocatedBytes;
+    while (allocatedBytes - checkedAllocationBytes > maxUncheckedBytes && !thread.isInterrupted()) {
       LockSupport.parkNanos(PAUSE_NANOS);
     }
   }

@@ -144,7 +144,11 @@ public final class BatchScheduler {
     }
   }
 
-  /** Adds a step that is in the log. */
+  public boolean hasJob(String jobId) {
+    return jobs.containsKey(jobId);
+  }
+
+  /** Adds a step that is in the log, or whose stages have a planning epoch. */
   public void addPlanStep(String jobId, PlanStep step) {
     ScheduledJob job = jobs.get(jobId);
     if (job != null) {

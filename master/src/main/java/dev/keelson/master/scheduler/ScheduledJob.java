@@ -93,9 +93,10 @@ final class ScheduledJob {
     isLineageStale = true;
   }
 
-  /** Returns the stage of {@code key}, unless a later generation has replaced it. */
+  /** Returns the stage of {@code key}, unless a later generation or plan has replaced it. */
   @Nullable ScheduledStage findStage(StageKey key) {
-    return findStage(key.getStageId(), key.getGeneration());
+    ScheduledStage stage = findStage(key.getStageId(), key.getGeneration());
+    return stage != null && stage.key.getPlanningEpoch() == key.getPlanningEpoch() ? stage : null;
   }
 
   @Nullable ScheduledStage findStage(int stageId, int generation) {

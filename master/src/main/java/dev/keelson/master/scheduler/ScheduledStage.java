@@ -120,7 +120,12 @@ final class ScheduledStage {
       }
     }
     this.key =
-        StageKey.newBuilder().setJobId(job.id).setStageId(id).setGeneration(generation).build();
+        StageKey.newBuilder()
+            .setJobId(job.id)
+            .setStageId(id)
+            .setGeneration(generation)
+            .setPlanningEpoch(definition.getPlanningEpoch())
+            .build();
     this.producerIds = List.copyOf(producers);
     this.inputs = new StageInputs(this);
     this.missingSinkResultCount = hasSinks && !isDiscarded() ? tasks.length : 0;

@@ -2,15 +2,23 @@ package dev.keelson.master.state;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.master.raft.LeadershipLostException;
+import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobEvent;
+import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Appends the records of one leader. Thread-safe. A blocking method returns once the record is
@@ -19,6 +27,8 @@ import java.util.function.Function;
 public final class DecisionLog {
   private final Function<ByteString, CompletableFuture<Void>> appender;
   private final InstantSource clock;
+  private final Map<String, DeferredSubmission> deferredSubmissionsByJobId =
+      new ConcurrentHashMap<>();
 
   /** {@code appender} behaves as {@link dev.keelson.master.raft.LeaderLog#append}. */
   public DecisionLog(Function<ByteString, CompletableFuture<Void>> appender, InstantSource clock) {
@@ -34,6 +44,46 @@ public final class DecisionLog {
   /** Does not block. The record is lost if the epoch ends first. */
   public void startAppend(LogRecord.Builder record) {
     var _ = submitRecord(record);
+  }
+
+  /**
+   * Lets a query run before {@code submission} is appended.
+   *
+   * @param planWriter adds the plan to the submission, without blocking
+   */
+  public DeferredSubmission deferSubmission(
+      String jobId, Submission submission, Consumer<Submission.Builder> planWriter) {
+    DeferredSubmission deferred =
+        new DeferredSubmission(
+            jobId,
+            submission.toBuilder().setStartTimeMillis(clock.millis()).build(),
+            planWriter,
+            this::sendRecord);
+    deferredSubmissionsByJobId.put(jobId, deferred);
+    deferred.addListener(() -> deferredSubmissionsByJobId.remove(jobId));
+    return deferred;
+  }
+
+  /**
+   * A job is in the {@link JobStore} before it leaves here, so a reader of both looks here first.
+   */
+  public Optional<JobRecord> findDeferredJob(String jobId) {
+    return Optional.ofNullable(deferredSubmissionsByJobId.get(jobId))
+        .map(
+            deferred ->
+                JobRecord.newBuilder()
+                    .setJobId(jobId)
+                    .setSubmission(deferred.getSubmission())
+                    .build());
+  }
+
+  /** Like {@link #startAppend}. {@code step} must not block, and may never be called. */
+  public void startStepAppend(String jobId, Supplier<Blob> step) {
+    if (deferredSubmissionsByJobId.get(jobId) instanceof DeferredSubmission deferred) {
+      deferred.appendStep(step);
+    } else {
+      startAppend(LogRecord.newBuilder().setJobId(jobId).setPlanStep(step.get()));
+    }
   }
 
   /** Blocks. Has no effect on a job that has an outcome. */
@@ -74,6 +124,12 @@ public final class DecisionLog {
   }
 
   private CompletableFuture<Void> submitRecord(LogRecord.Builder record) {
+    return deferredSubmissionsByJobId.get(record.getJobId()) instanceof DeferredSubmission deferred
+        ? deferred.appendRecord(record)
+        : sendRecord(record);
+  }
+
+  private CompletableFuture<Void> sendRecord(LogRecord.Builder record) {
     return appender.apply(
         record
             .setFormatVersion(ReplicatedState.FORMAT_VERSION)
@@ -82,7 +138,7 @@ public final class DecisionLog {
             .toByteString());
   }
 
-  private static void awaitAppend(CompletableFuture<Void> append) {
+  static void awaitAppend(CompletableFuture<Void> append) {
     try {
       append.join();
     } catch (CompletionException e) {

@@ -32,6 +32,7 @@ public final class JobStore implements StateComponent {
   private final Map<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> writingJobs = new LinkedHashMap<>();
+  private final FinishedQueries finishedQueries = new FinishedQueries();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
   // Released at the job's next change, so that a record wakes only the waiters of its own job.
   private final Map<String, CountDownLatch> changeLatchesByJobId = new HashMap<>();
@@ -91,6 +92,10 @@ public final class JobStore implements StateComponent {
   /** Like {@link #listJobs}, without the queries, of which the history can have very many. */
   public synchronized List<JobRecord> listWritingJobs() {
     return List.copyOf(writingJobs.values());
+  }
+
+  public FinishedQueries getFinishedQueries() {
+    return finishedQueries;
   }
 
   public synchronized int countUnfinishedJobs() {
@@ -250,6 +255,7 @@ public final class JobStore implements StateComponent {
     for (String jobId : sweep.getExpiredJobIdsList()) {
       JobRecord job = jobs.remove(jobId);
       writingJobs.remove(jobId);
+      finishedQueries.removeQuery(jobId);
       releaseWaiters(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
@@ -271,6 +277,8 @@ public final class JobStore implements StateComponent {
   private void putJob(JobRecord job) {
     if (!JobRecords.isQuery(job)) {
       writingJobs.put(job.getJobId(), job);
+    } else if (JobRecords.isFinished(job)) {
+      finishedQueries.putQuery(job);
     }
     jobs.put(job.getJobId(), job);
     jobIdsByRequestId.put(job.getSubmission().getRequestId(), job.getJobId());
@@ -296,6 +304,7 @@ public final class JobStore implements StateComponent {
     changeLatchesByJobId.values().forEach(CountDownLatch::countDown);
     Stream.of(jobs, unfinishedJobs, writingJobs, jobIdsByRequestId, changeLatchesByJobId)
         .forEach(Map::clear);
+    finishedQueries.clear();
     snapshot.getJobsList().forEach(this::putJob);
   }
 }

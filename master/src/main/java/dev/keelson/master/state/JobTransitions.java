@@ -41,6 +41,7 @@ final class JobTransitions {
                     .clearReplacedJobEnd()
                     .clearCatalogTransaction()
                     .clearImmediateCommit()
+                    .clearStartTimeMillis()
                     .clearWarnings()
                     .clearPlanSteps()
                     .clearUnpublishedCommits())
@@ -49,7 +50,10 @@ final class JobTransitions {
                     .map(commit -> commit.toBuilder().setOrder(sequenceNumber).build())
                     .toList())
             .addAllPlanSteps(submission.getPlanStepsList())
-            .setSubmitTimeMillis(record.getTimeMillis());
+            .setSubmitTimeMillis(
+                submission.hasStartTimeMillis()
+                    ? submission.getStartTimeMillis()
+                    : record.getTimeMillis());
     addEvent(job, record, "INFO", "Submitted with request id " + submission.getRequestId());
     if (job.getPendingCommitsCount() > 0 && !submission.getStartsUnsuspended()) {
       job.getPublicationProgressBuilder()

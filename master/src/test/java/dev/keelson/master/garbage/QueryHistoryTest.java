@@ -2,6 +2,7 @@ package dev.keelson.master.garbage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.master.state.FinishedQueries;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,8 +17,11 @@ class QueryHistoryTest {
             .toList();
     QueryHistory history = new QueryHistory(1000, 2L * queries.getFirst().getSerializedSize());
 
-    assertThat(history.listExpiredJobs(queries, 5))
+    assertThat(history.listExpiredJobs(new FinishedQueries.Prefix(queries, 0, 0), _ -> false, 5))
         .extracting(JobRecord::getEndTimeMillis)
         .containsExactly(1L, 2L);
+    assertThat(history.listExpiredJobs(new FinishedQueries.Prefix(queries, 1, 1), _ -> false, 5))
+        .extracting(JobRecord::getEndTimeMillis)
+        .containsExactly(1L, 2L, 3L);
   }
 }

@@ -77,9 +77,22 @@ final class SimulatedCluster {
         job.id,
         JobPlan.newBuilder()
             .setSettings(job.settings)
-            .setBatchPlannerState(job.encodePlannerState())
+            .setBatchPlannerState(job.encodePlannerState(0))
             .build(),
         job.createSubmission());
+    return job;
+  }
+
+  /** Submits a job without sinks, which is logged after at most {@code deferralMillis}. */
+  SimulatedJob submitQuery(JobShape shape, long deferralMillis) {
+    SimulatedJob job =
+        new SimulatedJob("job-" + jobs.size(), shape, Map.of(), events.getNowMillis());
+    job.isQuery = true;
+    jobs.put(job.id, job);
+    leader.submitQuery(
+        job.id,
+        JobPlan.newBuilder().setBatchPlannerState(job.encodePlannerState(0)).build(),
+        deferralMillis);
     return job;
   }
 

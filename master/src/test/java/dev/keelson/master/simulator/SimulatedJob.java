@@ -6,14 +6,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.keelson.api.client.TaskTotals;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.master.leader.JobSummary;
 import dev.keelson.protocol.control.AttemptId;
+import dev.keelson.protocol.control.AttemptResult;
 import dev.keelson.protocol.control.ChosenOutputs;
 import dev.keelson.protocol.control.LineageCheckpoint;
+import dev.keelson.protocol.control.ResultOutput;
 import dev.keelson.protocol.control.SchedulerDecision;
-import dev.keelson.protocol.control.SinkOutput;
+import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.control.StoredOutput;
+import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
@@ -67,6 +71,8 @@ final class SimulatedJob {
   // Whether such a task stops its worker without closing the worker's connections.
   boolean crashesSilently;
   boolean writesSharedTable;
+  boolean isQuery;
+  int loggedRecordCount;
   double copyBytesPerMilli = 80_000;
   int poisonedStartCount;
   long firstRunMillis;
@@ -81,6 +87,9 @@ final class SimulatedJob {
   private final Map<OutputKey, Long> readValues = new HashMap<>();
   // The input from which each value of a nondeterministic task was computed.
   private final Map<Long, Long> inputSumsByValue = new HashMap<>();
+  private final Map<StageKey, Fragment> fragmentsByKey = new HashMap<>();
+  private List<ResultOutput> results = List.of();
+  private int plannedStepCount;
   private long endMillis = -1;
 
   SimulatedJob(String id, JobShape shape, Map<String, String> options, long startMillis) {
@@ -117,9 +126,10 @@ final class SimulatedJob {
   }
 
   /** The state names the job, so that the simulated planner finds it. */
-  ByteString encodePlannerState() {
+  ByteString encodePlannerState(int plannedStageCount) {
     return PlannerState.newBuilder()
         .addNodes(NodeState.newBuilder().setName(id))
+        .addNodes(NodeState.newBuilder().setName(Integer.toString(plannedStageCount)))
         .build()
         .toByteString();
   }
@@ -130,7 +140,10 @@ final class SimulatedJob {
       PlannerState state = PlannerState.parseFrom(stateBytes);
       return cluster
           .getJob(state.getNodes(0).getName())
-          .planNextStep(statistics, state.getNextStageId() > 0);
+          .planNextStep(
+              statistics,
+              Integer.parseInt(state.getNodes(1).getName()),
+              state.getNextStageId() > 0);
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
@@ -142,14 +155,15 @@ final class SimulatedJob {
 
   /** Adds the following stages whose inputs have been measured. */
   private Optional<PlanStep> planNextStep(
-      List<ExchangeStatistics> statistics, boolean restartsJob) {
+      List<ExchangeStatistics> statistics, int plannedStageCount, boolean restartsJob) {
     int stageCount =
         restartsJob || hasRestarted() || shape.restartStageId == 0
             ? stages.size()
             : shape.restartStageId;
     Set<Integer> measuredIds = new HashSet<>();
     statistics.forEach(exchange -> measuredIds.add(exchange.getExchange().getStageId()));
-    int start = loggedSteps.stream().mapToInt(PlanStep::getStagesCount).sum();
+    int start =
+        isQuery ? plannedStageCount : loggedSteps.stream().mapToInt(PlanStep::getStagesCount).sum();
     int end = start;
     while (end < stageCount
         && shape.stages.get(end).inputs().stream()
@@ -158,7 +172,7 @@ final class SimulatedJob {
     }
     PlanStep.Builder step =
         PlanStep.newBuilder()
-            .setPlannerState(encodePlannerState())
+            .setPlannerState(encodePlannerState(end))
             .addAllStages(stages.subList(start, end))
             .setIsLast(end == stageCount)
             .setRemainingCost(stages.stream().skip(end).mapToDouble(Stage::getEstimatedCost).sum());
@@ -167,7 +181,25 @@ final class SimulatedJob {
         step.addRetainedStageIds(stageId);
       }
     }
+    if (isQuery) {
+      // An unused field makes each plan of a stage another one, as other statistics can.
+      plannedStepCount++;
+      step.getStagesBuilderList()
+          .forEach(
+              stage ->
+                  stage
+                      .getFragmentBuilder()
+                      .getNodesBuilder(0)
+                      .addOutputTypesBuilder()
+                      .setPrecision(plannedStepCount));
+    }
     return start == end ? Optional.empty() : Optional.of(step.build());
+  }
+
+  /** Checks that the outputs under one key all come from the same plan. */
+  void checkDefinition(StageDefinition stage) {
+    assertThat(fragmentsByKey.computeIfAbsent(stage.getStage(), _ -> stage.getFragment()))
+        .isEqualTo(stage.getFragment());
   }
 
   Optional<ErrorCode> startTask(AttemptId attempt) {
@@ -261,6 +293,11 @@ final class SimulatedJob {
     finalProgress = JobSummary.decode(job.getSummaryJson()).tasks();
     failure = job.hasFailure() ? job.getFailure() : null;
     endMillis = cluster.events.getNowMillis();
+    if (isQuery) {
+      results =
+          Messages.parseMessage(BatchCommit.parser(), job.getLastCommit().getContent().getContent())
+              .getResultsList();
+    }
     if (job.getOutcome() == JobOutcome.ABANDONED) {
       return;
     }
@@ -275,7 +312,10 @@ final class SimulatedJob {
     Map<TaskKey, Long> committedValues = new HashMap<>();
     List<String> tableNames = createSubmission().getTableIdentitiesList();
     for (int stageId = 0; stageId < stages.size(); stageId++) {
-      for (String write : cluster.getTable(tableNames.get(stageId)).getWrites(id)) {
+      for (String write :
+          isQuery
+              ? listResults(stageId)
+              : cluster.getTable(tableNames.get(stageId)).getWrites(id)) {
         String[] fields = write.split(" ", -1);
         TaskKey task = new TaskKey(stageId, Integer.parseInt(fields[0]));
         assertThat(committedValues.put(task, Long.parseLong(fields[1])))
@@ -312,11 +352,21 @@ final class SimulatedJob {
     assertThat(committedValues).isEmpty();
   }
 
-  static SinkOutput createSinkOutput(AttemptId attempt, long value) {
-    return SinkOutput.newBuilder()
-        .setSinkIndex(attempt.getStage().getStageId())
-        .addPendingWrites(ByteString.copyFromUtf8(attempt.getTaskIndex() + " " + value))
-        .build();
+  private List<String> listResults(int stageId) {
+    return results.stream()
+        .filter(result -> result.getResultIndex() == stageId)
+        .map(result -> result.getContent().toStringUtf8())
+        .toList();
+  }
+
+  void addOutput(AttemptResult.Builder result, long value) {
+    int stageId = result.getAttempt().getStage().getStageId();
+    ByteString content = ByteString.copyFromUtf8(result.getAttempt().getTaskIndex() + " " + value);
+    if (isQuery) {
+      result.addResultOutputsBuilder().setResultIndex(stageId).setContent(content);
+    } else {
+      result.addSinkOutputsBuilder().setSinkIndex(stageId).addPendingWrites(content);
+    }
   }
 
   static void visitInputs(Fragment fragment, Task task, InputVisitor visitor) {

@@ -23,6 +23,7 @@ import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DecisionLog;
+import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
@@ -218,6 +219,18 @@ final class SimulatedLeader extends SimulatedProcess {
     mainThread.loop.execute(() -> core.getJobs().startJob(jobId, plan, List.of(), checkpoint));
   }
 
+  void submitQuery(String jobId, JobPlan plan, long deferralMillis) {
+    DeferredSubmission submission =
+        context
+            .log()
+            .deferSubmission(
+                jobId,
+                Submission.newBuilder().setRequestId(jobId).build(),
+                builder -> builder.setPlan(context.blobs().writeEncryptedBlob(jobId, plan)));
+    core.getJobs().startDeferredJob(submission, plan, List.of());
+    postAction(deferralMillis, submission::appendSubmission);
+  }
+
   void stopJob(String jobId) {
     context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsStopRequested(true));
     mainThread.loop.execute(() -> core.getJobs().requestStop(jobId));
@@ -274,6 +287,7 @@ final class SimulatedLeader extends SimulatedProcess {
   }
 
   private void observeRecord(SimulatedJob job, LogRecord record, JobRecord current) {
+    job.loggedRecordCount++;
     if (record.hasPlanStep()) {
       job.loggedSteps.add(context.blobs().readBlob(record.getPlanStep(), PlanStep.parser()));
     } else if (record.hasSchedulerDecision()) {

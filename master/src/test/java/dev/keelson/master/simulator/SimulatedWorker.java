@@ -217,7 +217,10 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   private void applyCommand(BatchCommand command) {
-    command.getStagesList().forEach(stage -> stages.put(stage.getStage(), stage));
+    for (StageDefinition stage : command.getStagesList()) {
+      cluster.getJob(stage.getStage().getJobId()).checkDefinition(stage);
+      stages.put(stage.getStage(), stage);
+    }
     command
         .getSourcesList()
         .forEach(list -> sources.put(list.getStage(), list.getWorkerIndexesList()));
@@ -545,10 +548,10 @@ final class SimulatedWorker extends SimulatedProcess {
         result.addExchanges(
             ExchangeSize.newBuilder().setNodeIndex(index).setRowCount(1).setByteCount(byteCount));
       } else if (nodes.get(index).hasSink() && result.getHasRunSinks()) {
-        result.addSinkOutputs(SimulatedJob.createSinkOutput(id, value));
+        getJob(run).addOutput(result, value);
       }
     }
-    if (result.getSinkOutputsCount() > 0) {
+    if (result.getSinkOutputsCount() + result.getResultOutputsCount() > 0) {
       host.sinkResults.put(id, result.clone().clearExchanges().build());
     }
     storeOutput(result.build(), value, !run.stage.getIsNondeterministic());

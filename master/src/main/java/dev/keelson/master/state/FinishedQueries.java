@@ -1,0 +1,56 @@
+package dev.keelson.master.state;
+
+import dev.keelson.protocol.log.JobRecord;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An index of the finished queries in the {@link JobStore}, of which there can be too many to scan
+ * periodically. Thread-safe.
+ */
+public final class FinishedQueries {
+  /** The first queries of the index, and the totals of the others. */
+  public record Prefix(List<JobRecord> queries, int omittedCount, long omittedBytes) {}
+
+  private final Map<String, JobRecord> queriesById = new LinkedHashMap<>();
+  private final Map<String, JobRecord> unsweptQueriesById = new LinkedHashMap<>();
+  private long serializedBytes;
+
+  /** Returns the queries that finished first or, of those in a snapshot, were submitted first. */
+  public synchronized Prefix getPrefix(int maxCount) {
+    List<JobRecord> queries = queriesById.values().stream().limit(maxCount).toList();
+    return new Prefix(
+        queries,
+        queriesById.size() - queries.size(),
+        serializedBytes - queries.stream().mapToLong(JobRecord::getSerializedSize).sum());
+  }
+
+  public synchronized List<JobRecord> listUnsweptQueries() {
+    return List.copyOf(unsweptQueriesById.values());
+  }
+
+  synchronized void putQuery(JobRecord query) {
+    JobRecord previous = queriesById.put(query.getJobId(), query);
+    serializedBytes +=
+        query.getSerializedSize() - (previous == null ? 0 : previous.getSerializedSize());
+    if (query.getIsSwept()) {
+      unsweptQueriesById.remove(query.getJobId());
+    } else {
+      unsweptQueriesById.put(query.getJobId(), query);
+    }
+  }
+
+  synchronized void removeQuery(String jobId) {
+    unsweptQueriesById.remove(jobId);
+    if (queriesById.remove(jobId) instanceof JobRecord query) {
+      serializedBytes -= query.getSerializedSize();
+    }
+  }
+
+  synchronized void clear() {
+    queriesById.clear();
+    unsweptQueriesById.clear();
+    serializedBytes = 0;
+  }
+}
