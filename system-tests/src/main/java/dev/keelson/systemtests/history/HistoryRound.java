@@ -97,6 +97,7 @@ final class HistoryRound {
       EventAppender appender,
       ExternalDeltaWriter externalWriter)
       throws InterruptedException, SQLException {
+    LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
     try (ClientGroup users = new ClientGroup(history, seeds)) {
       users.startClient(
           "appender",
@@ -123,7 +124,7 @@ final class HistoryRound {
         users.startClient("query of " + content, JOB_INTERVAL, _ -> jobs.queryTables(content));
       }
       startStreamClients(users);
-      LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+
       startLedgerClients(users, ledger, externalWriter);
       for (SinkReader reader : readers) {
         if (hasStaleWriter && workload.listBatchTables().contains(reader.table)) {
@@ -136,9 +137,9 @@ final class HistoryRound {
       users.startClient("correction client", JOB_INTERVAL.multipliedBy(2), ledger::runCorrection);
       users.startClient("catalog reader", JOB_INTERVAL.multipliedBy(2), _ -> ledger.readCatalog());
       Thread.sleep(duration);
-      ledger.waitForAppendAndCorrection();
-      ledger.readCatalog();
     }
+    ledger.ensureAppendAndCorrection(seeds);
+    ledger.readCatalog();
   }
 
   private void startStreamClients(ClientGroup users) {

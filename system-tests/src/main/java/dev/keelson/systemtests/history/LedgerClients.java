@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import com.google.common.base.Verify;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
@@ -7,7 +8,6 @@ import dev.keelson.systemtests.history.Event.CatalogRead;
 import dev.keelson.systemtests.history.Event.LedgerWrite;
 import dev.keelson.systemtests.history.Event.LedgerWrite.Kind;
 import dev.keelson.systemtests.history.Event.Submission;
-import dev.keelson.systemtests.nemesis.Retries;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.EnumSet;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers of the ledger besides its stream job. Each method is one step of one client. */
 final class LedgerClients {
+  private static final int MAX_FINAL_JOB_COUNT = 30;
   private final History history;
   private final RecordingClient client;
   private final Workload workload;
@@ -113,19 +114,26 @@ final class LedgerClients {
   }
 
   /** Most corrections conflict with a rewrite, so a short round might otherwise check none. */
-  void waitForAppendAndCorrection() throws InterruptedException {
-    waitForSuccess(EnumSet.of(Kind.APPEND));
-    waitForSuccess(EnumSet.complementOf(EnumSet.of(Kind.APPEND, Kind.REWRITE)));
+  void ensureAppendAndCorrection(Random random) throws InterruptedException {
+    for (int jobCount = 0; ; jobCount++) {
+      Verify.verify(jobCount < MAX_FINAL_JOB_COUNT, "No append or no correction has succeeded");
+      if (!hasSuccess(EnumSet.of(Kind.APPEND))) {
+        runJob(random);
+      } else if (!hasSuccess(EnumSet.complementOf(EnumSet.of(Kind.APPEND, Kind.REWRITE)))) {
+        runCorrection(random);
+      } else {
+        return;
+      }
+    }
   }
 
-  private void waitForSuccess(Set<Kind> kinds) throws InterruptedException {
-    Retries.retryUntilPresent(
-        "a successful job of one of the kinds " + kinds,
-        () ->
-            history.listEvents(LedgerWrite.class).stream()
-                .filter(write -> kinds.contains(write.kind()) && !write.isExternal())
-                .filter(write -> write.state() == JobState.SUCCEEDED)
-                .findAny());
+  private boolean hasSuccess(Set<Kind> kinds) {
+    return history.listEvents(LedgerWrite.class).stream()
+        .anyMatch(
+            write ->
+                kinds.contains(write.kind())
+                    && !write.isExternal()
+                    && write.state() == JobState.SUCCEEDED);
   }
 
   private void runStatement(long number, Kind kind, String statement, Random random)
