@@ -28,8 +28,8 @@ record StatementRound(History history, KeelsonClient client, String name, long s
 
   private void runLoad(Duration duration, List<Nemesis> nemeses) throws InterruptedException {
     RecordingClient recordingClient = new RecordingClient(history, client);
-    try (ClientGroup users = new ClientGroup(history, new Random(seed))) {
-      nemeses.forEach(users::startNemesis);
+    Random seeds = new Random(seed);
+    try (ClientGroup users = new ClientGroup(history, seeds)) {
       for (int index = 0; index < SCHEMA_COUNT; index++) {
         StatementClient schema = new StatementClient(history, recordingClient, name + "_" + index);
         schema.createSchema();
@@ -39,7 +39,10 @@ record StatementRound(History history, KeelsonClient client, String name, long s
           users.startClient("reader " + index, JOB_INTERVAL, schema::readSchema);
         }
       }
-      Thread.sleep(duration);
+      try (ClientGroup faults = new ClientGroup(history, seeds)) {
+        nemeses.forEach(faults::startNemesis);
+        Thread.sleep(duration);
+      }
       Retries.retryUntilPresent(
           "a successful script of each kind",
           () -> Optional.of(history).filter(StatementRound::isComplete));
