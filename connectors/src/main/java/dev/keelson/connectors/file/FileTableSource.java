@@ -43,6 +43,7 @@ import dev.keelson.spi.read.ReaderWarnings;
 import dev.keelson.spi.read.RowFilter;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.SplitReader;
+import dev.keelson.storage.ObjectMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -285,6 +286,8 @@ public final class FileTableSource implements TableSource.Bounded {
             splits.stream().map(split -> createRead(split, columns, handler)).toList(), memory);
     Iterator<FileSplit> remainingSplits = splits.iterator();
     return new SplitReader() {
+      private @Nullable ObjectMetadata verifiedFile;
+
       @Override
       public void readNextSplit(BatchConsumer output) {
         FileSplit split = remainingSplits.next();
@@ -301,13 +304,11 @@ public final class FileTableSource implements TableSource.Bounded {
             partitionValues.isEmpty()
                 ? output
                 : createStoredRowConsumer(ScanConsumer.fromConsumer(output), constants));
-        if (split.hasExpectedUnits()) {
+        ObjectMetadata file = DataFile.ofSplit(split).object();
+        if (split.hasExpectedUnits() && !file.equals(verifiedFile)) {
           // The read has cached the file's metadata.
-          DurationUnits.verifyUnits(
-              format,
-              DataFile.ofSplit(split).object(),
-              selectColumns(columns),
-              split.getExpectedUnits());
+          DurationUnits.verifyUnits(format, file, selectColumns(columns), split.getExpectedUnits());
+          verifiedFile = file;
         }
       }
 

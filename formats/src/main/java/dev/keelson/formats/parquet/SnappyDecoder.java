@@ -23,10 +23,15 @@ final class SnappyDecoder {
   static final int SCRATCH_BYTES = BufferPool.PADDING_BYTES + SEGMENT_BYTES;
 
   // The element types, which are the low 2 bits of an element's first byte, the tag.
-  private static final int LITERAL = 0;
+  static final int LITERAL = 0;
   private static final int COPY_WITH_1_BYTE_OFFSET = 1;
   private static final int COPY_WITH_2_BYTE_OFFSET = 2;
-  private static final int COPY_WITH_4_BYTE_OFFSET = 3;
+  static final int COPY_WITH_4_BYTE_OFFSET = 3;
+
+  // Decoding pairs pays if there are at least this many per other element.
+  private static final int MIN_PAIRS_PER_ELEMENT = 5;
+  private static final int MAX_PAIR_SURPLUS = 24 * MIN_PAIRS_PER_ELEMENT;
+  private static final int PAIR_RETRY_BYTES = 8 * SEGMENT_BYTES;
 
   private static final int MAX_INLINE_LITERAL_LENGTH = 60;
   private static final int MAX_SHORT_LENGTH = 2 * Long.BYTES;
@@ -56,6 +61,11 @@ final class SnappyDecoder {
 
   /** The number of the segment's short elements that are longer than one word. */
   private int twoWordCount;
+
+  private final SnappyPairDecoder pairDecoder = new SnappyPairDecoder();
+
+  /** The input offset from which to try {@link #pairDecoder} again. */
+  private int pairRetryOffset;
 
   private SnappyDecoder(byte[] input, int start, int size, byte[] output, int length) {
     this.input = input;
@@ -119,11 +129,11 @@ final class SnappyDecoder {
     return table;
   }
 
-  private static int getLength(int tag) {
+  static int getLength(int tag) {
     return (tag & 3) == COPY_WITH_1_BYTE_OFFSET ? ((tag >>> 2) & 7) + 4 : (tag >>> 2) + 1;
   }
 
-  private static int getDistance(int tag, int operand) {
+  static int getDistance(int tag, int operand) {
     return (operand & TAG_TABLE[OPERAND_MASKS + tag]) | TAG_TABLE[DISTANCE_BITS + tag];
   }
 
@@ -131,9 +141,13 @@ final class SnappyDecoder {
   private void decodeRuns(int length) {
     VectorSnappyDecoder run =
         new VectorSnappyDecoder(Math.min(SEGMENT_BYTES, inputEnd - inputOffset));
+    if (VectorSnappyDecoder.IS_WIDE) {
+      // Vectors of 512 bits decode pairs at least as fast.
+      pairRetryOffset = inputEnd;
+    }
     while (inputEnd - inputOffset >= VectorSnappyDecoder.WINDOW_BYTES && outputOffset < length) {
       int end = inputOffset + Math.min(SEGMENT_BYTES, inputEnd - inputOffset);
-      if (tryDecodeAscendingWords(end)) {
+      if (tryDecodeAscendingWords(end) || tryDecodePairs(end)) {
         continue;
       }
       int count = run.findElements(input, inputOffset, end);
@@ -155,7 +169,7 @@ final class SnappyDecoder {
   private void decodeSegment() {
     int start = inputOffset;
     int size = Math.min(SEGMENT_BYTES, inputEnd - start);
-    if (tryDecodeAscendingWords(start + size)) {
+    if (tryDecodeAscendingWords(start + size) || tryDecodePairs(start + size)) {
       return;
     }
     System.arraycopy(input, start, output, scratchOffset, size + MAX_SHORT_LENGTH);
@@ -192,6 +206,27 @@ final class SnappyDecoder {
       }
     }
     return isAscending;
+  }
+
+  /** Decodes the input toward {@code end} while it is mostly pairs. Returns false if none of it. */
+  private boolean tryDecodePairs(int end) {
+    if (inputOffset < pairRetryOffset) {
+      return false;
+    }
+    for (int surplus = MAX_PAIR_SURPLUS; inputOffset < end && surplus > 0; ) {
+      int written = pairDecoder.decodePairs(input, inputOffset, end, output, outputOffset);
+      surplus = Math.min(MAX_PAIR_SURPLUS, surplus + (written - outputOffset) / Long.BYTES);
+      inputOffset = pairDecoder.getInputOffset();
+      outputOffset = written;
+      if (inputOffset < end) {
+        decodeElement();
+        surplus -= MIN_PAIRS_PER_ELEMENT;
+      }
+    }
+    if (inputOffset < end) {
+      pairRetryOffset = inputOffset + PAIR_RETRY_BYTES;
+    }
+    return true;
   }
 
   /** Returns whether {@code elements} are a literal of 1 byte and a copy of 7 at distance 8. */

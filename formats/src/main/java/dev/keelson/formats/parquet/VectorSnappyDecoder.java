@@ -18,7 +18,7 @@ import jdk.incubator.vector.VectorSpecies;
  * none of its addresses depends on an earlier element. See journal/parquet.md.
  */
 final class VectorSnappyDecoder {
-  private static final boolean IS_WIDE = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512;
+  static final boolean IS_WIDE = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512;
   private static final VectorSpecies<Integer> INTS =
       IS_WIDE ? IntVector.SPECIES_512 : IntVector.SPECIES_256;
   private static final int LANE_COUNT = INTS.length();
