@@ -21,6 +21,11 @@ public interface Accumulator {
 
   void addRows(int[] groupIndexes, RowBatch arguments);
 
+  /** Has the effect of {@link #addRows}, for a batch of few groups. */
+  default void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    addRows(totals.getGroupIndexes(), arguments);
+  }
+
   /** Adds the rows that {@code states} summarize. See {@link #gatherStates}. */
   void mergeStates(int[] groupIndexes, RowBatch states);
 

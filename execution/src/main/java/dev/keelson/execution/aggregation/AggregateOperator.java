@@ -125,9 +125,9 @@ public final class AggregateOperator implements Operator {
       return;
     }
     AggregationTable table = aggregation.prepareTable();
-    int[] groupIndexes = table.selectGroups(batch.selectColumns(keyColumns));
+    table.selectGroups(batch.selectColumns(keyColumns));
     for (DirectCall call : directCalls) {
-      table.addArguments(call.callIndex(), groupIndexes, call.arguments().selectArguments(batch));
+      table.addSelectedArguments(call.callIndex(), call.arguments().selectArguments(batch));
     }
     for (StagedCalls calls : stages.values()) {
       calls.stage().addBatch(batch, table);

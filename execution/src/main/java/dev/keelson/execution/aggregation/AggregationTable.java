@@ -36,6 +36,11 @@ final class AggregationTable {
 
   private int[] groupIndexes = new int[0];
 
+  /**
+   * Describes the last batch of {@link #selectGroups}, if that was large and its groups are few.
+   */
+  private @Nullable GroupTotals totals;
+
   AggregationTable(List<DataType> keyTypes, List<AggregateCall> calls) {
     this(keyTypes, calls, 0);
   }
@@ -74,11 +79,27 @@ final class AggregationTable {
         accumulator.ensureCapacity(getGroupCount());
       }
     }
+    if (getGroupCount() <= GroupTotals.MAX_GROUP_COUNT
+        && keys.getRowCount() >= GroupTotals.MIN_ROW_COUNT) {
+      totals = Objects.requireNonNullElseGet(totals, GroupTotals::new);
+      totals.startBatch(groupIndexes, keys.getRowCount(), getGroupCount());
+    } else {
+      totals = null;
+    }
     return groupIndexes;
   }
 
   int[] getSelectedGroups() {
     return groupIndexes;
+  }
+
+  /** Adds one call's {@code arguments} of the rows last passed to {@link #selectGroups}. */
+  void addSelectedArguments(int callIndex, RowBatch arguments) {
+    if (totals == null) {
+      addArguments(callIndex, groupIndexes, arguments);
+    } else {
+      accumulators[callIndex].addRowsOfFewGroups(totals, arguments);
+    }
   }
 
   void addArguments(int callIndex, int[] argumentGroups, RowBatch arguments) {

@@ -49,6 +49,15 @@ final class CountAccumulator implements RetractableAccumulator {
     addCounts(groupIndexes, arguments, -1);
   }
 
+  @Override
+  public void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    if (countsTrueOnly || combineNulls(arguments) != null) {
+      addRows(totals.getGroupIndexes(), arguments);
+    } else {
+      totals.addRowCounts(counts);
+    }
+  }
+
   private void addCounts(int[] groupIndexes, RowBatch arguments, long increment) {
     long[] target = counts;
     boolean[] nulls = findIgnoredRows(arguments);

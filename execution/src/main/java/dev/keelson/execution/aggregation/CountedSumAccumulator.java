@@ -34,6 +34,12 @@ final class CountedSumAccumulator implements RetractableAccumulator {
   }
 
   @Override
+  public void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    sums.addRowsOfFewGroups(totals, arguments);
+    counts.addRowsOfFewGroups(totals, arguments);
+  }
+
+  @Override
   public void removeRows(int[] groupIndexes, RowBatch arguments) {
     sums.subtractRows(groupIndexes, arguments);
     counts.removeRows(groupIndexes, arguments);

@@ -63,6 +63,17 @@ final class LongSumAccumulator extends SumAccumulator {
     }
   }
 
+  @Override
+  public void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    LongColumn column = arguments.getLongColumn(0);
+    if (canWrap(column.getValues(), column.getRowCount())) {
+      addRows(totals.getGroupIndexes(), arguments);
+    } else {
+      totals.addSums(column.getValues(), sums);
+      valueFlags.markValues(totals.getGroupIndexes(), column);
+    }
+  }
+
   /** Adds {@code values} to the bound, and returns whether any sum may now exceed 64 bits. */
   private boolean canWrap(long[] values, int rowCount) {
     magnitudeBound += LongRanges.computeMagnitudeBound(values, rowCount);

@@ -67,9 +67,9 @@ public final class PartialAggregateOperator implements Operator {
     if (mergesStates) {
       table.addStates(batch);
     } else {
-      int[] groupIndexes = table.selectGroups(keys);
+      table.selectGroups(keys);
       for (int index = 0; index < arguments.size(); index++) {
-        table.addArguments(index, groupIndexes, arguments.get(index).selectArguments(batch));
+        table.addSelectedArguments(index, arguments.get(index).selectArguments(batch));
       }
     }
     tableRowCount += batch.getRowCount();

@@ -35,6 +35,10 @@ final class PartialAggregationPolicy {
 
   private static final double MAX_GROUPS_PER_ROW = 0.9;
 
+  // The states of an earlier partial step often have unique keys, which a small sample shows.
+  private static final int UNIQUE_SAMPLE_GROUP_COUNT = 8000;
+  private static final double MIN_UNIQUE_GROUPS_PER_ROW = 0.995;
+
   /** From this size, a new group costs about as much as shuffling a row and merging it. */
   private static final long UNCACHED_TABLE_BYTES = 12 << 20;
 
@@ -162,7 +166,12 @@ final class PartialAggregationPolicy {
         exceedsMemory
             || byteCount > MAX_TABLE_BYTES
             || (mode == Mode.SMALL_TABLES && groupCount >= SMALL_TABLE_GROUP_COUNT);
-    if (!isFull && groupCount < sampleGroupCount) {
+    boolean hasOnlyUniqueRows =
+        node.getStep() == AggregateNode.Step.PARTIAL_MERGE
+            && groupCount >= UNIQUE_SAMPLE_GROUP_COUNT
+            && failedSampleCount == 0
+            && groupsPerRow >= MIN_UNIQUE_GROUPS_PER_ROW;
+    if (!isFull && groupCount < sampleGroupCount && !hasOnlyUniqueRows) {
       return false;
     }
     if (groupsPerRow > MAX_GROUPS_PER_ROW) {

@@ -30,7 +30,8 @@ public final class Filter {
 
   int selectRows(Scope scope, int[] selectedRowIndexes) {
     Selection selection = new Selection(scope, selectedRowIndexes);
-    for (Evaluator conjunct : conjuncts) {
+    int appliedCount = selection.applyDenseConjuncts(conjuncts);
+    for (Evaluator conjunct : conjuncts.subList(appliedCount, conjuncts.size())) {
       if (selection.getCount() == 0) {
         break;
       }

@@ -2,6 +2,8 @@ package dev.keelson.execution.expression;
 
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
+import java.util.Arrays;
+import java.util.List;
 
 /** The rows of a scope that a conditional has not yet decided, in ascending order. */
 final class Selection {
@@ -35,11 +37,14 @@ final class Selection {
   }
 
   private static Scope chooseScope(Scope scope, Evaluator evaluator, int[] rowIndexes, int count) {
+    return isDense(scope, evaluator, count) ? scope : scope.selectRows(rowIndexes, count);
+  }
+
+  /** Returns whether to evaluate all rows of {@code scope}, of which {@code count} are selected. */
+  private static boolean isDense(Scope scope, Evaluator evaluator, int count) {
     int rowCount = scope.getRowCount();
-    boolean isDense =
-        count == rowCount
-            || (count >= rowCount / SPECULATION_RATIO && scope.canSpeculate(evaluator));
-    return isDense ? scope : scope.selectRows(rowIndexes, count);
+    return count == rowCount
+        || (count >= rowCount / SPECULATION_RATIO && scope.canSpeculate(evaluator));
   }
 
   int getCount() {
@@ -59,6 +64,39 @@ final class Selection {
   Values evaluateCondition(Evaluator condition) {
     Scope rows = chooseScope(scope, condition, rowIndexes, count);
     return new Values(condition.evaluateCondition(rows), rows.getRowCount() == scope.getRowCount());
+  }
+
+  /**
+   * Applies the leading {@code conjuncts} that are evaluated for every row, and returns their
+   * count. It combines their flags, and lists the rows only once. Every row must be selected.
+   */
+  int applyDenseConjuncts(List<Evaluator> conjuncts) {
+    if (conjuncts.size() < 2 || count == 0) {
+      return 0;
+    }
+    long[] flags = scope.getArena().allocateLongs(count);
+    Arrays.fill(flags, 0, count, 1);
+    int appliedCount = 0;
+    for (int trueCount = count; appliedCount < conjuncts.size(); appliedCount++) {
+      Evaluator conjunct = conjuncts.get(appliedCount);
+      if (trueCount == 0 || !isDense(scope, conjunct, trueCount)) {
+        break;
+      }
+      trueCount = intersectFlags(conjunct.evaluateCondition(scope).getValues(), count, flags);
+    }
+    retainTrueRows(new Values(new LongColumn(count, flags, null), true));
+    return appliedCount;
+  }
+
+  /** Clears each of {@code flags} whose element of {@code values} is 0, and counts the set ones. */
+  private static int intersectFlags(long[] values, int rowCount, long[] flags) {
+    long trueCount = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long flag = flags[rowIndex] & values[rowIndex];
+      flags[rowIndex] = flag;
+      trueCount += flag;
+    }
+    return (int) trueCount;
   }
 
   /** Keeps the rows whose {@code condition} is true. */

@@ -13,6 +13,9 @@ final class HashKeyIndex implements KeyIndex {
   private static final long FIRST_MULTIPLIER = 0xd6e8feb86659fd93L;
   private static final long SECOND_MULTIPLIER = 0xa0761d6478bd642fL;
 
+  /** Keys of up to this many words in all stay in the CPU cache. */
+  private static final int MAX_CACHED_WORD_COUNT = 1 << 16;
+
   private final int wordCount;
   private final int bitCount;
   private long[] slots;
@@ -96,6 +99,9 @@ final class HashKeyIndex implements KeyIndex {
     }
     batch.getProbe().findFirstEntries(slots, keyCount, groupIndexes);
     if (!isHashExact()) {
+      if (keys.getKeyCount() > MAX_CACHED_WORD_COUNT / wordCount) {
+        batch.getProbe().resolveCollisions(slots, keyCount, groupIndexes);
+      }
       keys.rejectUnequalKeys(batch, groupIndexes);
     }
   }

@@ -64,6 +64,7 @@ final class KeyDictionary {
     }
     probe.findFirstEntries(slots, count, valueIndexes);
     if (getValueBytes() > CACHED_DATA_BYTES) {
+      probe.resolveCollisions(slots, count, valueIndexes);
       prefetchValues(valueIndexes, count, probe.getLoadedWords());
     }
     for (int index = 0; index < count; index++) {

@@ -45,6 +45,26 @@ final class SlotProbe {
     decodeSlots(loadedWords, hashes, rowCount, slots.length - 1L, entryIndexes);
   }
 
+  /**
+   * Replaces each {@link #COLLISION} by the first later entry with the same hash bits, or by -1.
+   * The caller can then load the keys of all candidates in one pass, whose cache misses overlap.
+   */
+  void resolveCollisions(long[] slots, int rowCount, int[] entryIndexes) {
+    int pendingCount = selectRowsBelow(entryIndexes, rowCount, -1);
+    int shift = HashSlots.getShift(slots);
+    int mask = slots.length - 1;
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      long hashBits = hashes[row] & ~(long) mask;
+      int slotIndex = (int) (hashBits >>> shift);
+      long slot;
+      do {
+        slot = slots[++slotIndex & mask];
+      } while (slot != 0 && (slot & ~(long) mask) != hashBits);
+      entryIndexes[row] = ((int) slot & mask) - 1;
+    }
+  }
+
   private static void loadSlots(long[] slots, long[] hashes, int rowCount, long[] loadedSlots) {
     int shift = HashSlots.getShift(slots);
     for (int row = 0; row < rowCount; row++) {

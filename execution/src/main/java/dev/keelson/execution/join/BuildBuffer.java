@@ -174,7 +174,7 @@ final class BuildBuffer {
     long intervalBytes = (long) IntervalIndex.BUILD_BYTES_PER_ROW * table.getRowCount();
     if (IntervalIndex.isUseful(schema, table)
         && reservation.tryResize(table.getRetainedBytes() + intervalBytes)) {
-      table.setIntervals(IntervalIndex.tryBuildIndex(schema, table));
+      table.setIntervals(IntervalIndex.tryBuildIndex(schema, table, source));
     }
     reservation.resize(Math.min(reservation.getReservedBytes(), table.getRetainedBytes()));
     return table;

@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.Expression;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class IntervalIndex {
   /** Testing this many pairs takes about as long as the searches. */
   private static final int MIN_ROWS_PER_KEY = 8;
 
+  /** The keys are sorted in chunks of about this many rows, which fit the CPU cache. */
+  private static final int CHUNK_ROW_COUNT = 1 << 13;
+
   private final JoinSchema schema;
   private final JoinPayload payload;
   private final List<IntervalCondition> conditions;
@@ -39,26 +43,12 @@ final class IntervalIndex {
    */
   private final long[][] bounds;
 
-  private IntervalIndex(
-      JoinSchema schema,
-      JoinPayload payload,
-      List<IntervalCondition> conditions,
-      int[] groupStarts,
-      long[][] values) {
+  private IntervalIndex(JoinSchema schema, JoinTable table) {
     this.schema = schema;
-    this.payload = payload;
-    this.conditions = conditions;
-    this.rows = sortRows(groupStarts, values[0]);
-    this.bounds = new long[values.length][values[0].length];
-    for (int index = 0; index < values.length; index++) {
-      for (int group = 0; group + 1 < groupStarts.length; group++) {
-        long maximum = Long.MIN_VALUE;
-        for (int position = groupStarts[group]; position < groupStarts[group + 1]; position++) {
-          maximum = Math.max(maximum, values[index][rows[position]]);
-          bounds[index][position] = maximum;
-        }
-      }
-    }
+    this.payload = table.getPayload();
+    this.conditions = IntervalCondition.findConditions(schema);
+    this.rows = new int[table.getRowCount()];
+    this.bounds = new long[conditions.size()][table.getRowCount()];
   }
 
   static boolean isUseful(JoinSchema schema, JoinTable table) {
@@ -69,20 +59,82 @@ final class IntervalIndex {
   }
 
   /** Returns the index of a table for which it is useful, or null if a build value fails. */
-  static @Nullable IntervalIndex tryBuildIndex(JoinSchema schema, JoinTable table) {
-    List<IntervalCondition> conditions = IntervalCondition.findConditions(schema);
-    List<Projection> projections = compileValues(conditions, IntervalCondition::buildValue);
-    long[][] values = new long[conditions.size()][table.getRowCount()];
-    int step =
-        BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, table.getPayload().getMaxRowBytes());
-    for (int start = 0; start < table.getRowCount(); start += step) {
-      int count = Math.min(step, table.getRowCount() - start);
+  static @Nullable IntervalIndex tryBuildIndex(
+      JoinSchema schema, JoinTable table, BuildBatches source) {
+    IntervalIndex index = new IntervalIndex(schema, table);
+    int[] groupStarts = Objects.requireNonNull(table.getGroupStarts());
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    source.runLoop(
+        Math.ceilDiv(table.getRowCount(), CHUNK_ROW_COUNT),
+        () -> {
+          List<Projection> projections =
+              compileValues(index.conditions, IntervalCondition::buildValue);
+          return chunk -> {
+            int[] chunkStarts =
+                Arrays.copyOfRange(
+                    groupStarts,
+                    findFirstGroup(groupStarts, chunk),
+                    findFirstGroup(groupStarts, chunk + 1) + 1);
+            if (chunkStarts.length > 1 && !index.tryAddGroups(chunkStarts, projections)) {
+              hasFailed.set(true);
+            }
+          };
+        });
+    return hasFailed.get() ? null : index;
+  }
+
+  /** Returns the first group that starts in or after {@code chunk}, or else the group count. */
+  private static int findFirstGroup(int[] groupStarts, int chunk) {
+    int group = Arrays.binarySearch(groupStarts, chunk * CHUNK_ROW_COUNT);
+    return Math.min(group < 0 ? ~group : group, groupStarts.length - 1);
+  }
+
+  /** Indexes consecutive groups. The last of {@code groupStarts} is the end of the last group. */
+  private boolean tryAddGroups(int[] groupStarts, List<Projection> projections) {
+    int firstRow = groupStarts[0];
+    int rowCount = groupStarts[groupStarts.length - 1] - firstRow;
+    long[][] values = tryComputeValues(firstRow, rowCount, projections);
+    if (values == null) {
+      return false;
+    }
+    long[] groups = new long[rowCount];
+    for (int group = 0; group + 1 < groupStarts.length; group++) {
+      Arrays.fill(groups, groupStarts[group] - firstRow, groupStarts[group + 1] - firstRow, group);
+    }
+    int[] order = RowSorter.computePermutation(groups, values[0]);
+    for (int position = 0; position < rowCount; position++) {
+      rows[firstRow + position] = firstRow + order[position];
+    }
+    for (int index = 0; index < values.length; index++) {
+      storeMaximums(groupStarts, values[index], order, bounds[index]);
+    }
+    return true;
+  }
+
+  private static void storeMaximums(
+      int[] groupStarts, long[] values, int[] order, long[] maximums) {
+    for (int group = 0; group + 1 < groupStarts.length; group++) {
+      long maximum = Long.MIN_VALUE;
+      for (int position = groupStarts[group]; position < groupStarts[group + 1]; position++) {
+        maximum = Math.max(maximum, values[order[position - groupStarts[0]]]);
+        maximums[position] = maximum;
+      }
+    }
+  }
+
+  /** Returns each condition's values for a range of rows, or null if one fails. */
+  private long @Nullable [][] tryComputeValues(
+      int firstRow, int rowCount, List<Projection> projections) {
+    long[][] values = new long[conditions.size()][rowCount];
+    int step = BatchSizes.limitRowCount(RowBatch.TARGET_ROW_COUNT, payload.getMaxRowBytes());
+    for (int start = 0; start < rowCount; start += step) {
+      int count = Math.min(step, rowCount - start);
       RowBatch pairs =
           gatherPairs(
               schema,
               schema.probe.createNullRows(count),
-              table.getPayload(),
-              GroupTable.createSequence(start, count));
+              payload,
+              GroupTable.createSequence(firstRow + start, count));
       for (int index = 0; index < values.length; index++) {
         long[] batchValues =
             conditions.get(index).computeOrderedValues(projections.get(index), pairs);
@@ -92,8 +144,7 @@ final class IntervalIndex {
         System.arraycopy(batchValues, 0, values[index], start, count);
       }
     }
-    int[] groupStarts = Objects.requireNonNull(table.getGroupStarts());
-    return new IntervalIndex(schema, table.getPayload(), conditions, groupStarts, values);
+    return values;
   }
 
   /** The values have no strings and call no user code, so they need no task context. */
@@ -110,14 +161,6 @@ final class IntervalIndex {
       JoinSchema schema, RowBatch probe, JoinPayload payload, int[] buildRows) {
     return schema.residualColumns.gatherPairs(
         probe, null, payload, buildRows, buildRows.length, false, ArrayArena.NO_REUSE);
-  }
-
-  private static int[] sortRows(int[] groupStarts, long[] values) {
-    long[] groups = new long[values.length];
-    for (int group = 0; group + 1 < groupStarts.length; group++) {
-      Arrays.fill(groups, groupStarts[group], groupStarts[group + 1], group);
-    }
-    return RowSorter.computePermutation(groups, values);
   }
 
   /** Replaces {@code positions[0..count)} by their build rows. */
@@ -140,36 +183,20 @@ final class IntervalIndex {
     private final List<Projection> projections =
         compileValues(conditions, IntervalCondition::probeValue);
 
+    private final RangeSearch search = new RangeSearch();
+
     /** Shrinks the positions {@code [starts[r], ends[r])} of the key of each probe row r. */
     void narrowRanges(RowBatch probe, int[] starts, int[] ends) {
       RowBatch pairs = gatherPairs(schema, probe, payload, new int[probe.getRowCount()]);
       for (int index = 0; index < bounds.length; index++) {
         IntervalCondition condition = conditions.get(index);
         long[] values = condition.computeOrderedValues(projections.get(index), pairs);
-        for (int row = 0; values != null && row < values.length; row++) {
-          if (condition.isLowerBound()) {
-            ends[row] = findFirstGreater(bounds[index], starts[row], ends[row], values[row]);
-          } else if (values[row] > Long.MIN_VALUE) {
-            starts[row] = findFirstGreater(bounds[index], starts[row], ends[row], values[row] - 1);
-          }
+        if (values != null && condition.isLowerBound()) {
+          search.removeGreaterValues(bounds[index], values, starts, ends);
+        } else if (values != null) {
+          search.removeSmallerValues(bounds[index], values, starts, ends);
         }
       }
     }
-  }
-
-  /**
-   * Returns the first position in {@code [start, end)} with more than {@code value}, or the end.
-   */
-  private static int findFirstGreater(long[] sortedValues, int start, int end, long value) {
-    if (start == end) {
-      return end;
-    }
-    // The loop's length does not depend on the comparisons, so they need no branch.
-    int position = start;
-    for (int length = end - start; length > 1; length -= length / 2) {
-      int middle = position + length / 2;
-      position = sortedValues[middle] <= value ? middle : position;
-    }
-    return position + (sortedValues[position] <= value ? 1 : 0);
   }
 }

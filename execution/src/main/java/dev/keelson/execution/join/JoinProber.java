@@ -203,6 +203,9 @@ final class JoinProber {
     ensurePairCapacity(maxPairCount);
     firstPairRows = ArrayGrowth.ensureLength(firstPairRows, maxPairCount + 1L);
     boolean needsOneMatch = schema.isFilter();
+    if (needsOneMatch && probe.getRowCount() <= maxPairCount) {
+      processFirstPairs(probe, isMatched);
+    }
     for (int row = 0; row < probe.getRowCount(); ) {
       int rowPairCount = buildEnds[row] - buildStarts[row];
       if (needsOneMatch && isMatched[row]) {
@@ -217,6 +220,30 @@ final class JoinProber {
       } else {
         row = processRows(probe, row, maxPairCount, isMatched);
       }
+    }
+  }
+
+  /**
+   * Tests one pair per unmatched row at a time, for as long as many of them match. It removes the
+   * tested pairs from the rows' ranges, and all pairs of a matched row.
+   */
+  private void processFirstPairs(RowBatch probe, boolean[] isMatched) {
+    for (int previousCount = Integer.MAX_VALUE; ; ) {
+      int count = 0;
+      for (int row = 0; row < probe.getRowCount(); row++) {
+        int start = isMatched[row] ? buildEnds[row] : buildStarts[row];
+        buildStarts[row] = start;
+        probeRows[count] = row;
+        count += (start - buildEnds[row]) >>> 31;
+      }
+      if (count == 0 || count > previousCount - previousCount / 3) {
+        return;
+      }
+      for (int index = 0; index < count; index++) {
+        buildRows[index] = buildStarts[probeRows[index]]++;
+      }
+      processPairs(probe, count, isMatched);
+      previousCount = count - 1;
     }
   }
 

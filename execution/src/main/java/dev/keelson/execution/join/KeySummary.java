@@ -1,25 +1,27 @@
 package dev.keelson.execution.join;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
-import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.KeyFilter;
 import dev.keelson.execution.expression.Literals;
+import dev.keelson.execution.hash.GroupTable;
+import dev.keelson.execution.hash.RowBounds;
 import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.Literal;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the values of one key column of a join's build input, or their range if they are many.
@@ -36,17 +38,19 @@ final class KeySummary {
   private final int probeColumn;
   private final int buildColumn;
   private final DataType type;
-  private final Set<Literal> values = new HashSet<>();
-  private boolean hasAllValues = true;
-  private long rowCount;
+  private final RowBounds bounds;
 
-  /** The minimum and the maximum. */
-  private final long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
+  /** The distinct keys, or null once they are too many. */
+  private @Nullable GroupTable values;
+
+  private long rowCount;
 
   private KeySummary(int probeColumn, int buildColumn, DataType type) {
     this.probeColumn = probeColumn;
     this.buildColumn = buildColumn;
     this.type = type;
+    this.bounds = new RowBounds(List.of(type));
+    this.values = new GroupTable(List.of(type));
   }
 
   /** Returns a summary for each key by which {@code join} can filter the scan that probes it. */
@@ -66,42 +70,43 @@ final class KeySummary {
   }
 
   void addBatch(RowBatch batch) {
-    Column keys = batch.getColumn(buildColumn);
-    rowCount += batch.getRowCount();
-    hasAllValues &= rowCount <= MAX_LOOKUP_COUNT;
-    for (int row = 0; row < batch.getRowCount() && hasAllValues; row++) {
-      if (!keys.isNull(row)) {
-        Literal value = Literals.createLiteral(keys, row);
-        values.add(value);
-        hasAllValues =
-            values.size() <= MAX_VALUE_COUNT && value.getBytesValue().size() <= MAX_VALUE_BYTES;
-      }
+    RowBatch keys = new RowBatch(batch.getRowCount(), batch.getColumn(buildColumn));
+    rowCount += keys.getRowCount();
+    if (rowCount > MAX_LOOKUP_COUNT
+        || (values != null
+            && keys.getColumn(0) instanceof BytesColumn strings
+            && strings.getMaxLength() > MAX_VALUE_BYTES)) {
+      values = null;
     }
-    if (keys instanceof LongColumn longs && keys.getNulls() == null) {
-      LongRanges.extendRange(longs.getValues(), 0, batch.getRowCount(), range);
-    } else if (keys instanceof LongColumn longs) {
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        if (!longs.isNull(row)) {
-          LongRanges.extendRange(longs.getValues(), row, row + 1, range);
-        }
-      }
+    if (values != null) {
+      values.findOrAddGroups(keys, new int[keys.getRowCount()]);
+      values = values.getGroupCount() <= MAX_VALUE_COUNT ? values : null;
+    }
+    if (type.getLayout() == ColumnLayout.LONG) {
+      bounds.addBatch(keys);
     }
   }
 
   /** Summarizes the keys of {@code pages} by their range. */
   void addPages(PageTable pages) {
-    hasAllValues = false;
-    LongRanges.extendRange(pages.getKeyBounds(buildColumn), 0, 2, range);
+    values = null;
+    bounds.addBatch(new RowBatch(2, new LongColumn(2, pages.getKeyBounds(buildColumn), null)));
   }
 
   Optional<KeyFilter> createFilter() {
-    if (hasAllValues) {
-      return Optional.of(createFilter(values.stream(), false));
+    if (values != null) {
+      Column keys = values.getKeys(0, values.getGroupCount()).getColumn(0);
+      return Optional.of(
+          createFilter(
+              IntStream.range(0, keys.getRowCount())
+                  .filter(row -> !keys.isNull(row))
+                  .mapToObj(row -> Literals.createLiteral(keys, row)),
+              false));
     }
     return type.getLayout() == ColumnLayout.LONG
         ? Optional.of(
             createFilter(
-                Arrays.stream(range)
+                LongStream.of(bounds.getMinimum(0), bounds.getMinimum(0) + bounds.getSpan(0))
                     .mapToObj(bound -> Literal.newBuilder().setLongValue(bound).build()),
                 true))
         : Optional.empty();

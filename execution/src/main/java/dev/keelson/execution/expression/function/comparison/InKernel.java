@@ -1,23 +1,33 @@
 package dev.keelson.execution.expression.function.comparison;
 
 import dev.keelson.columnar.ArrayArena;
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.ValueOrder;
 import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Nulls;
+import dev.keelson.execution.hash.ArrayGrowth;
+import dev.keelson.execution.hash.GroupTable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tests the first argument for membership in the others, which are constants. */
 final class InKernel implements ArenaKernel {
+  /** A smaller batch does not repay building a hash table. */
+  private static final int MIN_HASHED_ROW_COUNT = 256;
+
   /** The candidates that are not NULL, in ascending order of their stored values. */
   private final Column candidates;
 
   private final boolean hasNullCandidate;
+  private @Nullable GroupTable candidateTable;
+  private int[] candidateIndexes = {};
 
   InKernel(CallSignature call) {
     DataType type = ComparisonFunctions.getCommonType(call);
@@ -48,6 +58,10 @@ final class InKernel implements ArenaKernel {
     long[] values = arena.allocateLongs(rowCount);
     if (column instanceof LongColumn longs && candidates.getRowCount() > 0) {
       searchLongs(longs.getValues(), rowCount, values);
+    } else if (column instanceof BytesColumn
+        && candidates.getRowCount() > 0
+        && rowCount >= MIN_HASHED_ROW_COUNT) {
+      lookUpStrings(column, rowCount, values);
     } else {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         values[rowIndex] = containsValue(column, rowIndex) ? 1 : 0;
@@ -75,6 +89,20 @@ final class InKernel implements ArenaKernel {
         base = sorted[middle] <= value ? middle : base;
       }
       values[rowIndex] = sorted[base] == value ? 1 : 0;
+    }
+  }
+
+  private void lookUpStrings(Column column, int rowCount, long[] values) {
+    candidateIndexes =
+        ArrayGrowth.ensureLength(candidateIndexes, Math.max(rowCount, candidates.getRowCount()));
+    if (candidateTable == null) {
+      candidateTable = new GroupTable(List.of(DataType.VARBINARY));
+      candidateTable.findOrAddGroups(
+          new RowBatch(candidates.getRowCount(), candidates), candidateIndexes);
+    }
+    candidateTable.findGroups(new RowBatch(rowCount, column), candidateIndexes);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      values[rowIndex] = ~candidateIndexes[rowIndex] >>> 31;
     }
   }
 

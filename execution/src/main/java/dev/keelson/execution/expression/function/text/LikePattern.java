@@ -2,11 +2,16 @@ package dev.keelson.execution.expression.function.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.execution.expression.function.kernel.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,8 +22,17 @@ final class LikePattern {
   /** Stands for {@code _} in a segment. No UTF-8 text contains this byte. */
   private static final byte ANY_CHARACTER = (byte) 0xFF;
 
+  /** A shorter text occurs in too many rows. */
+  private static final int MIN_INNER_TEXT_BYTES = 3;
+
   private final byte[][] segments;
   private final boolean hasAnyCharacter;
+
+  /**
+   * The longest segment between two {@code %}, or an empty one if the pattern has {@code _} or a
+   * prefix.
+   */
+  private final byte[] innerText;
 
   /**
    * {@code escape} is one character, or empty for none. With {@code matchesLowerCase}, the literal
@@ -55,6 +69,11 @@ final class LikePattern {
     parsed.add(segment.toByteArray());
     this.segments = parsed.toArray(byte[][]::new);
     this.hasAnyCharacter = hasUnderscore;
+    this.innerText =
+        parsed.stream()
+            .limit(hasUnderscore || parsed.getFirst().length > 0 ? 0 : parsed.size() - 1L)
+            .max(Comparator.comparingInt(bytes -> bytes.length))
+            .orElse(new byte[0]);
   }
 
   /** Returns -1 for an empty {@code escape}. */
@@ -75,6 +94,57 @@ final class LikePattern {
       position = findSegment(segments[index], data, position, end);
     }
     return position >= 0 && matchesSuffix(segments[segments.length - 1], data, position, end);
+  }
+
+  /** Returns whether every match contains a text that {@link #findMatchingRows} can search for. */
+  boolean hasInnerText() {
+    return innerText.length >= MIN_INNER_TEXT_BYTES;
+  }
+
+  /**
+   * Sets {@code matches} to 1 or 0 for each row of {@code column}, which has one entry per row. It
+   * searches all their bytes at once, and tests only the rows in which the inner text starts.
+   */
+  void findMatchingRows(BytesColumn column, long[] matches) {
+    byte[] data = column.getData();
+    int[] offsets = column.getOffsets();
+    int rowCount = column.getRowCount();
+    Arrays.fill(matches, 0, rowCount, 0);
+    for (int row = 0; row < rowCount; row++) {
+      int position = findInnerText(data, offsets[row], offsets[rowCount]);
+      if (position < 0) {
+        return;
+      }
+      while (offsets[row + 1] <= position) {
+        row++;
+      }
+      matches[row] = matchesText(data, offsets[row], offsets[row + 1]) ? 1 : 0;
+    }
+  }
+
+  /** Returns a position before which the inner text does not start, or -1 if it does not occur. */
+  private int findInnerText(byte[] data, int start, int end) {
+    int lastIndex = innerText.length - 1;
+    int middleIndex = innerText.length / 2;
+    long firstBytes = repeatByte(innerText[0]);
+    long middleBytes = repeatByte(innerText[middleIndex]);
+    long lastBytes = repeatByte(innerText[lastIndex]);
+    int position = start;
+    for (int limit = end - lastIndex - Long.BYTES; position < limit; position += Long.BYTES) {
+      long differences =
+          (LittleEndian.getLong(data, position) ^ firstBytes)
+              | (LittleEndian.getLong(data, position + middleIndex) ^ middleBytes)
+              | (LittleEndian.getLong(data, position + lastIndex) ^ lastBytes);
+      long hits = ByteSearch.matchEqual(differences, 0);
+      if (hits != 0) {
+        return position + ByteSearch.getFirstIndex(hits);
+      }
+    }
+    return Utf8.findBytes(data, position, end, innerText, 0, innerText.length);
+  }
+
+  private static long repeatByte(byte value) {
+    return (value & 0xFFL) * 0x0101010101010101L;
   }
 
   /** Returns the end of {@code segment} if it is at {@code start}, otherwise -1. */

@@ -1,5 +1,6 @@
 package dev.keelson.execution.expression.function.text;
 
+import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
@@ -8,9 +9,11 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumnBuilder;
+import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.ArgumentCache;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Kernel;
+import dev.keelson.execution.expression.function.kernel.Nulls;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
 import dev.keelson.execution.expression.function.kernel.Slice;
 import dev.keelson.spi.function.BuiltInScalar;
@@ -94,7 +97,7 @@ public final class PatternFunctions {
                     ? new LikePattern(StringFunctions.changeCase(text, false), escape, false)
                     : new LikePattern(text, escape, ignoresCase));
     Slice text = new Slice();
-    Kernel kernel =
+    Kernel rowKernel =
         call.bindLongs(
             "ss[s",
             (arguments, row) -> {
@@ -103,6 +106,21 @@ public final class PatternFunctions {
                   ? 1
                   : 0;
             });
+    boolean hasConstantPattern = call.findConstant(1) != null;
+    ArenaKernel kernel =
+        (arguments, rowCount, arena) -> {
+          if (hasConstantPattern
+              && arguments[0] instanceof BytesColumn texts
+              && texts.getEntryIndexes() == null
+              && texts.computeValueBytes() > 0
+              && patterns.getValue(arguments, 0).hasInnerText()) {
+            long[] matches = arena.allocateLongs(rowCount);
+            patterns.getValue(arguments, 0).findMatchingRows(texts, matches);
+            return Nulls.createMaskedColumn(
+                rowCount, matches, Nulls.mergeNulls(arguments, rowCount));
+          }
+          return rowKernel.computeColumn(arguments, rowCount, arena);
+        };
     if (!ignoresCase) {
       return kernel;
     }
