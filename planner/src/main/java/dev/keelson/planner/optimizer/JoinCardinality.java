@@ -8,6 +8,7 @@ import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
@@ -62,6 +63,13 @@ final class JoinCardinality {
   double estimateDistinctCount(LogicalNode node, int column) {
     // Without statistics a column is assumed not to be a key, because that error costs less.
     return findDistinctCount(node, column, source -> Math.sqrt(estimateUnfilteredRows(source)));
+  }
+
+  /** Returns the combinations of values in {@code columns} before filters, if all can occur. */
+  double estimateGroupCount(LogicalNode node, List<Integer> columns) {
+    return columns.stream()
+        .mapToDouble(column -> estimateDistinctCount(node, column))
+        .reduce(1, (left, right) -> left * right);
   }
 
   private double findDistinctCount(

@@ -52,9 +52,11 @@ public final class Optimizer {
       ProjectMerging.mergeProjects(plan);
       ExpressionPushdown.pushExpressions(plan, new JoinCardinality(statistics.get()));
       narrowPlan(plan);
+      SemiJoinConversion.convertJoins(plan, new JoinCardinality(statistics.get()));
       ColumnMasking.maskColumns(plan);
       ProjectMerging.mergeProjects(plan);
       NodeSharing.mergeEqualNodes(plan, statistics.get());
+      AggregateInputSharing.shareInputs(plan, statistics.get());
       GroupingSetsAggregation.addPartialSteps(plan);
       PartialAggregatePushdown.pushAggregates(plan, new JoinCardinality(statistics.get()));
       EarlyLimit.addHeads(plan, statistics.get());

@@ -6,54 +6,58 @@ import dev.keelson.planner.logical.Joins;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.logical.Nodes;
-import dev.keelson.planner.logical.Predicates;
+import dev.keelson.planner.optimizer.MovableCall.Conditional;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.AggregateNode;
 import dev.keelson.protocol.plan.AggregateNode.Step;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import dev.keelson.protocol.plan.ProjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Aggregates partially before the joins that only look up string keys. The partial step groups by
- * the join keys instead, so the strings are gathered and compared once per group and not per row.
- * It passes rows through if it removes few, which bounds the cost of a wrong choice.
+ * Aggregates partially before the joins that only look up string keys, or the conditions of
+ * conditional aggregates. The partial step groups by the join keys instead, so the strings and the
+ * conditions are processed once per group and not per row. It passes rows through if it removes
+ * few, which bounds the cost of a wrong choice.
  */
 final class PartialAggregatePushdown {
   /** One string is grouped about as fast as the join key that would replace it. */
   private static final int MIN_STRING_KEY_COUNT = 2;
 
+  private static final int MIN_CONDITION_COUNT = 2;
+  private static final double MIN_ROWS_PER_CONDITION_GROUP = 16;
   private static final double MIN_ROWS_PER_LOOKUP_ROW = 4;
 
-  /** A join that drops more rows than this should precede the aggregation. */
+  /** A join that drops more rows than this should precede the aggregation of string keys. */
   private static final double MIN_RETAINED_FRACTION = 0.5;
 
   private final LogicalPlan.Consumers consumers;
   private final JoinCardinality cardinality;
-  private final List<AggregateCall> calls;
-  private final List<Integer> operandColumns;
 
-  private PartialAggregatePushdown(
-      LogicalPlan.Consumers consumers, JoinCardinality cardinality, List<AggregateCall> calls) {
+  /**
+   * An aggregation of the output of a node.
+   *
+   * @param hasSavings whether a partial step would save work in every join above the node
+   */
+  private record Request(List<Integer> keyColumns, List<MovableCall> calls, boolean hasSavings) {}
+
+  private PartialAggregatePushdown(LogicalPlan.Consumers consumers, JoinCardinality cardinality) {
     this.consumers = consumers;
     this.cardinality = cardinality;
-    this.calls = calls;
-    this.operandColumns = AggregateSteps.listOperandColumns(calls);
   }
 
   /** No column pruning may follow, because it expects only the SINGLE step. */
   static void pushAggregates(LogicalPlan plan, JoinCardinality cardinality) {
-    LogicalPlan.Consumers consumers = plan.findConsumers();
-    for (LogicalNode node : plan.listNodes()) {
-      if (AggregateSteps.isDecomposable(node)) {
-        new PartialAggregatePushdown(
-                consumers, cardinality, node.getOperator().getAggregate().getCallsList())
-            .pushAggregate(node);
-      }
-    }
+    PartialAggregatePushdown pushdown =
+        new PartialAggregatePushdown(plan.findConsumers(), cardinality);
+    plan.listNodes().stream()
+        .filter(AggregateSteps::isDecomposable)
+        .forEach(pushdown::pushAggregate);
   }
 
   private void pushAggregate(LogicalNode node) {
@@ -61,48 +65,54 @@ final class PartialAggregatePushdown {
     LogicalNode input = node.getInput(0);
     Step step = aggregate.getStep() == Step.PARTIAL ? Step.PARTIAL_MERGE : Step.FINAL;
     if (aggregate.getStep() != Step.FINAL) {
-      List<Expression> operands = operandColumns.stream().map(input::getColumn).toList();
-      pushBelow(input, aggregate.getKeyColumnsList(), operands)
+      List<MovableCall> calls =
+          aggregate.getCallsList().stream()
+              .map(call -> MovableCall.create(call, input::getColumn))
+              .toList();
+      pushBelow(input, new Request(aggregate.getKeyColumnsList(), calls, true))
           .map(
               states ->
-                  AggregateSteps.mergeStates(step, states, aggregate.getKeyColumnsCount(), calls))
+                  AggregateSteps.mergeStates(
+                      step, states, aggregate.getKeyColumnsCount(), aggregate.getCallsList()))
           .ifPresent(node::replaceWith);
     }
   }
 
   /**
-   * Returns a replacement of {@code node} that emits its {@code keyColumns} and then the states of
-   * the calls, if a partial step below it pays.
-   *
-   * @param operands the values of {@code operandColumns}, over the columns of {@code node}
+   * Returns a replacement of {@code node} that emits the keys of {@code request} and then the
+   * states of its calls, if a partial step below it pays.
    */
-  private Optional<LogicalNode> pushBelow(
-      LogicalNode node, List<Integer> keyColumns, List<Expression> operands) {
+  private Optional<LogicalNode> pushBelow(LogicalNode node, Request request) {
     if (consumers.isShared(node) || !Nodes.isDeterministic(node.getOperator())) {
       return Optional.empty();
     }
     return switch (node.getKind()) {
-      case PROJECT -> pushBelowProject(node, keyColumns, operands);
-      case JOIN -> pushBelowJoin(node, keyColumns, operands);
+      case PROJECT -> pushBelowProject(node, request);
+      case JOIN -> pushBelowJoin(node, request);
       default -> Optional.empty();
     };
   }
 
-  private Optional<LogicalNode> pushBelowProject(
-      LogicalNode node, List<Integer> keyColumns, List<Expression> operands) {
+  private Optional<LogicalNode> pushBelowProject(LogicalNode node, Request request) {
     ProjectNode project = node.getOperator().getProject();
-    List<Expression> keys = keyColumns.stream().map(project::getProjections).toList();
+    List<Expression> keys = request.keyColumns().stream().map(project::getProjections).toList();
     if (project.hasCondition() || !keys.stream().allMatch(Expression::hasColumnIndex)) {
       return Optional.empty();
     }
+    List<MovableCall> calls =
+        request.calls().stream()
+            .map(
+                call ->
+                    call.mapOperands(
+                        term -> Expressions.substituteColumns(term, project::getProjections)))
+            .toList();
     return pushBelow(
         node.getInput(0),
-        keys.stream().map(Expression::getColumnIndex).toList(),
-        Expressions.substituteAll(operands, project::getProjections));
+        new Request(
+            keys.stream().map(Expression::getColumnIndex).toList(), calls, request.hasSavings()));
   }
 
-  private Optional<LogicalNode> pushBelowJoin(
-      LogicalNode original, List<Integer> keyColumns, List<Expression> operands) {
+  private Optional<LogicalNode> pushBelowJoin(LogicalNode original, Request request) {
     LogicalNode node = original.copyNode();
     if (Joins.canSwapInputs(node.getOperator().getJoin().getType())
         && cardinality.estimateRows(node.getInput(0))
@@ -111,65 +121,131 @@ final class PartialAggregatePushdown {
     }
     JoinNode join = node.getOperator().getJoin();
     LogicalNode probe = node.getInput(0);
-    List<Integer> keySources = keyColumns.stream().map(join::getOutputColumns).toList();
-    List<Expression> probeOperands =
-        operands.stream()
-            .map(term -> Expressions.remapColumns(term, join::getOutputColumns))
+    List<Conditional> calls =
+        request.calls().stream()
+            .map(
+                call ->
+                    call.mapOperands(
+                        term -> Expressions.remapColumns(term, join::getOutputColumns)))
+            .flatMap(call -> call.separateCondition(probe.getColumnCount()).stream())
             .toList();
-    if (!looksUpStringKeys(node, keySources)
-        || Expressions.findColumns(probeOperands).length() > probe.getColumnCount()
-        || !probeOperands.stream().allMatch(Predicates::isTotalFunction)) {
+    if (!isLookup(node) || calls.size() < request.calls().size()) {
       return Optional.empty();
     }
+    List<Integer> keySources = request.keyColumns().stream().map(join::getOutputColumns).toList();
     List<Integer> probeKeys =
         Stream.concat(join.getProbeKeyColumnsList().stream(), keySources.stream())
             .filter(column -> column < probe.getColumnCount())
             .distinct()
             .toList();
-    LogicalNode states =
-        pushBelow(probe, probeKeys, probeOperands)
-            .orElseGet(() -> addPartialStep(probe, probeKeys, probeOperands));
-    JoinNode.Builder lookup = join.toBuilder().clearProbeKeyColumns().clearOutputColumns();
-    join.getProbeKeyColumnsList().forEach(key -> lookup.addProbeKeyColumns(probeKeys.indexOf(key)));
-    for (int source : keySources) {
-      int buildColumn = source - probe.getColumnCount();
-      lookup.addOutputColumns(
-          buildColumn < 0 ? probeKeys.indexOf(source) : states.getColumnCount() + buildColumn);
+    boolean hasSavings =
+        (request.hasSavings() && looksUpStringKeys(node, keySources))
+            || savesConditions(probe, probeKeys, calls);
+    Request probeRequest =
+        new Request(
+            probeKeys, calls.stream().map(Conditional::inner).distinct().toList(), hasSavings);
+    return pushBelow(probe, probeRequest)
+        .or(() -> hasSavings ? Optional.of(addPartialStep(probe, probeRequest)) : Optional.empty())
+        .map(states -> joinStates(node, states, probeRequest, keySources, calls));
+  }
+
+  /**
+   * Applies the join {@code node} to {@code states}, the result of {@code probeRequest}.
+   *
+   * @param keySources the keys to emit, as columns of the inputs of {@code node}
+   */
+  private static LogicalNode joinStates(
+      LogicalNode node,
+      LogicalNode states,
+      Request probeRequest,
+      List<Integer> keySources,
+      List<Conditional> calls) {
+    JoinNode join = node.getOperator().getJoin();
+    int probeCount = node.getInput(0).getColumnCount();
+    List<Integer> probeKeys = probeRequest.keyColumns();
+    List<Expression> columns = Joins.listInputColumns(states, node.getInput(1));
+    IntFunction<Expression> findColumn =
+        source ->
+            columns.get(
+                source < probeCount
+                    ? probeKeys.indexOf(source)
+                    : states.getColumnCount() + source - probeCount);
+    List<Expression> outputs = new ArrayList<>();
+    keySources.forEach(source -> outputs.add(findColumn.apply(source)));
+    for (Conditional call : calls) {
+      int start =
+          probeKeys.size()
+              + probeRequest.calls().stream()
+                  .takeWhile(other -> !other.equals(call.inner()))
+                  .mapToInt(MovableCall::getStateColumnCount)
+                  .sum();
+      outputs.addAll(
+          call.maskState(
+              columns.subList(start, start + call.inner().getStateColumnCount()),
+              Expressions.substituteColumns(call.condition(), findColumn)));
     }
-    lookup.addAllOutputColumns(Nodes.listRange(probeKeys.size(), states.getColumnCount()));
-    return Optional.of(Joins.createJoin(lookup, states, node.getInput(1)).setName(node.getName()));
+    List<Integer> joinColumns =
+        outputs.stream()
+            .flatMap(output -> Expressions.findColumns(output).stream().boxed())
+            .distinct()
+            .toList();
+    JoinNode.Builder lookup =
+        join.toBuilder()
+            .clearProbeKeyColumns()
+            .clearOutputColumns()
+            .addAllOutputColumns(joinColumns);
+    join.getProbeKeyColumnsList().forEach(key -> lookup.addProbeKeyColumns(probeKeys.indexOf(key)));
+    return Joins.createJoin(lookup, states, node.getInput(1))
+        .setName(node.getName())
+        .addProject(
+            outputs.stream()
+                .map(output -> Expressions.remapColumns(output, joinColumns::indexOf))
+                .toList());
+  }
+
+  private boolean isLookup(LogicalNode node) {
+    JoinNode join = node.getOperator().getJoin();
+    double buildRows = cardinality.estimateRows(node.getInput(1));
+    return (join.getType() == JoinNode.Type.INNER || join.getType() == JoinNode.Type.LEFT)
+        && !join.hasResidualCondition()
+        && buildRows <= cardinality.estimateRows(node.getInput(0))
+        && buildRows * MIN_ROWS_PER_LOOKUP_ROW
+            <= cardinality.estimateUnfilteredRows(node.getInput(0));
   }
 
   private boolean looksUpStringKeys(LogicalNode node, List<Integer> keySources) {
-    JoinNode join = node.getOperator().getJoin();
-    LogicalNode probe = node.getInput(0);
     LogicalNode build = node.getInput(1);
     long stringKeyCount =
         keySources.stream()
-            .map(source -> source - probe.getColumnCount())
+            .map(source -> source - node.getInput(0).getColumnCount())
             .filter(
                 column -> column >= 0 && build.getTypes().get(column).equals(Expressions.VARCHAR))
             .count();
-    double buildRows = cardinality.estimateRows(build);
-    return (join.getType() == JoinNode.Type.INNER || join.getType() == JoinNode.Type.LEFT)
-        && !join.hasResidualCondition()
-        && stringKeyCount >= MIN_STRING_KEY_COUNT
-        && buildRows >= MIN_RETAINED_FRACTION * cardinality.estimateUnfilteredRows(build)
-        && buildRows <= cardinality.estimateRows(probe)
-        && buildRows * MIN_ROWS_PER_LOOKUP_ROW <= cardinality.estimateUnfilteredRows(probe);
+    return stringKeyCount >= MIN_STRING_KEY_COUNT
+        && cardinality.estimateRows(build)
+            >= MIN_RETAINED_FRACTION * cardinality.estimateUnfilteredRows(build);
   }
 
-  private LogicalNode addPartialStep(
-      LogicalNode input, List<Integer> keyColumns, List<Expression> operands) {
-    List<Expression> keys = keyColumns.stream().map(input::getColumn).toList();
+  /**
+   * The join may be selective, because its key filter passes through a partial step to the scan.
+   */
+  private boolean savesConditions(
+      LogicalNode probe, List<Integer> probeKeys, List<Conditional> calls) {
+    return calls.stream().filter(call -> !call.condition().equals(Expressions.TRUE)).count()
+            >= MIN_CONDITION_COUNT
+        && MIN_ROWS_PER_CONDITION_GROUP * cardinality.estimateGroupCount(probe, probeKeys)
+            <= cardinality.estimateRows(probe);
+  }
+
+  private static LogicalNode addPartialStep(LogicalNode input, Request request) {
+    List<Expression> columns = new ArrayList<>();
+    request.keyColumns().forEach(column -> columns.add(input.getColumn(column)));
+    List<AggregateCall> calls =
+        request.calls().stream().map(call -> call.bindOperands(columns)).toList();
     return AggregateSteps.createStep(
         Step.PARTIAL,
-        input.addProject(Nodes.concatenate(keys, operands)),
-        Nodes.listRange(0, keys.size()),
-        calls.stream()
-            .map(
-                call ->
-                    Nodes.remapCall(call, column -> keys.size() + operandColumns.indexOf(column)))
-            .toList());
+        input.addProject(columns),
+        Nodes.listRange(0, request.keyColumns().size()),
+        calls);
   }
 }
