@@ -88,7 +88,7 @@ public final class ByteReader {
   }
 
   /** Reads a varint in zigzag encoding. */
-  long readSignedVarint() {
+  public long readSignedVarint() {
     long zigzag = readVarint();
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }

@@ -3,6 +3,7 @@ package dev.keelson.formats;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.spi.read.FieldPath;
+import java.util.Optional;
 import java.util.Set;
 
 /** Decodes the records of one format into rows, a group at a time. One thread calls it. */
@@ -13,6 +14,15 @@ public interface RecordDecoder {
    * RowBatch#TARGET_ROW_COUNT}.
    */
   void decodeRecords(RecordGroup records);
+
+  /**
+   * Returns, without blocking, why the record {@code bytes[start..end)} cannot be decoded yet, such
+   * as an unreachable schema registry. The caller must have had an empty result for each record
+   * that it decodes.
+   */
+  default Optional<String> findWaitCause(byte[] bytes, int start, int end) {
+    return Optional.empty();
+  }
 
   /** Emits the buffered rows as one batch, unless there are none. */
   void flushRows(BatchConsumer output);

@@ -59,6 +59,11 @@ public final class Changelog {
     return table.toBuilder().addAllColumns(TypeCodec.encodeFields(COLUMNS)).build();
   }
 
+  /** Returns whether {@code table} is a result of {@link #addColumns}. */
+  public static boolean hasColumns(TableDefinition table) {
+    return TypeCodec.decodeFields(table.getColumnsList()).containsAll(COLUMNS);
+  }
+
   public static boolean isUnchangedValue(BytesColumn values, int rowIndex) {
     int start = values.getStart(rowIndex);
     return values.getEnd(rowIndex) - start == UNCHANGED_VALUE.size()

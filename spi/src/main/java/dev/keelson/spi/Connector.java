@@ -1,11 +1,13 @@
 package dev.keelson.spi;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.storage.ObjectUris;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -58,6 +60,14 @@ public interface Connector {
   /** Returns, without I/O, the storage of {@code table} if that determines its schema. */
   default Optional<StoredTable> findStoredTable(TableDefinition table, ConnectorContext context) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns, without I/O, the offset of the next record at a stream reader's {@code position}, if
+   * it has one.
+   */
+  default OptionalLong findOffset(ByteString position) {
+    return OptionalLong.empty();
   }
 
   TableSource createSource(TableDefinition table, ConnectorContext context);

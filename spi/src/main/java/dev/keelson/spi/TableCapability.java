@@ -9,6 +9,11 @@ public enum TableCapability {
   /** Values are stored as text and parsed as the declared types, so each is readable as VARCHAR. */
   HAS_TEXT_VALUES,
 
+  /**
+   * A number is rounded to the scale of its declared DECIMAL. {@link #HAS_TEXT_VALUES} implies it.
+   */
+  ROUNDS_DECIMALS,
+
   /** A source may find the columns of an existing table that is declared without a column list. */
   INFERS_COLUMNS,
 

@@ -115,9 +115,14 @@ public final class TableOptions {
 
   /** Returns the {@code path} option as a storage URI without a trailing slash. */
   public String getPathUri() {
-    String path = getString(PATH);
+    return getUri(PATH);
+  }
+
+  /** Like {@link #getPathUri}, for option {@code key}. */
+  public String getUri(String key) {
+    String path = getString(key);
     if (!path.startsWith("/") && !path.contains("://")) {
-      throw createValueError(PATH, "an absolute path, or a file:// or s3:// URI");
+      throw createValueError(key, "an absolute path, or a file:// or s3:// URI");
     }
     return ObjectUris.resolveUri(path, Path.of("/"));
   }

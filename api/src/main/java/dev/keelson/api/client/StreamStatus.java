@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableReaderCount the source tasks that cannot reach their table
  * @param deadLetterCount the malformed and late events, and the rows that a sink has rejected
  * @param stateBytes the size of the checkpoint's state files
+ * @param partitions the first 1,000, in the order of their names
  * @param unknownFields the names of the components that hold no measured value, as shortly after a
  *     failover
  */
@@ -36,9 +37,11 @@ public record StreamStatus(
     int unreachableReaderCount,
     long deadLetterCount,
     long stateBytes,
+    List<PartitionStatus> partitions,
     List<String> unknownFields) {
   public StreamStatus {
-    // The stored job summaries of earlier releases lack this component.
+    // The stored job summaries of earlier releases lack these components.
+    partitions = Objects.requireNonNullElse(partitions, List.of());
     unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
   }
 
@@ -58,6 +61,7 @@ public record StreamStatus(
         unreachableReaderCount,
         deadLetterCount + count,
         stateBytes,
+        partitions,
         unknownFields);
   }
 }

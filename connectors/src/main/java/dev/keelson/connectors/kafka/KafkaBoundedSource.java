@@ -11,6 +11,7 @@ import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.StableOffsets;
 import dev.keelson.connectors.kafka.migration.StoredSplits;
 import dev.keelson.connectors.kafka.publish.CommitBoundary;
@@ -55,6 +56,7 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
   private final TableDefinition definition;
   private final ConnectorContext context;
   private final BoundedScanOptions options;
+  private final RecordLayout layout;
   private final List<Field> columns;
   private final Supplier<SharedTopic> topic = Suppliers.memoize(this::resolveTopic);
   private final Supplier<StableOffsets> end = Suppliers.memoize(this::resolveEndOffsets);
@@ -72,7 +74,9 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
       KafkaTable table,
       TableDefinition definition,
       ConnectorContext context,
+      RecordLayout layout,
       BoundedScanOptions options) {
+    this.layout = layout;
     this.table = table;
     this.definition = definition;
     this.context = context;
@@ -181,11 +185,23 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
 
   @Override
   public boolean needsCopy() {
-    return definition.getPrimaryKeyCount() > 0 || topic.get().mayBeCompacted();
+    return selectsLatestRecords() || topic.get().mayBeCompacted();
+  }
+
+  /** The plan itself applies the changes of a changelog. */
+  private boolean selectsLatestRecords() {
+    return definition.getPrimaryKeyCount() > 0 && layout.getMode() == RecordLayout.Mode.ROWS;
   }
 
   @Override
   public List<Split> listSplits(int[] columnIndexes, List<Expression> conditions) {
+    layout.validateColumns();
+    if (selectsLatestRecords() && !layout.hasInJsonValue(layout.getPrimaryKeyColumns())) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The PRIMARY KEY of table %s is not in a JSON value; use 'connector' = '%s'"
+              .formatted(definition.getName(), RecordLayout.UPSERT_CONNECTOR));
+    }
     List<KafkaRange> ranges =
         RecordScanner.listRanges(
             topic.get().id().toString(),
@@ -283,9 +299,9 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
     KafkaRange split = Messages.parseMessage(KafkaRange.parser(), descriptor);
     if (split.hasCopy()) {
       new TopicCopy(table, context.objectStore(), split.getCopy().getDirectoryUri())
-          .readSplit(split.getCopy(), split.getViewIndex(), fields, output);
+          .readSplit(split.getCopy(), split.getViewIndex(), layout, fields, output);
     } else {
-      RangeReader reader = new RangeReader(table, options, fields);
+      RangeReader reader = new RangeReader(table, options, layout, fields);
       StoredSplits.listPartitionRanges(split).forEach(range -> reader.readRange(range, output));
     }
   }

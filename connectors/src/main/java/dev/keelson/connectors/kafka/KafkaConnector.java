@@ -1,33 +1,40 @@
 package dev.keelson.connectors.kafka;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
+import dev.keelson.connectors.kafka.metadata.TopicSet;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonLinesFormat;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableCapability;
-import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 
-/** Kafka topics whose record values are JSON objects. */
-public final class KafkaConnector implements Connector {
+/** Kafka topics. {@link RecordLayout} defines what their records mean. */
+public sealed class KafkaConnector implements Connector permits UpsertKafkaConnector {
 
-  private static final String OFFSET_RESET = "properties.auto.offset.reset";
   private static final Duration DEFAULT_DISCOVERY_INTERVAL = Duration.ofMillis(500);
 
   @Override
@@ -37,12 +44,30 @@ public final class KafkaConnector implements Connector {
 
   @Override
   public Set<TableCapability> getCapabilities(TableDefinition table) {
-    return Set.of(TableCapability.HAS_TEXT_VALUES, TableCapability.REJECTS_ROWS);
+    RecordLayout.Mode mode = RecordLayout.getMode(table);
+    return Maps.filterValues(
+            Map.of(
+                TableCapability.REJECTS_ROWS,
+                true,
+                TableCapability.HAS_TEXT_VALUES,
+                RecordLayout.hasOnlyJson(table),
+                TableCapability.ROUNDS_DECIMALS,
+                true,
+                TableCapability.HAS_METADATA_COLUMNS,
+                true,
+                TableCapability.KEYED_CHANGES,
+                mode != RecordLayout.Mode.ROWS,
+                TableCapability.OMITS_UNCHANGED_VALUES,
+                mode == RecordLayout.Mode.CHANGE_EVENTS,
+                TableCapability.REPORTS_POSITIONS,
+                table.containsOptions(OffsetSelector.GROUP_ID)),
+            Boolean::booleanValue)
+        .keySet();
   }
 
   @Override
   public List<String> getLocationKeys() {
-    return List.of("topic", "properties.bootstrap.servers");
+    return List.of(TopicSet.TOPIC, TopicSet.PATTERN, "properties.bootstrap.servers");
   }
 
   @Override
@@ -56,44 +81,56 @@ public final class KafkaConnector implements Connector {
 
   @Override
   public boolean mayHoldSecret(String key) {
-    return key.startsWith("properties.");
+    return key.startsWith("properties.") || key.contains("-auth.");
+  }
+
+  @Override
+  public OptionalLong findOffset(ByteString position) {
+    return OptionalLong.of(Messages.parseMessage(KafkaRange.parser(), position).getStartOffset());
   }
 
   @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
-    KafkaTable topic = new KafkaTable(options);
-
-    return parseSource(topic, table, options, context);
+    return parseSource(
+        new TopicSet(options),
+        new RecordLayout(table, options, context.objectStore()),
+        table,
+        options,
+        context);
   }
 
   @Override
   public List<String> resolveWrittenIdentities(TableDefinition table, ConnectorContext context) {
-    return List.of(new KafkaTable(new TableOptions(table, context)).readCanonicalIdentity());
+    return new TopicSet(new TableOptions(table, context))
+        .listTopics().stream().map(KafkaTable::readCanonicalIdentity).toList();
   }
 
   @Override
   public TableSink createSink(SinkDefinition sink, ConnectorContext context) {
     TableDefinition table = sink.getTable();
     TableOptions options = new TableOptions(table, context);
-    KafkaTable topic = new KafkaTable(options);
-    List<Field> columns = TableColumns.getDeclaredColumns(table);
+    TopicSet topics = new TopicSet(options);
+    KafkaTable topic = topics.getWrittenTopic();
+    RecordLayout layout = new RecordLayout(table, options, context.objectStore());
     // One definition may serve as a source and as a sink, so the scan options are valid here too.
-    parseSource(topic, table, options, context);
+    parseSource(topics, layout, table, options, context);
     if (sink.getMode() == SinkDefinition.Mode.REPLACE
         || sink.getMode() == SinkDefinition.Mode.OVERWRITE) {
       throw new KeelsonException(
           ErrorCode.UNSUPPORTED, topic + " cannot be replaced or overwritten; use INSERT INTO");
     }
-    int[] keyIndexes = TableColumns.findIndexes(table, table.getPrimaryKeyList());
     return new KafkaSink(
         context,
         topic,
-        columns,
+        layout,
         new ColumnConstraints(table),
-        keyIndexes,
         sink.getMode() == SinkDefinition.Mode.UPSERT,
-        SinkOptions.parseOptions(options, keyIndexes.length > 0));
+        SinkOptions.parseOptions(options, hasKeys(table)));
+  }
+
+  private static boolean hasKeys(TableDefinition table) {
+    return table.getPrimaryKeyCount() > 0 || table.containsOptions("key.fields");
   }
 
   @Override
@@ -121,33 +158,38 @@ public final class KafkaConnector implements Connector {
   }
 
   private static TableSource parseSource(
-      KafkaTable table,
+      TopicSet topics,
+      RecordLayout layout,
       TableDefinition definition,
       TableOptions options,
       ConnectorContext context) {
-    List<Field> columns = TableColumns.getDeclaredColumns(definition);
-    options.getChoice("format", "json");
-    options.getChoice("value.format", "json");
-    var _ = SinkOptions.parseOptions(options, definition.getPrimaryKeyCount() > 0);
+    var _ = SinkOptions.parseOptions(options, hasKeys(definition));
     options.getChoice("sink.delivery-guarantee", "exactly-once");
-    JsonLinesFormat.acceptOptions(options);
+
     String startupMode =
         options.getChoice(
             "scan.startup.mode",
             "earliest-offset",
             "latest-offset",
             "timestamp",
-            "specific-offsets");
+            "specific-offsets",
+            "group-offsets");
     String boundedMode =
         options.getChoice(
-            "scan.bounded.mode", "unbounded", "latest-offset", "timestamp", "specific-offsets");
+            "scan.bounded.mode",
+            "unbounded",
+            "latest-offset",
+            "timestamp",
+            "specific-offsets",
+            "group-offsets");
     if (options.findString("scan.startup.mode").isEmpty()
         && options
-            .findString(OFFSET_RESET)
+            .findString(OffsetSelector.OFFSET_RESET)
             .filter(value -> !value.matches("earliest|none"))
             .isPresent()) {
       throw options.createValueError(
-          OFFSET_RESET, "'earliest', because only 'scan.startup.mode' selects the first offset");
+          OffsetSelector.OFFSET_RESET,
+          "'earliest', because only 'scan.startup.mode' selects the first offset");
     }
     OffsetSelector start = OffsetSelector.createSelector(startupMode, "scan.startup.", options);
 
@@ -155,23 +197,35 @@ public final class KafkaConnector implements Connector {
         options
             .findPositiveDuration("scan.topic-partition-discovery.interval")
             .orElse(DEFAULT_DISCOVERY_INTERVAL);
-    TableSource source =
-        boundedMode.equals("unbounded")
-            ? new KafkaStreamSource(
-                table,
-                columns,
-                new StreamScanOptions(
-                    start,
-                    discoveryInterval,
-                    DataLossPolicy.parseOption(options),
-                    BoundedScanOptions.parseTombstoneOption(
-                        options, definition.getPrimaryKeyCount() > 0)))
-            : new KafkaBoundedSource(
-                table,
-                definition,
-                context,
-                BoundedScanOptions.parseOptions(
-                    options, start, boundedMode, definition.getPrimaryKeyCount() > 0));
+    boolean hasPrimaryKey = definition.getPrimaryKeyCount() > 0;
+    for (String key : List.of("scan.startup.mode", "scan.bounded.mode")) {
+      if (topics.findOnlyTopic().isEmpty()
+          && options.findString(key).equals(Optional.of("specific-offsets"))) {
+        throw options.createValueError(
+            key, "another mode, because the table can have several topics");
+      }
+    }
+    TableSource source;
+    if (boundedMode.equals("unbounded")) {
+      StreamScanOptions scan =
+          new StreamScanOptions(
+              start,
+              discoveryInterval,
+              DataLossPolicy.parseOption(options),
+              BoundedScanOptions.parseTombstoneOption(options, hasPrimaryKey));
+      source =
+          new KafkaStreamSource(topics, layout, scan, options.findString(OffsetSelector.GROUP_ID));
+    } else {
+      BoundedScanOptions scan =
+          BoundedScanOptions.parseOptions(options, start, boundedMode, hasPrimaryKey);
+      Function<KafkaTable, KafkaBoundedSource> sourceFactory =
+          table -> new KafkaBoundedSource(table, definition, context, layout, scan);
+      source =
+          topics
+              .findOnlyTopic()
+              .<TableSource>map(sourceFactory)
+              .orElseGet(() -> new MultiTopicSource(topics, layout.getColumns(), sourceFactory));
+    }
     options.rejectUnknownOptions();
     return source;
   }

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import dev.keelson.columnar.Field;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.publish.KafkaCommitter;
 import dev.keelson.connectors.kafka.write.BatchStagingWriter;
@@ -14,7 +15,6 @@ import dev.keelson.spi.TableSink;
 import dev.keelson.spi.publish.FencingToken;
 import dev.keelson.spi.publish.SinkCommitter;
 import dev.keelson.spi.write.SinkWriter;
-import java.util.Arrays;
 import java.util.List;
 
 /** Writes a topic. Tasks stage record batches, and one transaction sends each commit. */
@@ -28,16 +28,15 @@ final class KafkaSink implements TableSink {
   KafkaSink(
       ConnectorContext context,
       KafkaTable table,
-      List<Field> columns,
+      RecordLayout layout,
       ColumnConstraints constraints,
-      int[] keyIndexes,
       boolean isUpsert,
       SinkOptions options) {
     this.options = options;
     this.context = context;
     this.table = table;
-    keyColumns = Arrays.stream(keyIndexes).mapToObj(columns::get).toList();
-    encoder = new RecordEncoder(columns, constraints, keyIndexes, isUpsert);
+    keyColumns = layout.resolveWrittenKeyColumns().stream().map(layout::getKeyField).toList();
+    encoder = new RecordEncoder(layout, constraints, isUpsert);
   }
 
   @Override

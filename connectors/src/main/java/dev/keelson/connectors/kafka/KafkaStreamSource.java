@@ -2,37 +2,81 @@ package dev.keelson.connectors.kafka;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Field;
+import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
+import dev.keelson.connectors.kafka.metadata.TopicSet;
 import dev.keelson.connectors.kafka.read.KafkaStreamReader;
+import dev.keelson.connectors.kafka.read.MultiTopicReader;
 import dev.keelson.connectors.kafka.read.TopicReader;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.StreamReader;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
-/** A topic as an unbounded table. A partition is named {@code topic-index}. */
-record KafkaStreamSource(KafkaTable table, List<Field> columns, StreamScanOptions options)
+/** Topics as an unbounded table. A partition is named {@code topic-index}. */
+record KafkaStreamSource(
+    TopicSet topics, RecordLayout layout, StreamScanOptions options, Optional<String> groupId)
     implements TableSource.Unbounded {
   @Override
   public List<Field> getColumns() {
-    return columns;
+    return layout.getColumns();
   }
 
   @Override
   public int getMaxParallelism() {
-    return table.readLayout().partitions().size();
+    return Math.max(
+        1,
+        topics.listTopics().stream()
+            .mapToInt(table -> table.readLayout().partitions().size())
+            .sum());
   }
 
   @Override
   public Map<String, ByteString> resolveStartPositions() {
-    return KafkaStreamReader.encodePositions(
-        table.readLayout().topicId(),
-        options.start().resolveOffsets(table),
-        OffsetSelector.selectHighWatermark().resolveOffsets(table));
+    layout.validateColumns();
+    Map<String, ByteString> positions = new HashMap<>();
+    for (KafkaTable table : topics.listTopics()) {
+      positions.putAll(
+          KafkaStreamReader.encodePositions(
+              table.readLayout().topicId(),
+              options.start().resolveOffsets(table),
+              OffsetSelector.selectHighWatermark().resolveOffsets(table)));
+    }
+    return positions;
+  }
+
+  @Override
+  public void reportVisiblePositions(Map<String, ByteString> positions) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    positions.forEach(
+        (name, bytes) -> {
+          KafkaRange position = Messages.parseMessage(KafkaRange.parser(), bytes);
+          if (topics.includesTopic(TopicSet.getTopicName(name))) {
+            offsets.put(
+                new TopicPartition(TopicSet.getTopicName(name), position.getPartition()),
+                new OffsetAndMetadata(position.getStartOffset()));
+          }
+        });
+    if (groupId.isPresent() && !offsets.isEmpty()) {
+      var _ =
+          topics.callAdmin(
+              admin ->
+                  admin
+                      .alterConsumerGroupOffsets(groupId.get(), offsets)
+                      .all()
+                      .thenApply(_ -> true));
+    }
   }
 
   @Override
@@ -42,12 +86,34 @@ record KafkaStreamSource(KafkaTable table, List<Field> columns, StreamScanOption
       int readerCount,
       Map<String, ByteString> positions,
       MalformedRecordHandler handler) {
-    TopicReader reader =
-        new TopicReader(
-            table, Arrays.stream(columnIndexes).mapToObj(columns::get).toList(), handler, options);
+    List<Field> columns = Arrays.stream(columnIndexes).mapToObj(getColumns()::get).toList();
+    if (topics.findOnlyTopic().orElse(null) instanceof KafkaTable table) {
+      return openTopic(
+          table, columns, index -> index % readerCount == readerIndex, positions, handler);
+    }
+    // The hash spreads the first partitions of all topics over the readers.
+    return new MultiTopicReader(
+        topics,
+        options.discoveryInterval(),
+        positions,
+        (name, topicPositions) ->
+            openTopic(
+                topics.getTopic(name),
+                columns,
+                index -> Math.floorMod((long) name.hashCode() + index, readerCount) == readerIndex,
+                topicPositions,
+                handler));
+  }
+
+  private StreamReader openTopic(
+      KafkaTable table,
+      List<Field> columns,
+      IntPredicate isAssigned,
+      Map<String, ByteString> positions,
+      MalformedRecordHandler handler) {
+    TopicReader reader = new TopicReader(table, layout, columns, handler, options);
     try {
-      return new KafkaStreamReader(
-          table, reader, index -> index % readerCount == readerIndex, positions);
+      return new KafkaStreamReader(table, reader, isAssigned, positions);
     } catch (RuntimeException e) {
       reader.close();
       throw e;

@@ -57,18 +57,27 @@ public final class JsonLinesFormat implements FileFormat {
 
   /** Accepts Flink's timestamp option. The decoder reads both of its formats. */
   public static void acceptOptions(TableOptions options) {
-    options.getChoice(TIMESTAMP_FORMAT, "SQL", "ISO-8601");
+    acceptOptions(options, "");
+  }
+
+  /** Like {@link #acceptOptions(TableOptions)}, for keys that start with {@code prefix}. */
+  public static void acceptOptions(TableOptions options, String prefix) {
+    options.getChoice(prefix + TIMESTAMP_FORMAT, "SQL", "ISO-8601");
   }
 
   /** Refuses a timestamp format that the encoder does not write. */
   public static void validateWrittenOptions(TableDefinition table) {
-    String format = table.getOptionsOrDefault(TIMESTAMP_FORMAT, "SQL");
-    if (!format.equals("SQL")) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_OPTION,
-          "Option '%s' of the written table %s is '%s'; expected SQL. For another format, write a VARCHAR from DATE_FORMAT"
-              .formatted(TIMESTAMP_FORMAT, table.getName(), format));
-    }
+    table
+        .getOptionsMap()
+        .forEach(
+            (key, format) -> {
+              if (key.endsWith(TIMESTAMP_FORMAT) && !format.equals("SQL")) {
+                throw new KeelsonException(
+                    ErrorCode.INVALID_OPTION,
+                    "Option '%s' of the written table %s is '%s'; expected SQL. For another format, write a VARCHAR from DATE_FORMAT"
+                        .formatted(key, table.getName(), format));
+              }
+            });
   }
 
   public TextFiles getFiles() {

@@ -163,7 +163,7 @@ public final class ColumnParser {
     setObject(rowIndex, () -> TextValues.parseValue(type, text));
   }
 
-  private void setLong(int rowIndex, long value) {
+  public void setLong(int rowIndex, long value) {
     lowWords[rowIndex] = value;
     nulls[rowIndex] = false;
     if (layout == ColumnLayout.INT128) {

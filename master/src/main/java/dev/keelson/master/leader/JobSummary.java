@@ -111,6 +111,7 @@ public record JobSummary(
         0,
         0,
         0,
+        List.of(),
         UNLOGGED_STREAM_FIELDS);
   }
 

@@ -220,6 +220,7 @@ final class StreamJobManager {
             status.unreachableReaderCount(),
             status.deadLetterCount(),
             status.stateBytes(),
+            status.partitions(),
             unknownFields);
     return new JobSummary(
         0,

@@ -13,6 +13,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamCommand;
 import dev.keelson.protocol.control.StreamPlacement;
 import dev.keelson.protocol.control.StreamReport;
+import dev.keelson.protocol.control.VisiblePositions;
 import dev.keelson.protocol.control.WorkerDescriptor;
 import dev.keelson.protocol.log.StreamFailures;
 import dev.keelson.protocol.plan.Failure;
@@ -91,6 +92,7 @@ final class StreamJob {
   private final BrokenPathPolicy brokenPathPolicy = new BrokenPathPolicy();
   private final RebalancePolicy rebalancePolicy = new RebalancePolicy();
   private final SpareWarmer spareWarmer;
+  private final SourceProgress sourceProgress;
   private final long adoptionDeadlineMillis;
 
   private State state;
@@ -136,6 +138,7 @@ final class StreamJob {
     this.restartPolicy = new RestartPolicy(definition.failures(), nowMillis);
     this.loggedFailures = definition.failures();
     this.spareWarmer = new SpareWarmer(workers, actions);
+    this.sourceProgress = new SourceProgress(definition);
     this.checkpoints = new CheckpointCoordinator(definition, nowMillis);
     checkpoints.getProgress().restoreRestartCount(loggedFailures.getRestartCount());
     this.parallelismPolicy =
@@ -298,10 +301,19 @@ final class StreamJob {
         && restartPolicy.recordProgress(nowMillis)) {
       avoidedWorkerIds.clear();
     }
+    sourceProgress.recordDecision(checkpoints.getCheckpoint());
   }
 
   void handlePublication(long checkpointId, long nowMillis) {
     checkpoints.handlePublication(checkpointId, nowMillis);
+    for (VisiblePositions positions : sourceProgress.takeVisiblePositions(checkpointId)) {
+      // The last checkpoint of a stopped job is published after its execution has ended.
+      StreamCommand.Builder command = StreamCommand.newBuilder().setVisiblePositions(positions);
+      command.getExecutionBuilder().setJobId(definition.jobId());
+      lastPlacement.getSlotsList().stream()
+          .limit(1)
+          .forEach(slot -> actions.accept(new SendCommand(slot.getWorkerId(), command.build())));
+    }
   }
 
   void advanceTime(long nowMillis) {
@@ -574,6 +586,7 @@ final class StreamJob {
         CheckpointAssembler.listStateFiles(checkpoint).values().stream()
             .mapToLong(Long::longValue)
             .sum(),
+        sourceProgress.listPartitions(checkpoint),
         checkpoints.getLastDurationMillis(),
         checkpoints.getProgress().getLagMillis(nowMillis),
         checkpoints.getProgress().getRestartCount(),

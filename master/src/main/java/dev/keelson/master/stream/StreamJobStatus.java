@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.api.client.PartitionStatus;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public record StreamJobStatus(
     OptionalLong backlogRecordCount,
     int unreachableReaderCount,
     long stateBytes,
+    List<PartitionStatus> partitions,
     long checkpointDurationMillis,
     long lagMillis,
     int restartCount,

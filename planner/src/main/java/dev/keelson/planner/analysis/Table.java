@@ -192,8 +192,10 @@ public final class Table implements Relation {
    * PostgreSQL's NUMERIC keeps any fraction, but a text reader rounds to the default scale of 0.
    */
   void validateDecimalScale() {
-    boolean isText = hasCapability(TableCapability.HAS_TEXT_VALUES);
-    if (decimalWithoutPrecision != null && isText) {
+    boolean roundsValues =
+        hasCapability(TableCapability.HAS_TEXT_VALUES)
+            || hasCapability(TableCapability.ROUNDS_DECIMALS);
+    if (decimalWithoutPrecision != null && roundsValues) {
       throw decimalWithoutPrecision.createError(
           ErrorCode.UNSUPPORTED,
           "%s without a precision would round each value to an integer; declare DECIMAL(precision, scale)"

@@ -13,6 +13,7 @@ final class SourceControl {
   private final List<Runnable> barrierListeners = new CopyOnWriteArrayList<>();
   private volatile Receipt receipt = new Receipt(Barrier.getDefaultInstance(), 0);
   private volatile boolean isThrottled;
+  private volatile List<String> positionWarnings = List.of();
 
   Barrier getBarrier() {
     return receipt.barrier();
@@ -42,5 +43,14 @@ final class SourceControl {
 
   void setThrottled(boolean isThrottled) {
     this.isThrottled = isThrottled;
+  }
+
+  /** Sets why the last report of visible positions failed. */
+  void setPositionWarning(String warning) {
+    positionWarnings = List.of(warning);
+  }
+
+  List<String> getPositionWarnings() {
+    return positionWarnings;
   }
 }

@@ -48,11 +48,13 @@ public final class StreamRuntime implements AutoCloseable {
   private final Map<String, LocalExecution> executions = new ConcurrentHashMap<>();
 
   private final LocalStateDirectories directories;
+  private final PositionReporter positionReporter;
   private Future<?> sweep = CompletableFuture.completedFuture(true);
 
   /** Creates a runtime. {@code reports} sends to the leader, or drops if there is none. */
   public StreamRuntime(WorkerServices services, Consumer<StreamReport> reports) {
     this.services = services;
+    this.positionReporter = new PositionReporter(services.connectors(), stateExecutor);
     this.reports = report -> reports.accept(limitReportSize(report));
     services
         .eventLoop()
@@ -100,6 +102,16 @@ public final class StreamRuntime implements AutoCloseable {
 
   public void handleCommand(StreamCommand command) {
     ExecutionId id = command.getExecution();
+    if (command.hasVisiblePositions()) {
+      positionReporter.submitReport(
+          id.getJobId(),
+          command.getVisiblePositions(),
+          warning ->
+              Optional.ofNullable(executions.get(id.getJobId()))
+                  .ifPresent(
+                      running -> running.getContext().sourceControl().setPositionWarning(warning)));
+      return;
+    }
     LocalExecution execution = findExecution(id).orElse(null);
     if (execution == null) {
       // Another thread of the leader sends the end of a job, which can overtake a deployment.
@@ -116,7 +128,7 @@ public final class StreamRuntime implements AutoCloseable {
       }
       case IS_THROTTLED -> sources.setThrottled(command.getIsThrottled());
       case IS_CANCELLED -> cancelExecution(id.getJobId());
-      case DEPLOYMENT, KIND_NOT_SET -> {}
+      case DEPLOYMENT, VISIBLE_POSITIONS, KIND_NOT_SET -> {}
     }
   }
 

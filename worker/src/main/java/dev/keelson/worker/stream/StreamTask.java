@@ -186,6 +186,7 @@ final class StreamTask {
         .setDeadLetterCount(fragment.getDeadLetters().takeRecordCount())
         .addAllTableChecksums(fragment.getTableChecksums())
         .addAllWarnings(readerWarnings.listMessages())
+        .addAllWarnings(execution.sourceControl().getPositionWarnings())
         .addAllScanCopies(scans.listCopies());
     fragment.verifyUnmatchedRows(
         execution.services().connectorContext().withPlannedJob(execution.id().getJobId()));

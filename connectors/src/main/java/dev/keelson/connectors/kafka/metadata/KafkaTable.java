@@ -45,6 +45,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
@@ -72,12 +73,9 @@ public final class KafkaTable {
   private final Supplier<BatchSettings> batchSettings = Suppliers.memoize(this::parseBatchSettings);
   private volatile String refusedResponseNote = "";
 
-  public KafkaTable(TableOptions options) {
+  KafkaTable(TableOptions options, String topic) {
     this.options = options;
-    topic = options.getString("topic");
-    if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
-      throw options.createValueError("topic", "the name of one topic");
-    }
+    this.topic = topic;
     options.getString(PROPERTY_PREFIX + ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     properties = options.getPrefixedOptions(PROPERTY_PREFIX);
     for (String key : properties.keySet()) {
@@ -121,6 +119,11 @@ public final class KafkaTable {
     Map<String, Object> configuration = createAdminConfiguration();
     configuration.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, findBroker());
     return runRequest(() -> getClients().createAdmin(configuration));
+  }
+
+  /** Returns, without blocking, a client for requests that do not concern the topic. */
+  Admin createClusterAdmin() {
+    return runRequest(() -> getClients().createAdmin(createAdminConfiguration()));
   }
 
   private Map<String, Object> createAdminConfiguration() {
@@ -385,6 +388,8 @@ public final class KafkaTable {
           case RecordTooLargeException _, RecordBatchTooLargeException _ ->
               ErrorCode.LIMIT_EXCEEDED;
           case InvalidRecordException _ -> ErrorCode.SINK_CONFLICT;
+          // A consumer group with members accepts offsets only from them.
+          case UnknownMemberIdException _ -> ErrorCode.INVALID_OPTION;
           case UnsupportedVersionException _ -> ErrorCode.UNSUPPORTED;
           // The producer reports these two errors of a transaction only as text.
           case KafkaException e

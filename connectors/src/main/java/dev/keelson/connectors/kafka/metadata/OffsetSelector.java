@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
@@ -26,6 +27,9 @@ import org.apache.kafka.common.TopicPartition;
  */
 @FunctionalInterface
 public interface OffsetSelector {
+  String GROUP_ID = "properties.group.id";
+  String OFFSET_RESET = "properties.auto.offset.reset";
+
   Map<TopicPartition, Long> selectOffsets(Admin admin, List<TopicPartition> partitions)
       throws ExecutionException, InterruptedException;
 
@@ -35,6 +39,7 @@ public interface OffsetSelector {
       case "earliest-offset" -> selectEarliest();
       case "timestamp" -> new TimestampSelector(options.getLong(prefix + "timestamp-millis"));
       case "specific-offsets" -> createFixedSelector(prefix + "specific-offsets", options);
+      case "group-offsets" -> createGroupSelector(options);
       default -> selectTransactionBoundary();
     };
   }
@@ -116,6 +121,33 @@ public interface OffsetSelector {
                   offsets.merge(partition, offset, (end, found) -> found < 0 ? end : found));
       return offsets;
     }
+  }
+
+  /**
+   * A partition without a committed offset is an error, unless {@link #OFFSET_RESET} selects one.
+   */
+  private static OffsetSelector createGroupSelector(TableOptions options) {
+    String groupId = options.getString(GROUP_ID);
+    String reset = options.getChoice(OFFSET_RESET, "none", "earliest", "latest");
+    return (admin, partitions) -> {
+      Map<TopicPartition, OffsetAndMetadata> committed =
+          admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
+      Map<TopicPartition, Long> offsets =
+          new HashMap<>(
+              (reset.equals("latest") ? selectTransactionBoundary() : selectEarliest())
+                  .selectOffsets(admin, partitions));
+      for (TopicPartition partition : partitions) {
+        if (committed.get(partition) instanceof OffsetAndMetadata offset) {
+          offsets.put(partition, offset.offset());
+        } else if (reset.equals("none")) {
+          throw options.createValueError(
+              GROUP_ID,
+              "a group with an offset for partition %s, or '%s' = 'earliest' or 'latest'"
+                  .formatted(partition, OFFSET_RESET));
+        }
+      }
+      return offsets;
+    };
   }
 
   private static OffsetSelector createFixedSelector(String key, TableOptions options) {

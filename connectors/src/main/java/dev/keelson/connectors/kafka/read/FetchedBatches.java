@@ -127,19 +127,35 @@ final class FetchedBatches {
 
   /** Verifies the next batch and yields its values, unless it is a marker or was aborted. */
   void readBatch(BatchDecompressor decompressor, RecordConsumer output) {
-    MutableRecordBatch batch = batches.remove();
+    MutableRecordBatch batch = batches.element();
     batch.ensureValid();
-    lastReadBatch = batch;
     hasOffsetGap |= lacksOffsets(batch, nextOffset);
-    if (isCommittedData(batch)) {
+    if (isCommittedData(batch) && !tryReadRecords(batch, decompressor, output)) {
+      return;
+    }
+    lastReadBatch = batches.remove();
+    buffer.position(buffer.position() + batch.sizeInBytes());
+    nextOffset = Math.max(nextOffset, batch.nextOffset());
+  }
+
+  /** Returns false if {@code output} has deferred a record. */
+  private boolean tryReadRecords(
+      RecordBatch batch, BatchDecompressor decompressor, RecordConsumer output) {
+    try {
       if (batch instanceof DefaultRecordBatch current) {
         readRecords(current, decompressor, output);
       } else {
         readLegacyRecords(batch, output);
       }
+      return true;
+    } catch (RecordDeferral _) {
+      output.finishRecords();
+      if (record.offset > Math.max(nextOffset, batch.baseOffset())) {
+        nextOffset = record.offset;
+        lastReadBatch = batch;
+      }
+      return false;
     }
-    buffer.position(buffer.position() + batch.sizeInBytes());
-    nextOffset = Math.max(nextOffset, batch.nextOffset());
   }
 
   /**

@@ -77,17 +77,17 @@ public final class KafkaStreamReader implements StreamReader {
 
   @Override
   public String getPartitionName(int rowIndex) {
-    return reader.getPartitionName(rowIndex);
+    return reader.getOrigins().getPartitionName(rowIndex);
   }
 
   @Override
   public long getArrivalTimeMillis(int rowIndex) {
-    return reader.getArrivalTimeMillis(rowIndex);
+    return reader.getOrigins().getArrivalTimeMillis(rowIndex);
   }
 
   @Override
   public Optional<RecordLocation> locateRow(int rowIndex) {
-    return Optional.of(reader.locateRow(rowIndex));
+    return reader.getOrigins().locateRow(rowIndex);
   }
 
   @Override

@@ -7,14 +7,16 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.OffsetSelector;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.protocol.connector.KafkaRange;
 import java.util.List;
 import java.util.Map;
 
 /** Reads the splits of a bounded topic that is not copied. */
-public record RangeReader(KafkaTable table, BoundedScanOptions options, List<Field> columns) {
+public record RangeReader(
+    KafkaTable table, BoundedScanOptions options, RecordLayout layout, List<Field> columns) {
   public void readRange(KafkaRange range, BatchConsumer output) {
-    ValueDecoder values = ValueDecoder.createStrictDecoder(table, columns, output);
+    StrictDecoder values = new StrictDecoder(table, layout, columns, output);
     TombstoneCheck tombstones =
         new TombstoneCheck(
             table, records -> RecordScanner.scanRanges(table, listCheckedRanges(range), records));
@@ -23,7 +25,7 @@ public record RangeReader(KafkaTable table, BoundedScanOptions options, List<Fie
           new RecordConsumer() {
             @Override
             public void acceptRecord(RawRecord record) {
-              if (record.hasValue()) {
+              if (record.hasValue() || values.readsTombstones()) {
                 values.acceptRecord(record);
               } else if (!options.skipsTombstones()) {
                 tombstones.acceptRecord(record);

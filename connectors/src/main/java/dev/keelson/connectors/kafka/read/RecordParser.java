@@ -84,6 +84,7 @@ final class RecordParser {
     record.keyStart = varintEnd;
     record.valueLength = readFieldLength(bytes, varintEnd + Math.max(0, record.keyLength), end);
     record.valueStart = varintEnd;
+    record.end = end;
   }
 
   private int readFieldLength(byte[] bytes, int start, int recordEnd) {

@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.connector.KafkaCopy;
+import dev.keelson.spi.Changelog;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +31,10 @@ record RowSelector(
     List<BitSet> selections = Stream.generate(BitSet::new).limit(fileCount).toList();
     LongConsumer output =
         position -> selections.get((int) (position >>> Integer.SIZE)).set((int) position);
-    if (view.getTable().getPrimaryKeyCount() > 0) {
+    if (Changelog.hasColumns(view.getTable())) {
+      memory.resize(baseBytes);
+      scanView(view, (_, position) -> output.accept(position));
+    } else if (view.getTable().getPrimaryKeyCount() > 0) {
       selectLatestRecords(view, reserveSortBuffers(baseBytes), output);
     } else {
       memory.resize(baseBytes + TopicCopy.TARGET_FILE_BYTES + TombstoneCheck.MAX_BUFFER_BYTES);

@@ -54,7 +54,7 @@ final class TombstoneCheck implements RecordConsumer {
     for (Tombstone tombstone : tombstonesByKey.get(RecordKeys.normalizeKey(record))) {
       // Records of different partitions have no order, so either may be the earlier one.
       if (tombstone.partition() != record.partition || tombstone.offset() > record.offset) {
-        throw ValueDecoder.createRecordError(
+        throw StrictDecoder.createRecordError(
             table,
             table.getPartitionName(tombstone.partition()),
             tombstone.offset(),

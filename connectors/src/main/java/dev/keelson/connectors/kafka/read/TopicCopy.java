@@ -8,6 +8,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.protocol.connector.TableCopySplit;
 import dev.keelson.storage.ObjectStore;
 import java.nio.ByteBuffer;
@@ -25,8 +26,12 @@ public record TopicCopy(KafkaTable table, ObjectStore store, String uri) {
 
   /** Emits the rows of one split of the view {@code viewIndex}. */
   public void readSplit(
-      TableCopySplit split, int viewIndex, List<Field> columns, BatchConsumer output) {
-    ValueDecoder values = ValueDecoder.createStrictDecoder(table, columns, output);
+      TableCopySplit split,
+      int viewIndex,
+      RecordLayout layout,
+      List<Field> columns,
+      BatchConsumer output) {
+    StrictDecoder values = new StrictDecoder(table, layout, columns, output);
     int fileCount = readObject("file-count").readInt();
     for (int fileIndex = split.getSplitIndex();
         fileIndex < fileCount;
@@ -43,10 +48,12 @@ public record TopicCopy(KafkaTable table, ObjectStore store, String uri) {
   static void appendRecord(RawRecord record, ByteWriter file) {
     file.writeVarint(record.partition);
     file.writeVarint(record.offset);
+    file.writeVarint(record.timestampMillis);
+    file.writeVarint((long) record.end - record.getHeadersStart());
     file.writeVarint((long) record.keyLength - RawRecord.ABSENT);
     file.writeBytes(record.bytes, record.keyStart, Math.max(0, record.keyLength));
     file.writeVarint((long) record.valueLength - RawRecord.ABSENT);
-    file.writeBytes(record.bytes, record.valueStart, Math.max(0, record.valueLength));
+    file.writeBytes(record.bytes, record.valueStart, record.end - record.valueStart);
   }
 
   /** Emits the records whose indexes in the file satisfy {@code isSelected}. */
@@ -60,8 +67,12 @@ public record TopicCopy(KafkaTable table, ObjectStore store, String uri) {
       }
       record.partition = partition;
       record.offset = input.readVarint();
+      record.timestampMillis = input.readVarint();
+      long headerBytes = input.readVarint();
       record.readKey(input, input.readVarint() + RawRecord.ABSENT);
       record.readValue(input, input.readVarint() + RawRecord.ABSENT);
+      input.skipBytes(headerBytes);
+      record.end = input.getPosition();
       if (isSelected.test(recordIndex)) {
         output.acceptRecord(record);
       }

@@ -8,14 +8,13 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.kafka.metadata.BoundedScanOptions;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
-import dev.keelson.formats.event.EventDecoder;
-import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
-import dev.keelson.spi.read.RecordLocation;
+import dev.keelson.spi.read.RowOrigins;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
 public final class TopicReader implements AutoCloseable {
@@ -41,12 +42,14 @@ public final class TopicReader implements AutoCloseable {
    */
   private static final long MIN_REPORTED_TRANSACTION_MILLIS = 5000;
 
+  private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(5);
+
   private static final String NO_VALUE = "the record has no value";
 
   private final KafkaTable table;
   private final PartitionFetcher fetcher;
   private final BatchDecompressor decompressor = new BatchDecompressor();
-  private final EventDecoder decoder;
+  private final RowDecoder decoder;
   private final MalformedRecordHandler handler;
   private final Map<Integer, PartitionCursor> cursors = new TreeMap<>();
   private final List<PartitionCursor> obsoleteCursors = new ArrayList<>();
@@ -54,13 +57,17 @@ public final class TopicReader implements AutoCloseable {
 
   private int polledRecordCount;
 
+  /** A copy of the next record, while the decoder cannot accept it. */
+  private @Nullable RawRecord deferredRecord;
+
   public TopicReader(
       KafkaTable table,
+      RecordLayout layout,
       List<Field> columns,
       MalformedRecordHandler handler,
       StreamScanOptions options) {
     this.table = table;
-    this.decoder = new EventDecoder(new JsonDecoder(columns), handler);
+    this.decoder = RowDecoder.createDecoder(table, layout, columns, handler);
     this.handler = handler;
     this.options = options;
     this.fetcher = new PartitionFetcher(table, options.discoveryInterval(), this::handleLoss);
@@ -80,12 +87,8 @@ public final class TopicReader implements AutoCloseable {
     return Collections.unmodifiableMap(cursors);
   }
 
-  String getPartitionName(int rowIndex) {
-    return decoder.getRowPartition(rowIndex);
-  }
-
-  long getArrivalTimeMillis(int rowIndex) {
-    return decoder.getRowArrivalTimeMillis(rowIndex);
+  RowOrigins getOrigins() {
+    return decoder;
   }
 
   void interruptPoll() {
@@ -127,10 +130,6 @@ public final class TopicReader implements AutoCloseable {
     return names;
   }
 
-  RecordLocation locateRow(int rowIndex) {
-    return decoder.locateRow(rowIndex);
-  }
-
   public ReaderStatus getStatus() {
     Map<String, PartitionState> states = new HashMap<>();
     long completeTimeMillis = cursors.isEmpty() ? fetcher.getDiscoveryTimeMillis() : Long.MAX_VALUE;
@@ -138,7 +137,7 @@ public final class TopicReader implements AutoCloseable {
     long backlog = 0;
     boolean isBacklogKnown = getTopicPartitionCount() > 0;
     String outageCause = null;
-    String blockingCause = null;
+    String blockingCause = findDeferralCause().orElse(null);
     for (PartitionCursor cursor : cursors.values()) {
       OptionalLong partitionBacklog = cursor.getBacklog();
       if (cursor.getTimeSinceResponse().compareTo(RESPONSE_TIMEOUT) > 0) {
@@ -201,14 +200,24 @@ public final class TopicReader implements AutoCloseable {
         Optional.ofNullable(outageCause == null ? blockingCause : outageCause));
   }
 
+  private Optional<String> findDeferralCause() {
+    return deferredRecord == null ? Optional.empty() : decoder.findWaitCause(deferredRecord);
+  }
+
   /** Emits fetched records, and returns their count. */
   int pollRecords(Duration timeout, BatchConsumer output) {
+    if (findDeferralCause().isPresent()) {
+      LockSupport.parkNanos(Math.min(timeout.toNanos(), DEFERRAL_POLL_INTERVAL.toNanos()));
+      return 0;
+    }
+    deferredRecord = null;
+    decoder.setOutput(output);
     Deque<FetchedBatches> fetched = fetcher.pollBatches(timeout);
     polledRecordCount = 0;
-    while (!fetched.isEmpty() && polledRecordCount < MAX_POLL_RECORD_COUNT) {
+    while (!fetched.isEmpty() && canReadRecords()) {
       FetchedBatches batches = fetched.element();
       PartitionCursor cursor = requireNonNull(cursors.get(batches.getPartition().partition()));
-      readBatches(cursor, batches, output);
+      readBatches(cursor, batches);
       cursor.recordRead(batches);
       if (batches.getLastBatch() == null) {
         fetched.remove();
@@ -218,18 +227,22 @@ public final class TopicReader implements AutoCloseable {
     return polledRecordCount;
   }
 
+  private boolean canReadRecords() {
+    return polledRecordCount < MAX_POLL_RECORD_COUNT && deferredRecord == null;
+  }
+
   @Override
   public void close() {
     decompressor.close();
     fetcher.close();
   }
 
-  private void readBatches(PartitionCursor cursor, FetchedBatches batches, BatchConsumer output) {
-    RecordConsumer consumer = new EventConsumer(cursor.getName(), output);
+  private void readBatches(PartitionCursor cursor, FetchedBatches batches) {
+    RecordConsumer consumer = new EventConsumer(cursor.getName());
     long startOffset = batches.getNextOffset();
     long removedCount = 0;
     try {
-      while (batches.getLastBatch() != null && polledRecordCount < MAX_POLL_RECORD_COUNT) {
+      while (batches.getLastBatch() != null && canReadRecords()) {
         removedCount += batches.countRemovedRecords(cursor.getInitialEndOffset());
         batches.readBatch(decompressor, consumer);
       }
@@ -253,28 +266,30 @@ public final class TopicReader implements AutoCloseable {
   /** Decodes the records of one partition, and reports those without a value. */
   private final class EventConsumer implements RecordConsumer {
     private final String partition;
-    private final ValueDecoder values;
 
-    EventConsumer(String partition, BatchConsumer output) {
+    EventConsumer(String partition) {
       this.partition = partition;
-      values = new ValueDecoder(decoder, _ -> partition, output);
     }
 
     @Override
     public void acceptRecord(RawRecord record) {
+      if (decoder.findWaitCause(record).isPresent()) {
+        deferredRecord = record.copyRecord();
+        throw new RecordDeferral();
+      }
       polledRecordCount++;
-      if (record.hasValue()) {
-        values.acceptRecord(record);
+      if (record.hasValue() || decoder.readsTombstones()) {
+        decoder.acceptRecord(record);
         return;
       }
       // The handler gets the malformed records in the order of their offsets.
-      values.finishRecords();
+      decoder.finishRecords();
       if (record.isTombstone() && !options.skipsTombstones()) {
-        throw ValueDecoder.createRecordError(
+        throw StrictDecoder.createRecordError(
             table,
             partition,
             record.offset,
-            "a stream job reads each record as a new row and cannot apply this tombstone. To read the topic as upserts and deletions, declare its PRIMARY KEY and set 'scan.bounded.mode'. If the results may keep the deleted rows, resume the job with the table option '%s' = 'skip'"
+            "a stream job reads each record as a new row and cannot apply this tombstone. To read the topic as upserts and deletions, declare its PRIMARY KEY and set 'scan.bounded.mode' or 'connector' = 'upsert-kafka'. If the results may keep the deleted rows, resume the job with the table option '%s' = 'skip'"
                 .formatted(BoundedScanOptions.ON_TOMBSTONE));
       }
       handler.handleRecord(partition, record.offset, new byte[0], NO_VALUE);
@@ -282,7 +297,7 @@ public final class TopicReader implements AutoCloseable {
 
     @Override
     public void finishRecords() {
-      values.finishRecords();
+      decoder.finishRecords();
     }
   }
 }

@@ -204,7 +204,7 @@ final class UpsertResolver {
   }
 
   private KeelsonException createRecordError(KeyChange change, String reason) {
-    return ValueDecoder.createRecordError(
+    return StrictDecoder.createRecordError(
         table, table.getPartitionName(change.partition()), change.offset(), reason);
   }
 }

@@ -1,48 +1,32 @@
 package dev.keelson.connectors.kafka.read;
 
 import dev.keelson.columnar.BatchConsumer;
-import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
-import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.formats.event.EventDecoder;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.RecordLocation;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the values of records as rows. A record without a value yields no row. */
-final class ValueDecoder implements RecordConsumer {
+/** Decodes rows whose columns are all in JSON values. A record without a value yields no row. */
+final class ValueDecoder implements RowDecoder {
   private final EventDecoder decoder;
-  private final IntFunction<String> partitionNames;
-  private final BatchConsumer output;
+  private final PartitionNames partitionNames;
+  private BatchConsumer output = _ -> {};
   private EventDecoder.@Nullable Chunk chunk;
 
-  ValueDecoder(EventDecoder decoder, IntFunction<String> partitionNames, BatchConsumer output) {
-    this.decoder = decoder;
-    this.partitionNames = partitionNames;
-    this.output = output;
+  ValueDecoder(KafkaTable table, List<Field> columns, MalformedRecordHandler handler) {
+    decoder = new EventDecoder(new JsonDecoder(columns), handler);
+    partitionNames = new PartitionNames(table);
   }
 
-  /** Creates a decoder that fails at a malformed record. */
-  static ValueDecoder createStrictDecoder(
-      KafkaTable table, List<Field> columns, BatchConsumer output) {
-    MalformedRecordHandler handler =
-        (partition, offset, _, reason) -> {
-          throw createRecordError(table, partition, offset, reason);
-        };
-    return new ValueDecoder(
-        new EventDecoder(new JsonDecoder(columns), handler), table::getPartitionName, output);
-  }
-
-  static KeelsonException createRecordError(
-      KafkaTable table, String partition, long offset, String reason) {
-    return new KeelsonException(
-        ErrorCode.MALFORMED_INPUT,
-        "Cannot read partition %s, offset %d of %s: %s"
-            .formatted(partition, offset, table, reason));
+  @Override
+  public void setOutput(BatchConsumer newOutput) {
+    output = newOutput;
   }
 
   @Override
@@ -51,7 +35,7 @@ final class ValueDecoder implements RecordConsumer {
       return;
     }
     if (chunk == null) {
-      chunk = decoder.startChunk(record.bytes, partitionNames.apply(record.partition), output);
+      chunk = decoder.startChunk(record.bytes, partitionNames.getName(record.partition), output);
     }
     decoder.setArrivalTimeMillis(
         record.timestampMillis > 0 ? record.timestampMillis : ReaderStatus.UNKNOWN_TIME);
@@ -66,7 +50,23 @@ final class ValueDecoder implements RecordConsumer {
     }
   }
 
-  void flushRows() {
+  @Override
+  public void flushRows() {
     decoder.flushRows(output);
+  }
+
+  @Override
+  public String getPartitionName(int rowIndex) {
+    return decoder.getRowPartition(rowIndex);
+  }
+
+  @Override
+  public long getArrivalTimeMillis(int rowIndex) {
+    return decoder.getRowArrivalTimeMillis(rowIndex);
+  }
+
+  @Override
+  public Optional<RecordLocation> locateRow(int rowIndex) {
+    return Optional.of(decoder.locateRow(rowIndex));
   }
 }

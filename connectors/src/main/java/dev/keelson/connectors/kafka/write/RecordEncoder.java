@@ -2,9 +2,11 @@ package dev.keelson.connectors.kafka.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
+import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.write.ColumnConstraints;
 import dev.keelson.formats.json.JsonEncoder;
 import java.util.List;
@@ -21,13 +23,21 @@ public final class RecordEncoder {
   private final JsonEncoder keyEncoder;
   private final JsonEncoder valueEncoder;
 
-  public RecordEncoder(
-      List<Field> columns, ColumnConstraints constraints, int[] keyIndexes, boolean isUpsert) {
+  public RecordEncoder(RecordLayout layout, ColumnConstraints constraints, boolean isUpsert) {
+    List<Field> columns = layout.getColumns();
+    List<Field> keyColumns = layout.resolveWrittenKeyColumns();
     this.constraints = constraints;
-    this.keyIndexes = keyIndexes;
+    this.keyIndexes = keyColumns.stream().mapToInt(columns::indexOf).toArray();
     this.isUpsert = isUpsert;
-    keyEncoder = new JsonEncoder(columns, keyIndexes);
-    valueEncoder = new JsonEncoder(columns);
+    keyEncoder =
+        new JsonEncoder(
+            Lists.transform(
+                columns,
+                column -> keyColumns.contains(column) ? layout.getKeyField(column) : column),
+            keyIndexes);
+    valueEncoder =
+        new JsonEncoder(
+            columns, layout.getValueColumns().stream().mapToInt(columns::indexOf).toArray());
   }
 
   boolean hasKeys() {

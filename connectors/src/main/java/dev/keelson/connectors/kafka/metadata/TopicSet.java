@@ -1,0 +1,189 @@
+package dev.keelson.connectors.kafka.metadata;
+
+import com.google.common.base.Splitter;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.read.ReaderStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.apache.kafka.clients.admin.Admin;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics of a table: those that {@code topic} lists, or those that match {@code topic-pattern}.
+ */
+public final class TopicSet {
+  public static final String TOPIC = "topic";
+  public static final String PATTERN = "topic-pattern";
+
+  /** Each reader has connections and buffers for each topic. */
+  private static final int MAX_TOPIC_COUNT = 100;
+
+  private final TableOptions options;
+  private final Optional<Pattern> pattern;
+  private final List<String> listedNames;
+
+  /** Has the option's text as its topic, for messages. */
+  private final KafkaTable cluster;
+
+  /** Parses the options, without I/O. */
+  public TopicSet(TableOptions options) {
+    this.options = options;
+    try {
+      pattern = options.findString(PATTERN).map(Pattern::compile);
+    } catch (PatternSyntaxException e) {
+      throw options.createValueError(
+          PATTERN, "a regular expression (%s)".formatted(e.getDescription()));
+    }
+    if (pattern.isPresent() && options.findString(TOPIC).isPresent()) {
+      throw options.createValueError(PATTERN, "either it or 'topic'");
+    }
+    listedNames =
+        pattern.isPresent()
+            ? List.of()
+            : Splitter.on(';').splitToStream(options.getString(TOPIC)).distinct().toList();
+    if (!listedNames.stream().allMatch(name -> name.matches("[a-zA-Z0-9._-]{1,249}"))
+        || listedNames.size() > MAX_TOPIC_COUNT) {
+      throw options.createValueError(
+          TOPIC,
+          "the name of one topic, or up to %d names that are separated by semicolons"
+              .formatted(MAX_TOPIC_COUNT));
+    }
+    cluster = new KafkaTable(options, options.getString(pattern.isPresent() ? PATTERN : TOPIC));
+  }
+
+  public Optional<KafkaTable> findOnlyTopic() {
+    return Optional.of(cluster).filter(_ -> listedNames.size() == 1);
+  }
+
+  public KafkaTable getWrittenTopic() {
+    return findOnlyTopic()
+        .orElseThrow(
+            () ->
+                options.createValueError(
+                    pattern.isPresent() ? PATTERN : TOPIC,
+                    "one name in 'topic', because the table is written"));
+  }
+
+  public KafkaTable getTopic(String name) {
+    return new KafkaTable(options, name);
+  }
+
+  public boolean includesTopic(String name) {
+    return pattern.isPresent() ? pattern.get().matcher(name).matches() : listedNames.contains(name);
+  }
+
+  /** Returns the topic of a partition, which is named {@code topic-index}. */
+  public static String getTopicName(String partitionName) {
+    return partitionName.substring(0, partitionName.lastIndexOf('-'));
+  }
+
+  /** Returns the current topics. With a pattern, it asks the brokers. */
+  public List<KafkaTable> listTopics() {
+    if (pattern.isEmpty()) {
+      return findOnlyTopic()
+          .map(List::of)
+          .orElseGet(() -> listedNames.stream().map(this::getTopic).toList());
+    }
+    return selectNames(callAdmin(admin -> admin.listTopics().names())).stream()
+        .map(this::getTopic)
+        .toList();
+  }
+
+  /** Sends a request that concerns no single topic, and waits for its result. */
+  public <T> T callAdmin(Function<Admin, Future<T>> request) {
+    Admin admin = cluster.createClusterAdmin();
+    try {
+      return cluster.runRequest(() -> request.apply(admin).get());
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private List<String> selectNames(Set<String> allNames) {
+    List<String> names = allNames.stream().filter(this::includesTopic).sorted().toList();
+    if (names.size() > MAX_TOPIC_COUNT) {
+      throw new KeelsonException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s matches %d topics; expected at most %d"
+              .formatted(cluster, names.size(), MAX_TOPIC_COUNT));
+    }
+    return names;
+  }
+
+  public Discovery startDiscovery(Duration interval) {
+    return new Discovery(interval);
+  }
+
+  /** Looks for new topics in the background. One thread calls it. */
+  public final class Discovery implements AutoCloseable {
+    /**
+     * A listing has all topics of the cluster, so a reader does not get one for each advance of its
+     * watermark.
+     */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final long intervalNanos;
+    private final Optional<Admin> admin = pattern.map(_ -> cluster.createClusterAdmin());
+    private @Nullable Future<Set<String>> request;
+    private long requestTimeMillis;
+    private long requestNanos = System.nanoTime();
+    private long delayNanos;
+    private List<String> names = listedNames;
+    private long listingTimeMillis =
+        pattern.isPresent() ? ReaderStatus.UNKNOWN_TIME : Long.MAX_VALUE;
+
+    private Discovery(Duration interval) {
+      intervalNanos = interval.toNanos();
+    }
+
+    /** Returns the topics that existed at {@link #getListingTimeMillis}, without blocking. */
+    public List<String> pollNames() {
+      Future<Set<String>> pending = request;
+      if (pending != null && pending.isDone()) {
+        request = null;
+        handleResponse(pending);
+      } else if (pending == null
+          && admin.isPresent()
+          && System.nanoTime() - requestNanos >= delayNanos) {
+        requestTimeMillis = System.currentTimeMillis();
+        requestNanos = System.nanoTime();
+        delayNanos = intervalNanos;
+        request = admin.get().listTopics().names();
+      }
+      return names;
+    }
+
+    private void handleResponse(Future<Set<String>> response) {
+      try {
+        names = selectNames(cluster.runRequest(response::get));
+        listingTimeMillis = requestTimeMillis;
+      } catch (KeelsonException e) {
+        if (e.getErrorCode() != ErrorCode.SERVICE_UNAVAILABLE) {
+          throw e;
+        }
+      }
+    }
+
+    public long getListingTimeMillis() {
+      return listingTimeMillis;
+    }
+
+    public void requestListing() {
+      delayNanos = Math.min(delayNanos, MIN_INTERVAL_NANOS);
+    }
+
+    @Override
+    public void close() {
+      admin.ifPresent(client -> client.close(Duration.ZERO));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.keelson.formats.debezium;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.formats.RecordDecoder;
+import dev.keelson.formats.RecordFormat;
+import dev.keelson.formats.text.TextValues;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** The format {@code debezium-json}. Its rows are the changes of a {@link Changelog}. */
+public final class DebeziumFormat implements RecordFormat {
+  /** The keys of the METADATA columns that the records supply, with their types. */
+  public static final ImmutableMap<String, DataType> METADATA_TYPES =
+      ImmutableMap.of(
+          "value.source.timestamp", DataType.TIMESTAMP_TZ,
+          "value.ingestion-timestamp", DataType.TIMESTAMP_TZ,
+          "value.source.database", DataType.VARCHAR,
+          "value.source.schema", DataType.VARCHAR,
+          "value.source.table", DataType.VARCHAR);
+
+  static final String DECIMAL_MODE = "decimal-handling-mode";
+  static final String TIME_UNIT = "timestamp-unit";
+  static final String POSITION_FIELDS = "position-fields";
+
+  private static final ImmutableMap<String, TimeUnit> UNITS_BY_NAME =
+      ImmutableMap.of(
+          "ms", TimeUnit.MILLISECONDS, "us", TimeUnit.MICROSECONDS, "ns", TimeUnit.NANOSECONDS);
+
+  private final TableDefinition table;
+  private final String optionPrefix;
+  private final Optional<Boolean> includesSchema;
+  private final Optional<String> decimalMode;
+  private final List<String> positionFields;
+
+  /** The empty name stands for all other columns. */
+  private final Map<String, TimeUnit> unitsByColumn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The keys of the options start with {@code optionPrefix}. */
+  public DebeziumFormat(TableOptions options, String optionPrefix, TableDefinition table) {
+    this.table = table;
+    this.optionPrefix = optionPrefix;
+    includesSchema = options.findBoolean(optionPrefix + "schema-include");
+    options.getChoice(optionPrefix + "timestamp-format.standard", "SQL", "ISO-8601");
+    decimalMode =
+        options
+            .findString(optionPrefix + DECIMAL_MODE)
+            .map(
+                _ -> options.getChoice(optionPrefix + DECIMAL_MODE, "precise", "string", "double"));
+    positionFields =
+        Splitter.on(';')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToList(options.findString(optionPrefix + POSITION_FIELDS).orElse("lsn"));
+    for (String entry :
+        Splitter.on(';')
+            .omitEmptyStrings()
+            .split(options.findString(optionPrefix + TIME_UNIT).orElse(""))) {
+      String column = entry.substring(0, Math.max(0, entry.lastIndexOf(':'))).strip();
+      TimeUnit unit = UNITS_BY_NAME.get(entry.substring(entry.lastIndexOf(':') + 1).strip());
+      if (unit == null
+          || (!column.isEmpty()
+              && table.getColumnsList().stream()
+                  .noneMatch(declared -> declared.getName().equalsIgnoreCase(column)))) {
+        throw options.createValueError(
+            optionPrefix + TIME_UNIT,
+            "ms, us or ns, also for single columns, as in 'us;created_at:ms'");
+      }
+      unitsByColumn.put(column, unit);
+    }
+  }
+
+  @Override
+  public RecordDecoder createDecoder(List<Field> columns) {
+    return new DebeziumDecoder(this, table, columns);
+  }
+
+  String getOptionPrefix() {
+    return optionPrefix;
+  }
+
+  /** Returns the members of {@code source} that order the changes, most significant first. */
+  List<String> getPositionFields() {
+    return positionFields;
+  }
+
+  /** Throws if the options exclude a record with, or without, a schema. */
+  void checkSchemaPresence(boolean hasSchema) {
+    if (includesSchema.orElse(hasSchema) != hasSchema) {
+      throw TextValues.createRecordError(
+          "the record has %s schema, but '%sschema-include' is %s"
+              .formatted(hasSchema ? "a" : "no", optionPrefix, !hasSchema));
+    }
+  }
+
+  /** Returns the encoding of {@code column} in records without a schema. */
+  FieldEncoding getDeclaredEncoding(Field column) {
+    DataType type = column.type();
+    FieldEncoding.DecimalForm form = FieldEncoding.DecimalForm.UNKNOWN;
+    if (decimalMode.isPresent() && !decimalMode.get().equals("precise")) {
+      form = FieldEncoding.DecimalForm.DIGITS;
+    } else if (decimalMode.isPresent() && type.kind() == TypeKind.DECIMAL) {
+      form = FieldEncoding.DecimalForm.BASE64;
+    }
+    return new FieldEncoding(
+        type.kind() == TypeKind.DATE
+            ? TimeUnit.DAYS
+            : unitsByColumn.get(unitsByColumn.containsKey(column.name()) ? column.name() : ""),
+        form,
+        type.scale());
+  }
+}

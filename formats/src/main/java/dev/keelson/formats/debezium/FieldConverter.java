@@ -1,0 +1,226 @@
+package dev.keelson.formats.debezium;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.columnar.text.ByteSearch;
+import dev.keelson.columnar.text.Excerpts;
+import dev.keelson.columnar.text.FastValueParser;
+import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.formats.json.JsonDecoder;
+import dev.keelson.formats.text.TextValues;
+import dev.keelson.formats.text.ValueParser;
+import dev.keelson.formats.value.ValueSink;
+import dev.keelson.spi.Changelog;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the JSON values of one field of a Debezium record to its column's type. */
+final class FieldConverter {
+  /**
+   * Debezium's default placeholder for a large value that PostgreSQL has not logged, because it did
+   * not change.
+   */
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
+
+  private static final byte[] UNCHANGED_VALUE = Changelog.UNCHANGED_VALUE.toByteArray();
+  private static final List<String> VARIABLE_SCALE_FIELDS = List.of("scale", "value");
+
+  private final ValueSink sink;
+  private final DataType type;
+  private final String optionPrefix;
+  private final ValueParser parser;
+  private final byte[][] placeholders;
+  private final ByteWriter text = new ByteWriter(0);
+  private final MemberLocator variableScale = new MemberLocator(VARIABLE_SCALE_FIELDS);
+  private final @Nullable JsonDecoder nestedDecoder;
+  private FieldEncoding encoding;
+
+  FieldConverter(Field column, ValueSink sink, FieldEncoding encoding, String optionPrefix) {
+    this.sink = sink;
+    this.encoding = encoding;
+    this.optionPrefix = optionPrefix;
+    type = column.type();
+    parser = new ValueParser(column.name(), type);
+    placeholders =
+        listPlaceholders(type).stream().map(json -> json.getBytes(UTF_8)).toArray(byte[][]::new);
+    nestedDecoder =
+        type.fields().isEmpty() ? null : new JsonDecoder(List.of(new Field("value", type)));
+  }
+
+  /**
+   * A column may also be the text of an array, a map or Base64, so each form counts for every type.
+   */
+  private static List<String> listPlaceholders(DataType type) {
+    byte[] bytes = PLACEHOLDER.getBytes(UTF_8);
+    String string = '"' + PLACEHOLDER + '"';
+    return type.getLayout() != ColumnLayout.BYTES
+        ? List.of()
+        : List.of(
+            string,
+            '"' + Base64.getEncoder().encodeToString(bytes) + '"',
+            "[" + string + "]",
+            Arrays.toString(bytes).replace(" ", ""),
+            "[\"" + UUID.nameUUIDFromBytes(bytes) + "\"]",
+            "{%s:%1$s}".formatted(string),
+            "\"{\\\"%s\\\":\\\"%1$s\\\"}\"".formatted(PLACEHOLDER));
+  }
+
+  void setEncoding(FieldEncoding newEncoding) {
+    encoding = newEncoding;
+  }
+
+  /** Writes a field of the object that {@code object} has scanned. */
+  void convertField(byte[] bytes, MemberLocator object, int fieldIndex) {
+    int start = object.getStart(fieldIndex);
+    int end = object.getEnd(fieldIndex);
+    if (!object.hasValue(bytes, fieldIndex)) {
+      sink.writeNull();
+    } else if (end - start > PLACEHOLDER.length() && isPlaceholder(bytes, start, end)) {
+      sink.writeStoredBytes(UNCHANGED_VALUE, 0, UNCHANGED_VALUE.length);
+    } else if (bytes[start] != '"') {
+      convertUnquoted(bytes, start, end);
+    } else if (ByteSearch.findByte(bytes, start, end, (byte) '\\') == end) {
+      convertString(bytes, start + 1, end - 1);
+    } else {
+      JsonScanner.unescapeString(bytes, start, end, text);
+      convertString(text.getArray(), 0, text.getSize());
+    }
+  }
+
+  private boolean isPlaceholder(byte[] bytes, int start, int end) {
+    for (byte[] placeholder : placeholders) {
+      if (Arrays.equals(bytes, start, end, placeholder, 0, placeholder.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void convertUnquoted(byte[] bytes, int start, int end) {
+    if (type.kind() == TypeKind.VARCHAR) {
+      sink.writeStoredBytes(bytes, start, end);
+    } else if (nestedDecoder != null) {
+      convertNested(nestedDecoder, bytes, start, end);
+    } else if (TextValues.hasDate(type) || type.kind() == TypeKind.TIME) {
+      convertTime(bytes, start, end);
+    } else if (bytes[start] == '{' && TextValues.isNumber(type)) {
+      convertVariableScale(bytes, start);
+    } else {
+      parseText(bytes, start, end, TextValues::parseJsonNumber);
+    }
+  }
+
+  private void convertString(byte[] bytes, int start, int end) {
+    if (type.kind() == TypeKind.VARCHAR) {
+      sink.writeStoredBytes(bytes, start, end);
+    } else if (nestedDecoder != null) {
+      // Debezium writes a JSON column as a string.
+      convertNested(nestedDecoder, bytes, start, end);
+    } else if (encoding.decimalForm() == FieldEncoding.DecimalForm.BASE64
+        && TextValues.isNumber(type)) {
+      convertBase64(new String(bytes, start, end - start, UTF_8), encoding.decimalScale());
+    } else if (encoding.decimalForm() == FieldEncoding.DecimalForm.UNKNOWN
+        && TextValues.isNumber(type)
+        && mayBeBase64(bytes, start, end)) {
+      throw sink.createError(
+          "'%s' may be a number in Base64, and the record has no schema. Set '%s%s' to the connector's decimal.handling.mode, and declare a DECIMAL with the scale of the database's column"
+              .formatted(
+                  Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8)),
+                  optionPrefix,
+                  DebeziumFormat.DECIMAL_MODE));
+    } else {
+      parseText(bytes, start, end, TextValues::parseValue);
+    }
+  }
+
+  private static boolean mayBeBase64(byte[] bytes, int start, int end) {
+    return (end - start) % 4 == 0
+        && bytes[start] != '-'
+        && ByteSearch.findByte(bytes, start, end, (byte) '.') == end;
+  }
+
+  private void parseText(
+      byte[] bytes, int start, int end, BiFunction<DataType, String, Object> generalParser) {
+    long value = parser.parseCommonText(bytes, start, end);
+    if (value != FastValueParser.FAILED) {
+      sink.writeStoredValue(value);
+    } else {
+      sink.writeRow(
+          parser.encodeObject(
+              () -> generalParser.apply(type, new String(bytes, start, end - start, UTF_8))));
+    }
+  }
+
+  private void convertTime(byte[] bytes, int start, int end) {
+    long count = MemberLocator.parseInteger(bytes, start, end);
+    TimeUnit unit = encoding.timeUnit();
+    if (count == FastValueParser.FAILED
+        || (type.kind() == TypeKind.DATE && unit != TimeUnit.DAYS)) {
+      throw sink.createTypeError(Excerpts.getExcerpt(new String(bytes, start, end - start, UTF_8)));
+    }
+    if (unit == null) {
+      throw sink.createError(
+          "the record does not state the unit of %d. Set '%s%s', or declare the column as BIGINT"
+              .formatted(count, optionPrefix, DebeziumFormat.TIME_UNIT));
+    }
+    if (type.kind() == TypeKind.DATE) {
+      sink.writeDays(count);
+    } else {
+      sink.writeTime(count, unit);
+    }
+  }
+
+  private void convertVariableScale(byte[] bytes, int start) {
+    variableScale.scanObject(bytes, start);
+    long scale = variableScale.parseInteger(bytes, 0);
+    if (scale != (short) scale
+        || !variableScale.hasValue(bytes, 1)
+        || bytes[variableScale.getStart(1)] != '"') {
+      throw sink.createTypeError("an object without a scale and a value");
+    }
+    convertBase64(
+        MemberLocator.decodeString(bytes, variableScale.getStart(1), variableScale.getEnd(1)),
+        (int) scale);
+  }
+
+  private void convertBase64(String base64, int scale) {
+    byte[] unscaled;
+    try {
+      unscaled = Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException e) {
+      throw sink.createError("'%s' is no number in Base64".formatted(Excerpts.getExcerpt(base64)));
+    }
+    sink.writeDecimal(unscaled, 0, unscaled.length, scale);
+  }
+
+  private void convertNested(JsonDecoder decoder, byte[] bytes, int start, int end) {
+    byte[] record =
+        Bytes.concat(
+            "{\"value\":".getBytes(UTF_8), Arrays.copyOfRange(bytes, start, end), new byte[] {'}'});
+    try {
+      decoder.decodeRecord(record, 0, record.length);
+    } catch (KeelsonException e) {
+      throw sink.createError(String.valueOf(e.getMessage()).replaceFirst("^column value: ", ""));
+    }
+    decoder.flushRows(
+        row -> {
+          if (row.getColumn(0).isNull(0)) {
+            sink.writeNull();
+          } else {
+            sink.writeRow(row.getColumn(0));
+          }
+        });
+  }
+}

@@ -1,0 +1,170 @@
+package dev.keelson.formats.debezium;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.text.FastValueParser;
+import dev.keelson.columnar.text.JsonScanner;
+import dev.keelson.spi.TableColumns;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the syntax of a JSON object, and locates the values of some of its members. Consecutive
+ * records mostly have the same members in the same order, so each name is first compared with the
+ * one that came next last time.
+ */
+final class MemberLocator {
+  private static final int MAX_MEMBER_COUNT = 4096;
+  private static final int NO_FIELD = -1;
+
+  private static final class Member {
+    /** The name in quotes, and a colon. */
+    final byte[] prefix;
+
+    final int fieldIndex;
+    final boolean isExact;
+    @Nullable Member successor;
+
+    Member(byte[] prefix, int fieldIndex, boolean isExact) {
+      this.prefix = prefix;
+      this.fieldIndex = fieldIndex;
+      this.isExact = isExact;
+    }
+  }
+
+  /** Returns the end of the value at {@code start}, which is an object. */
+  @FunctionalInterface
+  interface ObjectSkipper {
+    int skipObject(byte[] bytes, int start);
+  }
+
+  private final List<String> fieldNames;
+  private final @Nullable ObjectSkipper[] skippers;
+  private final Map<ByteString, Member> membersByName = new HashMap<>();
+  private final Member objectStart = new Member(new byte[0], NO_FIELD, false);
+
+  // By field. The end of an absent one is 0.
+  private final int[] starts;
+  private final int[] ends;
+
+  MemberLocator(List<String> fieldNames) {
+    this.fieldNames = fieldNames;
+    skippers = new ObjectSkipper[fieldNames.size()];
+    starts = new int[fieldNames.size()];
+    ends = new int[fieldNames.size()];
+  }
+
+  void setSkipper(int fieldIndex, ObjectSkipper skipper) {
+    skippers[fieldIndex] = skipper;
+  }
+
+  void clearFields() {
+    Arrays.fill(ends, 0);
+  }
+
+  /**
+   * Scans the object at {@code start}, in a text that ends with a zero byte, and returns its end.
+   */
+  int scanObject(byte[] bytes, int start) {
+    clearFields();
+    int offset = JsonScanner.skipSymbol(bytes, start, '{', "an object");
+    if (bytes[offset] == '}') {
+      return offset + 1;
+    }
+    for (Member member = objectStart; ; offset = JsonScanner.skipSeparator(bytes, offset)) {
+      Member next = member.successor;
+      if (next != null && startsWith(bytes, offset, next.prefix)) {
+        offset = JsonScanner.skipWhitespace(bytes, offset + next.prefix.length);
+      } else {
+        int nameEnd = JsonScanner.skipString(bytes, offset);
+        next = findMember(bytes, offset, nameEnd);
+        member.successor = next;
+        offset = JsonScanner.skipSymbol(bytes, nameEnd, ':', "a colon");
+      }
+      member = next;
+      offset = JsonScanner.skipWhitespace(bytes, scanValue(bytes, offset, member));
+      if (bytes[offset] == '}') {
+        return offset + 1;
+      }
+    }
+  }
+
+  static boolean startsWith(byte[] bytes, int start, byte[] prefix) {
+    return prefix.length <= bytes.length - start
+        && Arrays.equals(bytes, start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
+  private int scanValue(byte[] bytes, int start, Member member) {
+    int index = member.fieldIndex;
+    ObjectSkipper skipper = index != NO_FIELD && bytes[start] == '{' ? skippers[index] : null;
+    int end =
+        skipper == null ? JsonScanner.skipValue(bytes, start, 0) : skipper.skipObject(bytes, start);
+    if (index != NO_FIELD && (member.isExact || ends[index] == 0)) {
+      starts[index] = start;
+      ends[index] = end;
+    }
+    return end;
+  }
+
+  private Member findMember(byte[] bytes, int start, int end) {
+    if (membersByName.size() == MAX_MEMBER_COUNT) {
+      membersByName.values().forEach(member -> member.successor = null);
+      membersByName.clear();
+    }
+    return membersByName.computeIfAbsent(
+        ByteString.copyFrom(bytes, start, end - start),
+        token -> {
+          String name = decodeString(bytes, start, end);
+          return new Member(
+              token.concat(ByteString.copyFromUtf8(":")).toByteArray(),
+              TableColumns.findName(fieldNames, name).orElse(NO_FIELD),
+              fieldNames.contains(name));
+        });
+  }
+
+  /** Returns the text of the valid string {@code bytes[start..end)}, which includes its quotes. */
+  static String decodeString(byte[] bytes, int start, int end) {
+    ByteWriter text = new ByteWriter(0);
+    JsonScanner.unescapeString(bytes, start, end, text);
+    return new String(text.getArray(), 0, text.getSize(), UTF_8);
+  }
+
+  /** Returns whether the last object has the field, and it is not null. */
+  boolean hasValue(byte[] bytes, int fieldIndex) {
+    return ends[fieldIndex] != 0 && bytes[starts[fieldIndex]] != 'n';
+  }
+
+  boolean hasObject(byte[] bytes, int fieldIndex) {
+    return ends[fieldIndex] != 0 && bytes[starts[fieldIndex]] == '{';
+  }
+
+  int getStart(int fieldIndex) {
+    return starts[fieldIndex];
+  }
+
+  int getEnd(int fieldIndex) {
+    return ends[fieldIndex];
+  }
+
+  /** Returns the field's value, or {@link FastValueParser#FAILED} unless it is a 64-bit integer. */
+  long parseInteger(byte[] bytes, int fieldIndex) {
+    return hasValue(bytes, fieldIndex)
+        ? parseInteger(bytes, starts[fieldIndex], ends[fieldIndex])
+        : FastValueParser.FAILED;
+  }
+
+  static long parseInteger(byte[] bytes, int start, int end) {
+    long value = FastValueParser.parseInteger(bytes, start, end);
+    return value == FastValueParser.FAILED
+        ? Objects.requireNonNullElse(
+            Longs.tryParse(new String(bytes, start, end - start, UTF_8)), value)
+        : value;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.keelson.formats.protobuf;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
+import com.google.protobuf.WireFormat;
+import dev.keelson.columnar.Field;
+import dev.keelson.formats.text.TextValues;
+import dev.keelson.formats.value.BinaryInput;
+import dev.keelson.formats.value.ValueSink;
+import dev.keelson.spi.TableColumns;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some fields of a message into their sinks. As in Protobuf's own parsers, the last of a
+ * repeated scalar counts, the occurrences of a nested message are merged, and a member of a oneof
+ * clears the others.
+ */
+final class MessageReader {
+  private static final int MAX_DENSE_FIELD_NUMBER = 1 << 10;
+
+  private final FieldReader[] fields;
+  private final @Nullable FieldReader[] fieldsByNumber;
+  private final Map<Integer, FieldReader> fieldsByLargeNumber = new HashMap<>();
+
+  /** By the number of a member of a oneof, the other members that are read. */
+  private final ListMultimap<Integer, FieldReader> clearedFieldsByNumber =
+      ArrayListMultimap.create();
+
+  /**
+   * Throws {@code MALFORMED_INPUT} unless each of {@code columns} can hold the field with its name.
+   *
+   * @param usesDefaults whether an absent field of this message has its default value instead of
+   *     NULL
+   * @param nestedUsesDefaults the same for the messages inside it
+   */
+  MessageReader(
+      Descriptor type,
+      List<Field> columns,
+      List<ValueSink> sinks,
+      boolean usesDefaults,
+      boolean nestedUsesDefaults) {
+    fields = new FieldReader[columns.size()];
+    fieldsByNumber =
+        new FieldReader
+            [1
+                + Math.min(
+                    MAX_DENSE_FIELD_NUMBER,
+                    type.getFields().stream()
+                        .mapToInt(FieldDescriptor::getNumber)
+                        .max()
+                        .orElse(0))];
+    List<String> names = Lists.transform(type.getFields(), FieldDescriptor::getName);
+    for (int index = 0; index < fields.length; index++) {
+      String name = columns.get(index).name();
+      ValueSink sink = sinks.get(index);
+      FieldDescriptor field =
+          type.getFields()
+              .get(
+                  TableColumns.findName(names, name)
+                      .orElseThrow(
+                          () ->
+                              sink.createError(
+                                  "message %s has no field %s"
+                                      .formatted(type.getFullName(), name))));
+      FieldReader reader = new FieldReader(field, sink, usesDefaults, nestedUsesDefaults);
+      fields[index] = reader;
+      if (field.getNumber() < fieldsByNumber.length) {
+        fieldsByNumber[field.getNumber()] = reader;
+      } else {
+        fieldsByLargeNumber.put(field.getNumber(), reader);
+      }
+      if (field.getRealContainingOneof() instanceof OneofDescriptor oneof) {
+        oneof.getFields().stream()
+            .filter(member -> !member.equals(field))
+            .forEach(member -> clearedFieldsByNumber.put(member.getNumber(), reader));
+      }
+    }
+  }
+
+  void startMessage() {
+    for (FieldReader field : fields) {
+      field.clearValue();
+    }
+  }
+
+  /** Reads up to the limit of {@code input}. */
+  void readFields(BinaryInput input) {
+    while (input.getRemainingBytes() > 0) {
+      long tag = input.readVarint();
+      int number = (int) (tag >>> 3);
+      if (number == 0 || tag >>> Integer.SIZE != 0) {
+        throw TextValues.createRecordError("a Protobuf field has the invalid tag " + tag);
+      }
+      if (!clearedFieldsByNumber.isEmpty()) {
+        clearedFieldsByNumber.get(number).forEach(FieldReader::clearValue);
+      }
+      FieldReader field =
+          number < fieldsByNumber.length ? fieldsByNumber[number] : fieldsByLargeNumber.get(number);
+      if (field != null) {
+        field.readOccurrence(input, (int) tag & 7);
+      } else {
+        skipField(input, (int) tag & 7);
+      }
+    }
+  }
+
+  private static void skipField(BinaryInput input, int wireType) {
+    switch (wireType) {
+      case WireFormat.WIRETYPE_VARINT -> input.readVarint();
+      case WireFormat.WIRETYPE_FIXED64 -> input.skipBytes(Long.BYTES);
+      case WireFormat.WIRETYPE_LENGTH_DELIMITED -> input.skipBytes(input.readVarint());
+      case WireFormat.WIRETYPE_FIXED32 -> input.skipBytes(Integer.BYTES);
+      default ->
+          throw TextValues.createRecordError(
+              "a Protobuf field has the wire type %d; expected 0, 1, 2 or 5".formatted(wireType));
+    }
+  }
+
+  /** Ensures that each sink has a value. */
+  void finishMessage() {
+    for (FieldReader field : fields) {
+      field.finishValue();
+    }
+  }
+}

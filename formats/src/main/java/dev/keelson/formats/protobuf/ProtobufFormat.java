@@ -1,0 +1,157 @@
+package dev.keelson.formats.protobuf;
+
+import com.google.common.base.Suppliers;
+import com.google.common.graph.Traverser;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.formats.RecordDecoder;
+import dev.keelson.formats.RecordFormat;
+import dev.keelson.formats.value.BinaryInput;
+import dev.keelson.formats.value.SequentialDecoder;
+import dev.keelson.spi.TableOptions;
+import dev.keelson.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * The format {@code protobuf}: each record is one message, whose type is in a file of descriptors.
+ */
+public final class ProtobufFormat implements RecordFormat {
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private final TableOptions options;
+  private final String fileKey;
+  private final String nameKey;
+  private final String fileUri;
+  private final String messageName;
+  private final boolean readsDefaults;
+  private final List<Field> declaredColumns;
+  private final ObjectStore store;
+  private final Supplier<Descriptor> messageType = Suppliers.memoize(this::readMessageType);
+
+  /** The keys of the options start with {@code prefix}. */
+  public ProtobufFormat(
+      TableOptions options, String prefix, List<Field> declaredColumns, ObjectStore store) {
+    this.options = options;
+    this.declaredColumns = declaredColumns;
+    this.store = store;
+    nameKey = prefix + "message-class-name";
+    fileKey = prefix + "descriptor-file";
+    messageName = options.getString(nameKey);
+    fileUri = options.getUri(fileKey);
+    readsDefaults = options.findBoolean(prefix + "read-default-values").orElse(false);
+  }
+
+  @Override
+  public RecordDecoder createDecoder(List<Field> columns) {
+    return new Decoder(messageType.get(), columns, readsDefaults);
+  }
+
+  @Override
+  public void validateColumns() {
+    Descriptor type = messageType.get();
+    try {
+      var _ = new Decoder(type, declaredColumns, readsDefaults);
+    } catch (KeelsonException e) {
+      throw options.createValueError(
+          nameKey, "a message that has the table's columns (%s)".formatted(e.getMessage()));
+    }
+  }
+
+  private Descriptor readMessageType() {
+    String expectation =
+        "a file from protoc --include_imports --descriptor_set_out, of at most %d bytes"
+            .formatted(MAX_FILE_BYTES);
+    byte[] content =
+        store
+            .getMetadata(fileUri)
+            .filter(file -> file.length() <= MAX_FILE_BYTES)
+            .flatMap(_ -> store.readObject(fileUri))
+            .orElseThrow(() -> options.createValueError(fileKey, expectation));
+    Map<String, FileDescriptor> filesByName = new HashMap<>();
+    List<Descriptor> types = new ArrayList<>();
+    try {
+      for (FileDescriptorProto file : FileDescriptorSet.parseFrom(content).getFileList()) {
+        if (!filesByName.keySet().containsAll(file.getDependencyList())) {
+          throw options.createValueError(fileKey, expectation);
+        }
+        FileDescriptor built =
+            FileDescriptor.buildFrom(
+                file,
+                file.getDependencyList().stream()
+                    .map(filesByName::get)
+                    .toArray(FileDescriptor[]::new));
+        filesByName.put(file.getName(), built);
+        Traverser.forTree(Descriptor::getNestedTypes)
+            .breadthFirst(built.getMessageTypes())
+            .forEach(types::add);
+      }
+    } catch (InvalidProtocolBufferException | DescriptorValidationException e) {
+      throw options.createValueError(fileKey, expectation);
+    }
+    List<Descriptor> matches =
+        types.stream().filter(type -> type.getFullName().equals(messageName)).toList();
+    if (matches.isEmpty()) {
+      matches = types.stream().filter(this::hasJavaName).toList();
+    }
+    if (matches.size() != 1) {
+      throw options.createValueError(
+          nameKey,
+          "the name of one message, such as "
+              + types.stream().limit(20).map(Descriptor::getFullName).toList());
+    }
+    return matches.getFirst();
+  }
+
+  /** A generated class is in the file's Java package, and possibly inside one outer class. */
+  private boolean hasJavaName(Descriptor type) {
+    FileDescriptor file = type.getFile();
+    String javaPackage =
+        file.getOptions().hasJavaPackage() ? file.getOptions().getJavaPackage() : file.getPackage();
+    String localName =
+        type.getFullName()
+            .substring(file.getPackage().isEmpty() ? 0 : file.getPackage().length() + 1);
+    return messageName
+        .replace('$', '.')
+        .matches(
+            Pattern.quote(javaPackage.isEmpty() ? "" : javaPackage + ".")
+                + (file.getOptions().getJavaMultipleFiles() ? "" : "(\\w+\\.)?")
+                + Pattern.quote(localName));
+  }
+
+  private static final class Decoder extends SequentialDecoder {
+    private final MessageReader reader;
+    private final BinaryInput input = new BinaryInput();
+
+    Decoder(Descriptor type, List<Field> columns, boolean readsDefaults) {
+      super(columns);
+      reader = new MessageReader(type, columns, getSinks(), readsDefaults, readsDefaults);
+    }
+
+    @Override
+    protected void decodeRecord(byte[] bytes, int start, int end) {
+      input.setRecord(bytes, start, end);
+      // No message starts with 0. Confluent's serializers write it before a schema id and a list of
+      // indexes.
+      if (start < end && bytes[start] == 0) {
+        input.skipBytes(1 + Integer.BYTES);
+        for (long indexCount = input.readZigzag(); indexCount > 0; indexCount--) {
+          input.readVarint();
+        }
+      }
+      reader.startMessage();
+      reader.readFields(input);
+      reader.finishMessage();
+    }
+  }
+}
