@@ -70,7 +70,17 @@ public final class PostgresServer implements AutoCloseable {
   public void restart() throws IOException {
     process.start(
         buildCommand(
-            "postgres", "-D", "data", "-h", "127.0.0.1", "-p", Integer.toString(port), "-k", ""),
+            "postgres",
+            "-D",
+            "data",
+            "-h",
+            "127.0.0.1",
+            "-p",
+            Integer.toString(port),
+            "-k",
+            "",
+            "-c",
+            "wal_level=logical"),
         Map.of(),
         () -> openConnection().close());
   }

@@ -2,6 +2,7 @@ package dev.keelson.cli.output;
 
 import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.JobStatus;
+import dev.keelson.api.client.PartitionStatus;
 import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TableStatus;
@@ -117,6 +118,9 @@ public final class JobReport {
           formatField(stream, "eventCount", "%,d", stream.eventCount()),
           formatField(stream, "restartCount", "%d", stream.restartCount()),
           formatField(stream, "workerIds", "%s", String.join(", ", stream.workerIds())));
+      if (!stream.partitions().isEmpty()) {
+        printPartitions(stream.partitions(), output);
+      }
       return;
     }
     TaskTotals tasks = job.tasks();
@@ -133,6 +137,21 @@ public final class JobReport {
     if (!job.stages().isEmpty()) {
       printStages(job.stages(), output);
     }
+  }
+
+  private static void printPartitions(List<PartitionStatus> partitions, PrintWriter output) {
+    TextTable table = new TextTable("table", "partition", "offset", "watermark");
+    table.alignRight(2);
+    for (PartitionStatus partition : partitions) {
+      table.addRow(
+          partition.table(),
+          partition.partition(),
+          Long.toString(partition.offset()),
+          partition.watermarkMillis() instanceof Long millis
+              ? Instant.ofEpochMilli(millis).toString()
+              : "");
+    }
+    table.print(output);
   }
 
   private static void printStages(List<StageStatus> stages, PrintWriter output) {

@@ -34,7 +34,7 @@ final class SourceProgress {
   SourceProgress(StreamJobDefinition job) {
     job.plan().getStream().getStagesList().stream()
         .map(stage -> stage.getFragment().getNodes(0).getStream().getSource())
-        .filter(source -> source.hasTable() && !source.getTable().getIsFinite())
+        .filter(source -> source.hasTable())
         .forEach(source -> tablesBySourceId.put(source.getSourceId(), source.getTable()));
     recordDecision(job.checkpoint());
   }

@@ -306,6 +306,14 @@ components:
         deadLetterCount: { type: integer }
         stateBytes: { type: integer }
         unknownFields: { type: array, items: { type: string }, description: The properties that hold no measured value. }
+        partitions: { type: array, items: { $ref: "#/components/schemas/PartitionStatus" }, description: At most 1000 Kafka partitions. }
+    PartitionStatus:
+      type: object
+      properties:
+        table: { type: string }
+        partition: { type: string, description: TOPIC-INDEX }
+        offset: { type: integer, description: That of the next record after the last checkpoint. }
+        watermarkMillis: { type: [integer, "null"] }
     JobLog:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.clauses;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Futures;
 import dev.keelson.api.client.KeelsonClient;
@@ -54,18 +55,26 @@ final class ConnectorCluster implements AutoCloseable {
         .formatted(name, kafka.getBootstrapServers());
   }
 
-  /** Sends record n with a timestamp of n + 1 ms. An empty value is a tombstone. */
-  void sendRecords(String topic, List<String> values) {
+  /**
+   * Sends record n with a timestamp of n + 1 ms. A record is VALUE or KEY => VALUE, and an empty
+   * value is a tombstone.
+   */
+  void sendRecords(String topic, List<String> records) {
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(
             Map.of("bootstrap.servers", kafka.getBootstrapServers()),
             new StringSerializer(),
             new StringSerializer())) {
-      for (int index = 0; index < values.size(); index++) {
+      for (int index = 0; index < records.size(); index++) {
+        List<String> parts = Splitter.on(" =>").trimResults().splitToList(records.get(index));
         Futures.getUnchecked(
             producer.send(
                 new ProducerRecord<>(
-                    topic, 0, index + 1L, "key", Strings.emptyToNull(values.get(index)))));
+                    topic,
+                    0,
+                    index + 1L,
+                    parts.size() == 1 ? "key" : parts.getFirst(),
+                    Strings.emptyToNull(parts.getLast()))));
       }
     }
   }

@@ -47,6 +47,7 @@ final class TableProbe {
                   .formatted(use.getFormat(), directory);
           case "delta" -> "'connector' = 'delta', 'path' = '%s'".formatted(directory);
           case "kafka" -> cluster.createTopic(name);
+          case "upsert-kafka" -> cluster.createTopic(name).replace("'kafka'", "'upsert-kafka'");
           case "jdbc" -> cluster.formatPostgresOptions(name);
           default -> "'connector' = '%s'".formatted(use.getConnectorName());
         };
@@ -65,6 +66,9 @@ final class TableProbe {
       }
       Matcher columnList = COLUMN_LIST.matcher(input);
       String columns = columnList.find() ? columnList.group() : "(a VARCHAR)";
+      if (use == TableUse.KAFKA_UPSERT_SOURCE && !columns.contains("PRIMARY KEY")) {
+        columns = "(a VARCHAR, PRIMARY KEY (a) NOT ENFORCED)";
+      }
       storeContent(columnList.replaceFirst(""));
       String declaration = declareTable(columns, options);
       return use.isStream() ? readStream(declaration) : readRows(declaration);
@@ -80,7 +84,8 @@ final class TableProbe {
               options.contains("source.monitor-interval")
                   ? ""
                   : "'source.monitor-interval' = '50 ms'";
-          case KAFKA_SOURCE -> options.contains("scan.bounded.mode") ? "" : BOUNDED;
+          case KAFKA_SOURCE, KAFKA_UPSERT_SOURCE ->
+              options.contains("scan.bounded.mode") ? "" : BOUNDED;
           default -> "";
         };
     return "CREATE TABLE t %s WITH (%s)"

@@ -16,6 +16,7 @@ enum TableUse {
   KAFKA_SOURCE("kafka"),
   KAFKA_STREAM("kafka"),
   KAFKA_SINK("kafka"),
+  KAFKA_UPSERT_SOURCE("upsert-kafka"),
   POSTGRES_SOURCE("jdbc"),
   POSTGRES_SINK("jdbc"),
   RANGE_SOURCE("range");

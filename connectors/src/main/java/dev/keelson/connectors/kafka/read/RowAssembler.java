@@ -16,6 +16,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.RecordLayout;
+import dev.keelson.connectors.kafka.metadata.RecordMetadata;
 import dev.keelson.formats.RecordGroup;
 import dev.keelson.spi.Changelog;
 import dev.keelson.spi.read.MalformedRecordHandler;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Builds rows from the keys, the values and the metadata of records, in any formats. */

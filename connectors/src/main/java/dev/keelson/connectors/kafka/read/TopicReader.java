@@ -223,7 +223,7 @@ public final class TopicReader implements AutoCloseable {
         fetched.remove();
       }
     }
-    decoder.flushRows(output);
+    decoder.flushRows();
     return polledRecordCount;
   }
 
