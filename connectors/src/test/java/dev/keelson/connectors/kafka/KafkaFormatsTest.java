@@ -1,181 +1,337 @@
 package dev.keelson.connectors.kafka;
 
-import java.util.Map;
-import org.junit.jupiter.api.Timeout;
-import dev.keelson.columnar.ColumnValues;
-import java.util.Collections;
-import dev.keelson.protocol.TypeCodec;
-import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.columnar.ErrorCode;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.ArrayList;
-import dev.keelson.connectors.TestTables;
-import java.time.Duration;
-import java.io.IOException;
-import dev.keelson.spi.read.StreamReader;
-import java.nio.file.Path;
-import java.util.UUID;
-import org.junit.jupiter.api.BeforeAll;
-import dev.keelson.columnar.DataType;
-import dev.keelson.spi.read.ReaderStatus;
-import java.util.function.BooleanSupplier;
-import java.util.Arrays;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.keelson.spi.TableSource;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Instant;
-import dev.keelson.columnar.Field;
-import dev.keelson.testservices.KafkaServer;
-import com.google.protobuf.ByteString;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.header.internals.RecordHeader;
+
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.metadata.RecordMetadata;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.TableSource;
+import dev.keelson.spi.read.ReaderStatus;
+import dev.keelson.spi.read.StreamReader;
+import dev.keelson.testservices.KafkaServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Schema registries, record metadata, several topics and group offsets, with a real broker. */
 @Timeout(180)
 class KafkaFormatsTest {
-private static final List<Field> COLUMNS = List.of(new Field("id", DataType.BIGINT), new Field("depot", DataType.VARCHAR));
-private static final String FIRST_SCHEMA = """
+  private static final List<Field> COLUMNS =
+      List.of(new Field("id", DataType.BIGINT), new Field("depot", DataType.VARCHAR));
+  private static final String FIRST_SCHEMA =
+"""
 {"type": "record", "name": "Scan", "fields": [{"name": "number", "type": "int"}]}""";
-private static final String READER_SCHEMA = """
+  private static final String READER_SCHEMA =
+"""
 {"type": "record", "name": "Scan", "fields": [{"name": "id", "type": "long", "aliases": ["number"]},
  {"name": "depot", "type": "string", "default": "none"}]}""";
-private static KafkaServer server;
-private static KafkaProducer<byte[], byte[]> producer;
+  private static KafkaServer server;
+  private static KafkaProducer<byte[], byte[]> producer;
 
-@TempDir Path directory;
-private final String topic = "t" + UUID.randomUUID();
-private final List<List<Object>> rows = new ArrayList<>();
-private final List<String> errors = new ArrayList<>();
-private TestTables tables;
+  @TempDir Path directory;
+  private final String topic = "t" + UUID.randomUUID();
+  private final List<List<Object>> rows = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private TestTables tables;
 
-@BeforeAll
-static void startBroker() throws IOException {
-server = KafkaServer.start();
-// Only a flush ends a batch.
-producer = new KafkaProducer<>(Map.of("bootstrap.servers", server.getBootstrapServers(), "linger.ms", 60_000, "compression.type", "gzip"), new ByteArraySerializer(), new ByteArraySerializer());
-}
+  @BeforeAll
+  static void startBroker() throws IOException {
+    server = KafkaServer.start();
+    // Only a flush ends a batch.
+    producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers",
+                server.getBootstrapServers(),
+                "linger.ms",
+                60_000,
+                "compression.type",
+                "gzip"),
+            new ByteArraySerializer(),
+            new ByteArraySerializer());
+  }
 
-@AfterAll
-static void stopBroker() { producer.close(); server.close(); }
+  @AfterAll
+  static void stopBroker() {
+    producer.close();
+    server.close();
+  }
 
-@BeforeEach
-void createTopic() {
-tables = new TestTables(directory);
-server.createTopic(topic, 1);
-}
+  @BeforeEach
+  void createTopic() {
+    tables = new TestTables(directory);
+    server.createTopic(topic, 1);
+  }
 
-@Test
-void waitsInsideBatchForSchemaAndResolvesEachVersion() throws IOException {
-try (SchemaRegistryMock registry = new SchemaRegistryMock()) {
-registry.addResponse("/schemas/ids/1", Map.of("schema", FIRST_SCHEMA));
-registry.addResponse("/subjects/depot/versions/3", Map.of("schema", """
+  @Test
+  void waitsInsideBatchForSchemaAndResolvesEachVersion() throws IOException {
+    try (SchemaRegistryMock registry = new SchemaRegistryMock()) {
+      registry.addResponse("/schemas/ids/1", Map.of("schema", FIRST_SCHEMA));
+      registry.addResponse(
+          "/subjects/depot/versions/3",
+          Map.of(
+              "schema",
+"""
 {"type": "enum", "name": "Depot", "symbols": ["Oslo", "Rome"]}"""));
-registry.addResponse("/schemas/ids/2", Map.of("references", List.of(Map.of("subject", "depot", "version", 3)), "schema", """
+      registry.addResponse(
+          "/schemas/ids/2",
+          Map.of(
+              "references",
+              List.of(Map.of("subject", "depot", "version", 3)),
+              "schema",
+"""
 {"type": "record", "name": "Scan", "fields": [{"name": "depot", "type": "Depot"},
  {"name": "added", "type": "int"}, {"name": "id", "type": "long"}]}"""));
-TableDefinition table = defineTable("format", "avro-confluent", "avro-confluent.url", registry.getUrl(), "avro-confluent.schema", READER_SCHEMA, "avro-confluent.basic-auth.user-info", SchemaRegistryMock.USER_INFO);
-Map<String, ByteString> positions;
-try (StreamReader reader = openReader(table, getStartPositions(table))) {
-sendValues(topic, "\0\0\0\0\1\2");
-pollUntil(reader, () -> rows.size() == 1);
-registry.setAvailable(false);
-sendValues(topic, "\0\0\0\0\1\4", "\0\0\0\0\2\2\0\6", "{}", "\0\0\0\0\7\0", "\0\0\0\0\1\10");
-pollUntil(reader, () -> reader.pollStatus().waitCause().orElse("").matches("waiting for schema 2 .*404.*"));
-assertThat(rows).hasSize(2);
-assertThat(errors).isEmpty();
-assertThat(reader.pollStatus().partitions()).doesNotContainValue(ReaderStatus.PartitionState.CAUGHT_UP);
-positions = reader.getPositions();
-registry.setAvailable(true);
-pollUntil(reader, () -> rows.size() == 4);
-}
-List<List<Object>> expectedRows = List.of(List.of(1L, "none"), List.of(2L, "none"), List.of(3L, "Rome"), List.of(4L, "none"));
-assertThat(rows).isEqualTo(expectedRows);
-assertThat(errors).satisfiesExactly(error -> assertThat(error).startsWith("3: the record does not start with"), error -> assertThat(error).matches("4: .* no schema with the id 7"));
-rows.clear();
-try (StreamReader reader = openReader(table, positions)) { pollUntil(reader, () -> rows.size() >= 2); }
-assertThat(rows).isEqualTo(expectedRows.subList(2, 4));
+      TableDefinition table =
+          defineTable(
+              "format",
+              "avro-confluent",
+              "avro-confluent.url",
+              registry.getUrl(),
+              "avro-confluent.schema",
+              READER_SCHEMA,
+              "avro-confluent.basic-auth.user-info",
+              SchemaRegistryMock.USER_INFO);
+      Map<String, ByteString> positions;
+      try (StreamReader reader = openReader(table, getStartPositions(table))) {
+        sendValues(topic, "\0\0\0\0\1\2");
+        pollUntil(reader, () -> rows.size() == 1);
+        registry.setAvailable(false);
+        sendValues(
+            topic, "\0\0\0\0\1\4", "\0\0\0\0\2\2\0\6", "{}", "\0\0\0\0\7\0", "\0\0\0\0\1\10");
+        pollUntil(
+            reader,
+            () ->
+                reader.pollStatus().waitCause().orElse("").matches("waiting for schema 2 .*404.*"));
+        assertThat(rows).hasSize(2);
+        assertThat(errors).isEmpty();
+        assertThat(reader.pollStatus().partitions())
+            .doesNotContainValue(ReaderStatus.PartitionState.CAUGHT_UP);
+        positions = reader.getPositions();
+        registry.setAvailable(true);
+        pollUntil(reader, () -> rows.size() == 4);
+      }
+      List<List<Object>> expectedRows =
+          List.of(
+              List.of(1L, "none"), List.of(2L, "none"), List.of(3L, "Rome"), List.of(4L, "none"));
+      assertThat(rows).isEqualTo(expectedRows);
+      assertThat(errors)
+          .satisfiesExactly(
+              error -> assertThat(error).startsWith("3: the record does not start with"),
+              error -> assertThat(error).matches("4: .* no schema with the id 7"));
+      rows.clear();
+      try (StreamReader reader = openReader(table, positions)) {
+        pollUntil(reader, () -> rows.size() >= 2);
+      }
+      assertThat(rows).isEqualTo(expectedRows.subList(2, 4));
 
-TableDefinition bounded = table.toBuilder().putOptions("scan.bounded.mode", "specific-offsets").putOptions("scan.bounded.specific-offsets", "partition:0,offset:3").build();
-assertThat(tables.readRows(bounded)).isEqualTo(expectedRows.subList(0, 3));
-TestTables.assertFailure(ErrorCode.ACCESS_DENIED, () -> tables.readRows(bounded.toBuilder().removeOptions("avro-confluent.basic-auth.user-info").build()), "401");
-}
-}
+      TableDefinition bounded =
+          table.toBuilder()
+              .putOptions("scan.bounded.mode", "specific-offsets")
+              .putOptions("scan.bounded.specific-offsets", "partition:0,offset:3")
+              .build();
+      assertThat(tables.readRows(bounded)).isEqualTo(expectedRows.subList(0, 3));
+      TestTables.assertFailure(
+          ErrorCode.ACCESS_DENIED,
+          () ->
+              tables.readRows(
+                  bounded.toBuilder().removeOptions("avro-confluent.basic-auth.user-info").build()),
+          "401");
+    }
+  }
 
-@Test
-void readsKeysAndMetadataBesideMalformedRecords() {
-long millis = System.currentTimeMillis();
-List<String> keys = Arrays.asList("{\"id\":1}", "{", "{\"id\":3}", null, "{\"id\":5}");
-for (int index = 0; index < keys.size(); index++) {
-var _ = producer.send(new ProducerRecord<>(topic, 0, millis + index, keys.get(index) == null ? null : keys.get(index).getBytes(UTF_8), new byte[] {(byte) (index == 2 ? -1 : 'a' + index)},
-List.of(new RecordHeader("h" + index, null))));
-}
-producer.flush();
-TableDefinition table = defineTable("key.format", "json", "key.fields", "id", "value.format", "raw", "value.fields-include", "EXCEPT_KEY").toBuilder()
-.addAllColumns(TypeCodec.encodeFields(List.of(new Field("o", DataType.BIGINT), new Field("t", DataType.TIMESTAMP_TZ), new Field("h", RecordMetadata.HEADERS_TYPE))))
-.putAllMetadataKeys(Map.of("o", "offset", "t", "timestamp", "h", "headers")).build();
-try (StreamReader reader = openReader(table, getStartPositions(table))) { pollUntil(reader, () -> rows.size() + errors.size() == keys.size()); }
+  @Test
+  void readsKeysAndMetadataBesideMalformedRecords() {
+    long millis = System.currentTimeMillis();
+    List<String> keys = Arrays.asList("{\"id\":1}", "{", "{\"id\":3}", null, "{\"id\":5}");
+    for (int index = 0; index < keys.size(); index++) {
+      var _ =
+          producer.send(
+              new ProducerRecord<>(
+                  topic,
+                  0,
+                  millis + index,
+                  keys.get(index) == null ? null : keys.get(index).getBytes(UTF_8),
+                  new byte[] {(byte) (index == 2 ? -1 : 'a' + index)},
+                  List.of(new RecordHeader("h" + index, null))));
+    }
+    producer.flush();
+    TableDefinition table =
+        defineTable(
+                "key.format",
+                "json",
+                "key.fields",
+                "id",
+                "value.format",
+                "raw",
+                "value.fields-include",
+                "EXCEPT_KEY")
+            .toBuilder()
+            .addAllColumns(
+                TypeCodec.encodeFields(
+                    List.of(
+                        new Field("o", DataType.BIGINT),
+                        new Field("t", DataType.TIMESTAMP_TZ),
+                        new Field("h", RecordMetadata.HEADERS_TYPE))))
+            .putAllMetadataKeys(Map.of("o", "offset", "t", "timestamp", "h", "headers"))
+            .build();
+    try (StreamReader reader = openReader(table, getStartPositions(table))) {
+      pollUntil(reader, () -> rows.size() + errors.size() == keys.size());
+    }
 
-assertThat(rows).containsExactly(Arrays.asList(1L, "a", 0L, Instant.ofEpochMilli(millis), Collections.singletonMap("h0", null)),
-Arrays.asList(null, "d", 3L, Instant.ofEpochMilli(millis + 3), Collections.singletonMap("h3", null)),
-Arrays.asList(5L, "e", 4L, Instant.ofEpochMilli(millis + 4), Collections.singletonMap("h4", null)));
-assertThat(errors).satisfiesExactly(error -> assertThat(error).startsWith("1: in the key"), error -> assertThat(error).matches("2: .*UTF-8"));
-assertThat(tables.readRows(table.toBuilder().putAllOptions(Map.of("scan.bounded.mode", "latest-offset", "scan.startup.mode", "specific-offsets", "scan.startup.specific-offsets", "partition:0,offset:3")).build())).isEqualTo(rows.subList(1, 3));
-}
+    assertThat(rows)
+        .containsExactly(
+            Arrays.asList(
+                1L, "a", 0L, Instant.ofEpochMilli(millis), Collections.singletonMap("h0", null)),
+            Arrays.asList(
+                null,
+                "d",
+                3L,
+                Instant.ofEpochMilli(millis + 3),
+                Collections.singletonMap("h3", null)),
+            Arrays.asList(
+                5L,
+                "e",
+                4L,
+                Instant.ofEpochMilli(millis + 4),
+                Collections.singletonMap("h4", null)));
+    assertThat(errors)
+        .satisfiesExactly(
+            error -> assertThat(error).startsWith("1: in the key"),
+            error -> assertThat(error).matches("2: .*UTF-8"));
+    assertThat(
+            tables.readRows(
+                table.toBuilder()
+                    .putAllOptions(
+                        Map.of(
+                            "scan.bounded.mode",
+                            "latest-offset",
+                            "scan.startup.mode",
+                            "specific-offsets",
+                            "scan.startup.specific-offsets",
+                            "partition:0,offset:3"))
+                    .build()))
+        .isEqualTo(rows.subList(1, 3));
+  }
 
-@Test
-void discoversTopicsAndContinuesFromGroupOffsets() {
-TableDefinition table = defineTable("topic-pattern", topic + "(-[ab])?", "properties.group.id", topic).toBuilder().removeOptions("topic").build();
-sendValues(topic, "{\"id\":1}");
-Map<String, ByteString> positions;
-try (StreamReader reader = openReader(table, getStartPositions(table))) {
-pollUntil(reader, () -> rows.size() == 1);
-for (String suffix : List.of("-other", "-a")) {
-server.createTopic(topic + suffix, 2);
-sendValues(topic + suffix, "{\"id\":2}");
-}
-pollUntil(reader, () -> { reader.requestPartitionDiscovery(); return rows.size() >= 2; });
-positions = reader.getPositions();
-}
-assertThat(positions).containsOnlyKeys(topic + "-0", topic + "-a-0", topic + "-a-1");
-((TableSource.Unbounded) tables.createSource(table)).reportVisiblePositions(positions);
-sendValues(topic + "-a", "{\"id\":3}");
-TableDefinition unread = table.toBuilder().putOptions("scan.startup.mode", "group-offsets").putOptions("scan.bounded.mode", "latest-offset").build();
-assertThat(tables.readRows(unread)).map(List::getFirst).containsExactly(3L);
+  @Test
+  void discoversTopicsAndContinuesFromGroupOffsets() {
+    TableDefinition table =
+        defineTable("topic-pattern", topic + "(-[ab])?", "properties.group.id", topic).toBuilder()
+            .removeOptions("topic")
+            .build();
+    sendValues(topic, "{\"id\":1}");
+    Map<String, ByteString> positions;
+    try (StreamReader reader = openReader(table, getStartPositions(table))) {
+      pollUntil(reader, () -> rows.size() == 1);
+      for (String suffix : List.of("-other", "-a")) {
+        server.createTopic(topic + suffix, 2);
+        sendValues(topic + suffix, "{\"id\":2}");
+      }
+      pollUntil(
+          reader,
+          () -> {
+            reader.requestPartitionDiscovery();
+            return rows.size() >= 2;
+          });
+      positions = reader.getPositions();
+    }
+    assertThat(positions).containsOnlyKeys(topic + "-0", topic + "-a-0", topic + "-a-1");
+    ((TableSource.Unbounded) tables.createSource(table)).reportVisiblePositions(positions);
+    sendValues(topic + "-a", "{\"id\":3}");
+    TableDefinition unread =
+        table.toBuilder()
+            .putOptions("scan.startup.mode", "group-offsets")
+            .putOptions("scan.bounded.mode", "latest-offset")
+            .build();
+    assertThat(tables.readRows(unread)).map(List::getFirst).containsExactly(3L);
 
-server.createTopic(topic + "-b", 1);
-sendValues(topic + "-b", "{\"id\":4}");
-TestTables.assertFailure(ErrorCode.INVALID_OPTION, () -> tables.readRows(unread), "an offset for partition " + topic + "-b-0");
-try (StreamReader reader = openReader(table, positions)) { pollUntil(reader, () -> rows.size() >= 4); }
-assertThat(rows).map(List::getFirst).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
-}
+    server.createTopic(topic + "-b", 1);
+    sendValues(topic + "-b", "{\"id\":4}");
+    TestTables.assertFailure(
+        ErrorCode.INVALID_OPTION,
+        () -> tables.readRows(unread),
+        "an offset for partition " + topic + "-b-0");
+    try (StreamReader reader = openReader(table, positions)) {
+      pollUntil(reader, () -> rows.size() >= 4);
+    }
+    assertThat(rows).map(List::getFirst).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+  }
 
-private TableDefinition defineTable(String... options) {
-return TestTables.defineTable(COLUMNS, options).toBuilder().putAllOptions(Map.of("connector", "kafka", "topic", topic, "properties.bootstrap.servers", server.getBootstrapServers())).build();
-}
+  private TableDefinition defineTable(String... options) {
+    return TestTables.defineTable(COLUMNS, options).toBuilder()
+        .putAllOptions(
+            Map.of(
+                "connector",
+                "kafka",
+                "topic",
+                topic,
+                "properties.bootstrap.servers",
+                server.getBootstrapServers()))
+        .build();
+  }
 
-private static void sendValues(String topicName, String... values) {
-for (String value : values) { var _ = producer.send(new ProducerRecord<>(topicName, value.getBytes(UTF_8))); }
-producer.flush();
-}
+  private static void sendValues(String topicName, String... values) {
+    for (String value : values) {
+      var _ = producer.send(new ProducerRecord<>(topicName, value.getBytes(UTF_8)));
+    }
+    producer.flush();
+  }
 
-private Map<String, ByteString> getStartPositions(TableDefinition table) { return ((TableSource.Unbounded) tables.createSource(table)).resolveStartPositions(); }
+  private Map<String, ByteString> getStartPositions(TableDefinition table) {
+    return ((TableSource.Unbounded) tables.createSource(table)).resolveStartPositions();
+  }
 
-private StreamReader openReader(TableDefinition table, Map<String, ByteString> positions) {
-return ((TableSource.Unbounded) tables.createSource(table)).openReader(IntStream.range(0, table.getColumnsCount()).toArray(), 0, 1, positions, (_, offset, _, reason) -> errors.add(offset + ": " + reason));
-}
+  private StreamReader openReader(TableDefinition table, Map<String, ByteString> positions) {
+    return ((TableSource.Unbounded) tables.createSource(table))
+        .openReader(
+            IntStream.range(0, table.getColumnsCount()).toArray(),
+            0,
+            1,
+            positions,
+            (_, offset, _, reason) -> errors.add(offset + ": " + reason));
+  }
 
-private void pollUntil(StreamReader reader, BooleanSupplier condition) {
-List<DataType> types = List.of(DataType.BIGINT, DataType.VARCHAR, DataType.BIGINT, DataType.TIMESTAMP_TZ, RecordMetadata.HEADERS_TYPE);
-while (!condition.getAsBoolean()) {
-assertThat(Thread.interrupted()).as("timed out with %s and %s", rows, errors).isFalse();
-reader.pollRecords(Duration.ofMillis(20), batch -> rows.addAll(ColumnValues.getRows(types.subList(0, batch.getColumnCount()), batch)));
-}
-}
+  private void pollUntil(StreamReader reader, BooleanSupplier condition) {
+    List<DataType> types =
+        List.of(
+            DataType.BIGINT,
+            DataType.VARCHAR,
+            DataType.BIGINT,
+            DataType.TIMESTAMP_TZ,
+            RecordMetadata.HEADERS_TYPE);
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.interrupted()).as("timed out with %s and %s", rows, errors).isFalse();
+      reader.pollRecords(
+          Duration.ofMillis(20),
+          batch ->
+              rows.addAll(ColumnValues.getRows(types.subList(0, batch.getColumnCount()), batch)));
+    }
+  }
 }

@@ -1,64 +1,112 @@
 package dev.keelson.formats.debezium;
 
-import org.junit.jupiter.api.Test;
-import dev.keelson.protocol.TypeCodec;
-import dev.keelson.columnar.DataType;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.google.common.base.Splitter;
-import dev.keelson.spi.Changelog;
-import java.io.IOException;
-import dev.keelson.columnar.ColumnValues;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import dev.keelson.protocol.plan.TableDefinition;
-import dev.keelson.formats.TestRecords;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.util.HexFormat;
-import com.google.common.collect.Lists;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.time.Instant;
-import java.util.Random;
-import dev.keelson.columnar.Field;
-import dev.keelson.formats.RecordFormat;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.keelson.columnar.ColumnValues;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.formats.RecordFormat;
+import dev.keelson.formats.TestRecords;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Changelog;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The records that a real Debezium does not send on request. */
 class DebeziumFormatTest {
-private static final List<Field> COLUMNS = List.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR), new Field("price", DataType.ofDecimal(10, 2)),
-new Field("valid_from", DataType.TIMESTAMP_TZ), Changelog.COLUMNS.get(Changelog.KIND));
+  private static final List<Field> COLUMNS =
+      List.of(
+          new Field("id", DataType.BIGINT),
+          new Field("name", DataType.VARCHAR),
+          new Field("price", DataType.ofDecimal(10, 2)),
+          new Field("valid_from", DataType.TIMESTAMP_TZ),
+          Changelog.COLUMNS.get(Changelog.KIND));
 
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4})
-void readsMembersInAnyOrderAndSpacing(long seed) throws IOException {
-Random random = new Random(seed);
-ObjectMapper json = new ObjectMapper();
-List<byte[]> records = new ArrayList<>();
-List<List<Object>> rows = new ArrayList<>();
-for (long id = 0; id < 400; id++) {
-String name = Arrays.asList(null, "", "Köln", "a\"}\\\n", "x".repeat(100)).get(random.nextInt(5));
-BigDecimal price = BigDecimal.valueOf(random.nextInt(), 2);
-long millis = random.nextLong(1L << 42);
-int kind = List.of(Changelog.UPSERT, Changelog.DELETION, Changelog.SNAPSHOT_ROW).get(random.nextInt(3));
-boolean isDeletion = kind == Changelog.DELETION;
-Object row = createObject(random, "id", id, "name", name, "price", price.unscaledValue().toByteArray(), "valid_from", millis, "other", List.of(Map.of("id", -1.5e30)));
-Object change = createObject(random, "before", isDeletion ? row : random.nextBoolean() ? null : Map.of("id", id, "name", "old"), "after", isDeletion ? null : row,
-"source", createObject(random, "lsn", id, "ts_ms", millis, "snapshot", false), "op", isDeletion ? "d" : kind == Changelog.UPSERT ? "u" : "r");
-records.add((random.nextInt(8) == 0 ? json.writerWithDefaultPrettyPrinter() : json.writer()).writeValueAsBytes(random.nextInt(8) == 0 ? createObject(random, "schema", null, "payload", change) : change));
-Object kindValue = ColumnValues.decodeLong(COLUMNS.getLast().type(), kind);
-rows.add(isDeletion ? Arrays.asList(id, null, null, null, kindValue) : Arrays.asList(id, name, price, Instant.ofEpochMilli(millis), kindValue));
-}
-TestRecords.assertRowsAmongCorruptRecords(createFormat("decimal-handling-mode", "precise", "timestamp-unit", "us;valid_from:ms"), COLUMNS, records, rows, random);
-}
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void readsMembersInAnyOrderAndSpacing(long seed) throws IOException {
+    Random random = new Random(seed);
+    ObjectMapper json = new ObjectMapper();
+    List<byte[]> records = new ArrayList<>();
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < 400; id++) {
+      String name =
+          Arrays.asList(null, "", "Köln", "a\"}\\\n", "x".repeat(100)).get(random.nextInt(5));
+      BigDecimal price = BigDecimal.valueOf(random.nextInt(), 2);
+      long millis = random.nextLong(1L << 42);
+      int kind =
+          List.of(Changelog.UPSERT, Changelog.DELETION, Changelog.SNAPSHOT_ROW)
+              .get(random.nextInt(3));
+      boolean isDeletion = kind == Changelog.DELETION;
+      Object row =
+          createObject(
+              random,
+              "id",
+              id,
+              "name",
+              name,
+              "price",
+              price.unscaledValue().toByteArray(),
+              "valid_from",
+              millis,
+              "other",
+              List.of(Map.of("id", -1.5e30)));
+      Object change =
+          createObject(
+              random,
+              "before",
+              isDeletion ? row : random.nextBoolean() ? null : Map.of("id", id, "name", "old"),
+              "after",
+              isDeletion ? null : row,
+              "source",
+              createObject(random, "lsn", id, "ts_ms", millis, "snapshot", false),
+              "op",
+              isDeletion ? "d" : kind == Changelog.UPSERT ? "u" : "r");
+      records.add(
+          (random.nextInt(8) == 0 ? json.writerWithDefaultPrettyPrinter() : json.writer())
+              .writeValueAsBytes(
+                  random.nextInt(8) == 0
+                      ? createObject(random, "schema", null, "payload", change)
+                      : change));
+      Object kindValue = ColumnValues.decodeLong(COLUMNS.getLast().type(), kind);
+      rows.add(
+          isDeletion
+              ? Arrays.asList(id, null, null, null, kindValue)
+              : Arrays.asList(id, name, price, Instant.ofEpochMilli(millis), kindValue));
+    }
+    TestRecords.assertRowsAmongCorruptRecords(
+        createFormat("decimal-handling-mode", "precise", "timestamp-unit", "us;valid_from:ms"),
+        COLUMNS,
+        records,
+        rows,
+        random);
+  }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+"""
 {"op":"c","source":{"lsn":1},"after":{"id":1,"price":"1234"}}      | may be a number in Base64
 {"op":"c","source":{"lsn":1},"after":{"id":1,"valid_from":17}}     | does not state the unit of 17
 {"op":"c","source":{"file":"a"},"after":{"id":1}}                  | has no source.lsn
@@ -68,30 +116,58 @@ TestRecords.assertRowsAmongCorruptRecords(createFormat("decimal-handling-mode", 
 {"op":"c","source":{"lsn":1},"after":{"id":1}} {}                  | nothing after the object
 {"id":1}                                                           | no member 'op'
 """)
-void rejectsAmbiguousOrInapplicableChange(String record, String expectedReason) {
-assertThat(TestRecords.decodeRecords(createFormat(), Stream.concat(COLUMNS.stream(), Stream.of(Changelog.COLUMNS.get(Changelog.POSITION))).toList(), List.of(record.getBytes(UTF_8))))
-.singleElement().asString().contains(expectedReason);
-}
+  void rejectsAmbiguousOrInapplicableChange(String record, String expectedReason) {
+    assertThat(
+            TestRecords.decodeRecords(
+                createFormat(),
+                Stream.concat(
+                        COLUMNS.stream(), Stream.of(Changelog.COLUMNS.get(Changelog.POSITION)))
+                    .toList(),
+                List.of(record.getBytes(UTF_8))))
+        .singleElement()
+        .asString()
+        .contains(expectedReason);
+  }
 
-@Test
-void encodesPositionsInLogOrder() {
-List<byte[]> records = Stream.of("c b.999999 9", "d b.999999 10", "c b.999999 10", "u b.1000000 4")
-.map(change -> """
-{"op":"%s","source":{"file":"%s","pos":%s},"before":{},"after":{}}""".formatted(Splitter.on(' ').splitToList(change).toArray()).getBytes(UTF_8)).toList();
-assertThat(TestRecords.decodeRecords(createFormat("position-fields", "file;pos"), List.of(Changelog.COLUMNS.get(Changelog.POSITION)), records))
-.map(row -> HexFormat.of().formatHex((byte[]) ((List<?>) row).getFirst())).isSorted().doesNotHaveDuplicates();
-}
+  @Test
+  void encodesPositionsInLogOrder() {
+    List<byte[]> records =
+        Stream.of("c b.999999 9", "d b.999999 10", "c b.999999 10", "u b.1000000 4")
+            .map(
+                change ->
+"""
+{"op":"%s","source":{"file":"%s","pos":%s},"before":{},"after":{}}"""
+                        .formatted(Splitter.on(' ').splitToList(change).toArray())
+                        .getBytes(UTF_8))
+            .toList();
+    assertThat(
+            TestRecords.decodeRecords(
+                createFormat("position-fields", "file;pos"),
+                List.of(Changelog.COLUMNS.get(Changelog.POSITION)),
+                records))
+        .map(row -> HexFormat.of().formatHex((byte[]) ((List<?>) row).getFirst()))
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
 
-private static RecordFormat createFormat(String... options) {
-return new DebeziumFormat(TestRecords.createOptions(options), "", TableDefinition.newBuilder().addAllColumns(TypeCodec.encodeFields(COLUMNS)).addPrimaryKey("id").build());
-}
+  private static RecordFormat createFormat(String... options) {
+    return new DebeziumFormat(
+        TestRecords.createOptions(options),
+        "",
+        TableDefinition.newBuilder()
+            .addAllColumns(TypeCodec.encodeFields(COLUMNS))
+            .addPrimaryKey("id")
+            .build());
+  }
 
-/** {@code members} alternate names and values. Some objects have them in a random order. */
-private static Map<Object, Object> createObject(Random random, Object... members) {
-List<List<Object>> pairs = new ArrayList<>(Lists.partition(Arrays.asList(members), 2));
-if (random.nextInt(4) == 0) { Collections.shuffle(pairs, random); }
-Map<Object, Object> object = new LinkedHashMap<>();
-pairs.forEach(pair -> object.put(pair.getFirst(), pair.getLast()));
-return object;
-}
+  /** {@code members} alternate names and values. Some objects have them in a random order. */
+  private static Map<Object, Object> createObject(Random random, Object... members) {
+    List<List<Object>> pairs = new ArrayList<>(Lists.partition(Arrays.asList(members), 2));
+    if (random.nextInt(4) == 0) {
+      Collections.shuffle(pairs, random);
+    }
+    Map<Object, Object> object = new LinkedHashMap<>();
+    pairs.forEach(pair -> object.put(pair.getFirst(), pair.getLast()));
+    return object;
+  }
 }

@@ -1,40 +1,43 @@
 package dev.keelson.formats.protobuf;
 
-import org.junit.jupiter.api.Test;
-import dev.keelson.columnar.DataType;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.ArrayList;
-import dev.keelson.storage.ObjectStores;
-import dev.keelson.formats.TestRecords;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.nio.file.Files;
-import java.time.Instant;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Random;
-import dev.keelson.columnar.Field;
-import dev.keelson.formats.RecordFormat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.protobuf.Timestamp;
-import com.google.protobuf.TextFormat;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.Timestamp;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.Field;
+import dev.keelson.formats.RecordFormat;
+import dev.keelson.formats.TestRecords;
+import dev.keelson.storage.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Compares the decoder with the Protobuf library's parser. */
 class ProtobufFormatTest {
-private static final String FILE = """
+  private static final String FILE =
+"""
 name: "scan.proto" package: "freight" syntax: "proto3" dependency: "google/protobuf/timestamp.proto"
 options { java_package: "com.example" }
 enum_type { name: "Kind" value { name: "IN" number: 0 } value { name: "OUT" number: 5 } }
@@ -63,93 +66,150 @@ message_type {
   }
 }
 """;
-private static final DataType STOP = TestRecords.createRowType(new Field("name", DataType.VARCHAR), new Field("rank", DataType.INTEGER));
-private static final List<Field> COLUMNS = List.of(new Field("id", DataType.BIGINT), new Field("count", DataType.INTEGER), new Field("depot", DataType.VARCHAR),
-new Field("weight", DataType.DOUBLE), new Field("kind", DataType.VARCHAR), new Field("sizes", DataType.ofArray(DataType.BIGINT)), new Field("origin", STOP),
-new Field("stops", DataType.ofArray(STOP)), new Field("tags", TestRecords.createMapType(DataType.BOOLEAN)), new Field("time", DataType.TIMESTAMP_TZ));
+  private static final DataType STOP =
+      TestRecords.createRowType(
+          new Field("name", DataType.VARCHAR), new Field("rank", DataType.INTEGER));
+  private static final List<Field> COLUMNS =
+      List.of(
+          new Field("id", DataType.BIGINT),
+          new Field("count", DataType.INTEGER),
+          new Field("depot", DataType.VARCHAR),
+          new Field("weight", DataType.DOUBLE),
+          new Field("kind", DataType.VARCHAR),
+          new Field("sizes", DataType.ofArray(DataType.BIGINT)),
+          new Field("origin", STOP),
+          new Field("stops", DataType.ofArray(STOP)),
+          new Field("tags", TestRecords.createMapType(DataType.BOOLEAN)),
+          new Field("time", DataType.TIMESTAMP_TZ));
 
-@TempDir static Path directory;
-private static Descriptor scanType;
+  @TempDir static Path directory;
+  private static Descriptor scanType;
 
-@BeforeAll
-static void writeDescriptors() throws Exception {
-FileDescriptorProto file = TextFormat.parse(FILE, FileDescriptorProto.class);
-FileDescriptor imported = Timestamp.getDescriptor().getFile();
-Files.write(directory.resolve("scan.desc"), FileDescriptorSet.newBuilder().addFile(imported.toProto()).addFile(file).build().toByteArray());
-scanType = FileDescriptor.buildFrom(file, new FileDescriptor[] {imported}).findMessageTypeByName("Scan");
-}
+  @BeforeAll
+  static void writeDescriptors() throws Exception {
+    FileDescriptorProto file = TextFormat.parse(FILE, FileDescriptorProto.class);
+    FileDescriptor imported = Timestamp.getDescriptor().getFile();
+    Files.write(
+        directory.resolve("scan.desc"),
+        FileDescriptorSet.newBuilder()
+            .addFile(imported.toProto())
+            .addFile(file)
+            .build()
+            .toByteArray());
+    scanType =
+        FileDescriptor.buildFrom(file, new FileDescriptor[] {imported})
+            .findMessageTypeByName("Scan");
+  }
 
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4, 5, 6})
-void readsRandomConcatenatedMessages(long seed) throws IOException {
-Random random = new Random(seed);
-boolean readsDefaults = seed % 2 == 0;
-List<byte[]> records = new ArrayList<>();
-List<List<Object>> rows = new ArrayList<>();
-for (int index = 0; index < 300; index++) {
-byte[] record = Bytes.concat(Stream.generate(() -> generateMessage(scanType, random).toByteArray()).limit(random.nextInt(3)).toArray(byte[][]::new));
-rows.add(convertMessage(DynamicMessage.parseFrom(scanType, record), readsDefaults));
-byte[] confluentHeader = {0, 0, 0, 0, 7, 2, 2};
-records.add(random.nextBoolean() ? record : Bytes.concat(confluentHeader, record));
-}
-TestRecords.assertRowsAmongCorruptRecords(createFormat("freight.Scan", COLUMNS, readsDefaults), COLUMNS, records, rows, random);
-}
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void readsRandomConcatenatedMessages(long seed) throws IOException {
+    Random random = new Random(seed);
+    boolean readsDefaults = seed % 2 == 0;
+    List<byte[]> records = new ArrayList<>();
+    List<List<Object>> rows = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      byte[] record =
+          Bytes.concat(
+              Stream.generate(() -> generateMessage(scanType, random).toByteArray())
+                  .limit(random.nextInt(3))
+                  .toArray(byte[][]::new));
+      rows.add(convertMessage(DynamicMessage.parseFrom(scanType, record), readsDefaults));
+      byte[] confluentHeader = {0, 0, 0, 0, 7, 2, 2};
+      records.add(random.nextBoolean() ? record : Bytes.concat(confluentHeader, record));
+    }
+    TestRecords.assertRowsAmongCorruptRecords(
+        createFormat("freight.Scan", COLUMNS, readsDefaults), COLUMNS, records, rows, random);
+  }
 
-@Test
-void validatesMessageNameAndColumns() {
-createFormat("com.example.ScanOuterClass$Scan", COLUMNS, false).validateColumns();
-assertThatThrownBy(createFormat("Scan", COLUMNS, false)::validateColumns).hasMessageContaining("freight.Scan");
-assertThatThrownBy(createFormat("freight.Stop", COLUMNS, false)::validateColumns).hasMessageContaining("has no field id");
-assertThatThrownBy(createFormat("freight.Scan", List.of(new Field("weight", DataType.BIGINT)), false)::validateColumns).hasMessageContaining("BIGINT cannot hold Protobuf's double");
-}
+  @Test
+  void validatesMessageNameAndColumns() {
+    createFormat("com.example.ScanOuterClass$Scan", COLUMNS, false).validateColumns();
+    assertThatThrownBy(createFormat("Scan", COLUMNS, false)::validateColumns)
+        .hasMessageContaining("freight.Scan");
+    assertThatThrownBy(createFormat("freight.Stop", COLUMNS, false)::validateColumns)
+        .hasMessageContaining("has no field id");
+    assertThatThrownBy(
+            createFormat("freight.Scan", List.of(new Field("weight", DataType.BIGINT)), false)
+                ::validateColumns)
+        .hasMessageContaining("BIGINT cannot hold Protobuf's double");
+  }
 
-private static RecordFormat createFormat(String name, List<Field> columns, boolean readsDefaults) {
-return new ProtobufFormat(TestRecords.createOptions("message-class-name", name, "descriptor-file", directory.resolve("scan.desc").toString(), "read-default-values", Boolean.toString(readsDefaults)), "", columns, new ObjectStores(Map.of()));
-}
+  private static RecordFormat createFormat(
+      String name, List<Field> columns, boolean readsDefaults) {
+    return new ProtobufFormat(
+        TestRecords.createOptions(
+            "message-class-name",
+            name,
+            "descriptor-file",
+            directory.resolve("scan.desc").toString(),
+            "read-default-values",
+            Boolean.toString(readsDefaults)),
+        "",
+        columns,
+        new ObjectStores(Map.of()));
+  }
 
-private static DynamicMessage generateMessage(Descriptor type, Random random) {
-DynamicMessage.Builder message = DynamicMessage.newBuilder(type);
-for (FieldDescriptor field : type.getFields()) {
-while (random.nextBoolean()) {
-Object value = switch (field.getJavaType()) {
-case LONG -> random.nextLong() >> random.nextInt(field.getName().equals("seconds") ? 32 : 0, 64);
-case INT -> field.getName().equals("nanos") ? 1000 * random.nextInt(1_000_000) : random.nextInt() >> random.nextInt(32);
-case DOUBLE -> random.nextDouble();
-case BOOLEAN -> random.nextBoolean();
-case ENUM -> field.getEnumType().getValues().get(random.nextInt(2));
-case MESSAGE -> generateMessage(field.getMessageType(), random);
-default -> "Köln".repeat(random.nextInt(3));
-};
-var _ = field.isRepeated() ? message.addRepeatedField(field, value) : message.setField(field, value);
-}
-}
-return message.build();
-}
+  private static DynamicMessage generateMessage(Descriptor type, Random random) {
+    DynamicMessage.Builder message = DynamicMessage.newBuilder(type);
+    for (FieldDescriptor field : type.getFields()) {
+      while (random.nextBoolean()) {
+        Object value =
+            switch (field.getJavaType()) {
+              case LONG ->
+                  random.nextLong()
+                      >> random.nextInt(field.getName().equals("seconds") ? 32 : 0, 64);
+              case INT ->
+                  field.getName().equals("nanos")
+                      ? 1000 * random.nextInt(1_000_000)
+                      : random.nextInt() >> random.nextInt(32);
+              case DOUBLE -> random.nextDouble();
+              case BOOLEAN -> random.nextBoolean();
+              case ENUM -> field.getEnumType().getValues().get(random.nextInt(2));
+              case MESSAGE -> generateMessage(field.getMessageType(), random);
+              default -> "Köln".repeat(random.nextInt(3));
+            };
+        var _ =
+            field.isRepeated()
+                ? message.addRepeatedField(field, value)
+                : message.setField(field, value);
+      }
+    }
+    return message.build();
+  }
 
-private static List<Object> convertMessage(DynamicMessage message, boolean readsDefaults) {
-List<Object> row = new ArrayList<>();
-for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-boolean isAbsent = field.isRepeated() ? message.getRepeatedFieldCount(field) == 0 : field.hasPresence() && !message.hasField(field);
-Object value = convertValue(message.getField(field), readsDefaults);
-if (field.isMapField()) {
-Map<Object, Object> entries = new HashMap<>();
-((List<?>) value).forEach(entry -> entries.put(((List<?>) entry).getFirst(), ((List<?>) entry).getLast()));
-value = entries;
-}
-row.add(isAbsent && !readsDefaults ? null : value);
-}
-return row;
-}
+  private static List<Object> convertMessage(DynamicMessage message, boolean readsDefaults) {
+    List<Object> row = new ArrayList<>();
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      boolean isAbsent =
+          field.isRepeated()
+              ? message.getRepeatedFieldCount(field) == 0
+              : field.hasPresence() && !message.hasField(field);
+      Object value = convertValue(message.getField(field), readsDefaults);
+      if (field.isMapField()) {
+        Map<Object, Object> entries = new HashMap<>();
+        ((List<?>) value)
+            .forEach(
+                entry -> entries.put(((List<?>) entry).getFirst(), ((List<?>) entry).getLast()));
+        value = entries;
+      }
+      row.add(isAbsent && !readsDefaults ? null : value);
+    }
+    return row;
+  }
 
-private static Object convertValue(Object value, boolean readsDefaults) {
-return switch (value) {
-case List<?> elements -> Lists.transform(elements, element -> convertValue(element, readsDefaults));
-case EnumValueDescriptor constant -> constant.getName();
-case DynamicMessage message -> {
-List<Object> row = convertMessage(message, readsDefaults);
-yield message.getDescriptorForType().equals(Timestamp.getDescriptor()) ? Instant.ofEpochSecond((Long) row.getFirst(), (Integer) row.getLast()) : row;
-}
-default -> value;
-};
-}
+  private static Object convertValue(Object value, boolean readsDefaults) {
+    return switch (value) {
+      case List<?> elements ->
+          Lists.transform(elements, element -> convertValue(element, readsDefaults));
+      case EnumValueDescriptor constant -> constant.getName();
+      case DynamicMessage message -> {
+        List<Object> row = convertMessage(message, readsDefaults);
+        yield message.getDescriptorForType().equals(Timestamp.getDescriptor())
+            ? Instant.ofEpochSecond((Long) row.getFirst(), (Integer) row.getLast())
+            : row;
+      }
+      default -> value;
+    };
+  }
 }

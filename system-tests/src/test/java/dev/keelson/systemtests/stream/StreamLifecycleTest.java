@@ -2,6 +2,7 @@ package dev.keelson.systemtests.stream;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -42,5 +43,14 @@ class StreamLifecycleTest {
   @MethodSource("listSeeds")
   void keepsTotalsExactThroughRandomEdits(long seed) throws Exception {
     new EditScenario(cluster, seed).runEdits(Integer.getInteger("keelson.test.edits", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void billsExactTotalsAtChangingTariffs(long seed) throws Exception {
+    Random random = new Random(seed);
+    try (BillingInputs inputs = new BillingInputs(random)) {
+      new BillingScenario(cluster, inputs, random).runJobs();
+    }
   }
 }

@@ -1,0 +1,139 @@
+package dev.keelson.systemtests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.api.client.PartitionStatus;
+import dev.keelson.api.client.SubmitJobRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+
+/** Bills Avro scans at tariffs from Debezium, while nodes and Debezium are killed. */
+final class BillingScenario {
+  private static final String TARIFF_QUERY =
+      "SELECT LENGTH(terms), COUNT(*), SUM(rate), MAX(signed), MAX(edited), SUM(zones[2] * rebate) FROM %s GROUP BY 1";
+  private static final String DAY_QUERY =
+"""
+SELECT window_start, SUM(amount)
+FROM TABLE(TUMBLE(TABLE charges, DESCRIPTOR(local_time), INTERVAL '1' DAY))
+GROUP BY window_start, window_end
+""";
+  private static final String EXPECTED_CHARGES =
+"""
+WITH charges AS (SELECT s.*, kilograms * rate AS amount FROM scans s, LATERAL (
+  SELECT rate FROM versions WHERE depot = s.depot AND valid_from <= scan_time ORDER BY valid_from DESC LIMIT 1) v)
+""";
+  private static final String TOTAL_QUERY =
+      "SELECT depot, SUM(amount) AS amount FROM charges GROUP BY depot";
+
+  private final TestCluster cluster;
+  private final BillingInputs inputs;
+  private final Random random;
+  private final Path directory;
+
+  BillingScenario(TestCluster cluster, BillingInputs inputs, Random random) throws IOException {
+    this.cluster = cluster;
+    this.inputs = inputs;
+    this.random = random;
+    directory = Files.createTempDirectory(cluster.getDirectory(), "billing");
+  }
+
+  void runJobs() throws Exception {
+    String jobId =
+        cluster
+            .getClient()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    declareTables(false)
+                        +
+"""
+SET 'execution.checkpointing.interval' = '200 ms';
+SET 'table.exec.source.idle-timeout' = '1 h';
+EXECUTE STATEMENT SET BEGIN
+INSERT INTO totals %s; INSERT INTO days %s; INSERT INTO summary %s; INSERT INTO bare_summary %s;
+END
+"""
+                            .formatted(
+                                TOTAL_QUERY,
+                                DAY_QUERY,
+                                TARIFF_QUERY.formatted("tariffs"),
+                                TARIFF_QUERY.formatted("bare_tariffs"))));
+    waitForSummaries(jobId);
+    inputs.addHours(30);
+    inputs.changeUnusedDepots();
+    waitForSummaries(jobId);
+    cluster.callWithFault(
+        random,
+        () -> {
+          inputs.restartDebezium();
+          inputs.addHours(30);
+          inputs.changeUnusedDepots();
+          return true;
+        });
+    inputs.endDay();
+    waitForSummaries(jobId);
+    String expectedDays =
+        EXPECTED_CHARGES
+            + "SELECT date_trunc('day', scan_time AT TIME ZONE 'Europe/Berlin'), SUM(amount) FROM charges GROUP BY 1";
+    waitForRows(jobId, "days", expectedDays);
+    waitForRows(jobId, "totals", EXPECTED_CHARGES + TOTAL_QUERY);
+    assertThat(cluster.runQuery(declareTables(true) + DAY_QUERY))
+        .hasSize(3)
+        .isEqualTo(inputs.runQuery(expectedDays));
+    assertThat(cluster.runQuery(declareTables(true) + TARIFF_QUERY.formatted("tariffs")))
+        .isEqualTo(inputs.runQuery(TARIFF_QUERY.formatted("tariffs")));
+
+    long scanCount = inputs.runQuery("TABLE scans").size();
+    cluster.waitUntil(
+        jobId,
+        "the group and the status have the last offsets",
+        stream ->
+            inputs.readGroupOffsetSum() == scanCount
+                && stream.partitions().stream()
+                        .filter(
+                            partition ->
+                                partition.partition().startsWith("scans-")
+                                    && partition.watermarkMillis() != null)
+                        .mapToLong(PartitionStatus::offset)
+                        .sum()
+                    == scanCount);
+    cluster.getClient().cancelJob(jobId);
+  }
+
+  private String declareTables(boolean isBounded) {
+    String summaryColumns =
+        "size INT PRIMARY KEY, n BIGINT, rate DECIMAL(20, 2), signed DATE, edited TIMESTAMP, rebate DECIMAL(20, 3)";
+    return inputs.declareTables(isBounded)
+        + declareOutput("totals", "depot INT PRIMARY KEY, amount DECIMAL(20, 2)")
+        + declareOutput("days", "start TIMESTAMP, amount DECIMAL(20, 2)")
+        + declareOutput("summary", summaryColumns)
+        + declareOutput("bare_summary", summaryColumns)
+        +
+"""
+CREATE TEMPORARY VIEW charges AS SELECT s.*, kilograms * rate AS amount
+FROM scans s JOIN tariffs FOR SYSTEM_TIME AS OF s.scan_time AS t ON s.depot = t.depot;
+""";
+  }
+
+  private String declareOutput(String name, String columns) {
+    return "CREATE TABLE %s (%s) WITH ('connector' = 'delta', 'path' = '%s');\n"
+        .formatted(name, columns, directory.resolve(name));
+  }
+
+  private void waitForSummaries(String jobId) throws Exception {
+    waitForRows(jobId, "summary", TARIFF_QUERY.formatted("tariffs"));
+    waitForRows(jobId, "bare_summary", TARIFF_QUERY.formatted("tariffs"));
+  }
+
+  private void waitForRows(String jobId, String table, String postgresQuery) throws Exception {
+    List<String> expectedRows = inputs.runQuery(postgresQuery);
+    cluster.waitUntil(
+        jobId,
+        "table %s has the rows %s".formatted(table, expectedRows),
+        stream ->
+            stream.checkpointId() > 0
+                && cluster.runQuery(declareTables(true) + "TABLE " + table).equals(expectedRows));
+  }
+}
