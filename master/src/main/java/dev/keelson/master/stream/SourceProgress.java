@@ -33,7 +33,8 @@ final class SourceProgress {
 
   SourceProgress(StreamJobDefinition job) {
     job.plan().getStream().getStagesList().stream()
-        .map(stage -> stage.getFragment().getNodes(0).getStream().getSource())
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(node -> node.getStream().getSource())
         .filter(source -> source.hasTable())
         .forEach(source -> tablesBySourceId.put(source.getSourceId(), source.getTable()));
     recordDecision(job.checkpoint());

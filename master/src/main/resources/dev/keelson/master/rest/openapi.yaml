@@ -305,8 +305,8 @@ components:
         unreachableReaderCount: { type: integer }
         deadLetterCount: { type: integer }
         stateBytes: { type: integer }
-        unknownFields: { type: array, items: { type: string }, description: The properties that hold no measured value. }
         partitions: { type: array, items: { $ref: "#/components/schemas/PartitionStatus" }, description: At most 1000 Kafka partitions. }
+        unknownFields: { type: array, items: { type: string }, description: The properties that hold no measured value. }
     PartitionStatus:
       type: object
       properties:
