@@ -70,6 +70,14 @@ public interface Connector {
     return OptionalLong.empty();
   }
 
+  /**
+   * Returns the definition by which a materialized view reads the rows of {@code table} and all
+   * their later changes, or {@code table} if it has none.
+   */
+  default TableDefinition defineStream(TableDefinition table) {
+    return table;
+  }
+
   TableSource createSource(TableDefinition table, ConnectorContext context);
 
   TableSink createSink(SinkDefinition sink, ConnectorContext context);

@@ -14,7 +14,20 @@ public final class ConnectorRegistry {
   }
 
   public TableSource createSource(TableDefinition table) {
-    return Connectors.getConnector(table).createSource(table, context);
+    TableSource source = Connectors.getConnector(table).createSource(table, context);
+    return table.getIsFinite() ? createFiniteStream(table, (TableSource.Bounded) source) : source;
+  }
+
+  /**
+   * Returns the stream of a definition with {@code is_finite}, whose rows are those of {@code
+   * source}.
+   */
+  public FiniteStream createFiniteStream(TableDefinition table, TableSource.Bounded source) {
+    String pinName =
+        Connectors.hasCapability(table, TableCapability.HAS_HISTORY)
+            ? resolveReadIdentities(table).getFirst()
+            : "";
+    return new FiniteStream(source, table.getFiniteSplitsList(), pinName);
   }
 
   public TableSink createSink(SinkDefinition sink) {

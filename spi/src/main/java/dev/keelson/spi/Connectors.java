@@ -133,4 +133,9 @@ public final class Connectors {
   public static String getConnectorName(TableDefinition table) {
     return table.getOptionsOrDefault(TableOptions.CONNECTOR, "");
   }
+
+  /** Returns the options of a managed table whose single rows often change. */
+  public static Map<String, String> getManagedUpsertOptions() {
+    return Map.of("delta.enableDeletionVectors", "true");
+  }
 }

@@ -9,6 +9,7 @@ import dev.keelson.connectors.delta.metadata.DeltaRetention;
 import dev.keelson.connectors.delta.metadata.DeltaSchema;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.schema.TablePropertyCheck;
+import dev.keelson.connectors.delta.stream.DeltaStream;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.formats.parquet.ParquetFormat;
@@ -24,6 +25,7 @@ import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,13 +33,16 @@ import java.util.Set;
 
 /** Delta Lake tables in object storage. */
 public final class DeltaConnector implements Connector {
+  private static final String MONITOR_INTERVAL_OPTION = "source.monitor-interval";
+
   private record Options(
       String tableUri,
       ParquetFormat format,
       DeltaRetention retention,
       Map<String, String> properties,
       boolean skipsLostFiles,
-      List<String> ignoredProperties) {}
+      List<String> ignoredProperties,
+      Optional<Duration> monitorInterval) {}
 
   @Override
   public String getName() {
@@ -71,11 +76,26 @@ public final class DeltaConnector implements Connector {
   }
 
   @Override
+  public TableDefinition defineStream(TableDefinition table) {
+    // The reader looks for commits at most once per barrier.
+    return table.toBuilder().putOptions(MONITOR_INTERVAL_OPTION, "1 ms").build();
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     Options options = parseOptions(table, context);
     context.pins().pinTableDuringPlanning(ObjectUris.resolveCanonicalUri(options.tableUri));
     if (!table.getIsHistory() && table.getPlannedCommandsCount() == 0) {
-      return new DeltaSource(context, options.tableUri, options.format, table);
+      DeltaSource rows = new DeltaSource(context, options.tableUri, options.format, table);
+      return options.monitorInterval.isEmpty() || table.hasVersion() || table.getHasRowIds()
+          ? rows
+          : new DeltaStream(
+              context,
+              options.format,
+              options.tableUri,
+              options.monitorInterval.get(),
+              rows,
+              rows::getSnapshot);
     }
     DeltaSource rows =
         new DeltaSource(
@@ -139,7 +159,8 @@ public final class DeltaConnector implements Connector {
             Splitter.on(',')
                 .trimResults()
                 .splitToList(
-                    options.findString(TablePropertyCheck.IGNORED_PROPERTIES_OPTION).orElse("")));
+                    options.findString(TablePropertyCheck.IGNORED_PROPERTIES_OPTION).orElse("")),
+            options.findPositiveDuration(MONITOR_INTERVAL_OPTION));
 
     options.rejectUnknownOptions();
     return parsed;

@@ -90,6 +90,17 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
   }
 
   @Override
+  public TableDefinition defineStream(TableDefinition table) {
+    TableDefinition.Builder stream = table.toBuilder();
+    if (table.getOptionsOrDefault("scan.bounded.mode", "").equals("latest-offset")) {
+      table.getOptionsMap().keySet().stream()
+          .filter(key -> key.startsWith("scan.bounded."))
+          .forEach(stream::removeOptions);
+    }
+    return stream.build();
+  }
+
+  @Override
   public TableSource createSource(TableDefinition table, ConnectorContext context) {
     TableOptions options = new TableOptions(table, context);
     return parseSource(

@@ -11,6 +11,7 @@ import dev.keelson.execution.stream.body.RowSource;
 import dev.keelson.execution.stream.change.Changes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,13 +84,7 @@ final class ChangeBuffer {
     if (spill == null) {
       spill = scope.createPartitions(types, spillLevel);
     }
-    int batchRowCount = computeBatchRowCount();
-    for (int start = 0; start < rows.getGroupCount(); start += batchRowCount) {
-      int count = Math.min(batchRowCount, rows.getGroupCount() - start);
-      spill.addBatch(
-          Changes.addWeights(
-              rows.getKeys(start, count), Arrays.copyOfRange(weights, start, start + count)));
-    }
+    emitTotalsInMemory(spill::addBatch);
     rows = new GroupTable(types);
     weights = new long[0];
     return spill;
@@ -101,15 +96,35 @@ final class ChangeBuffer {
   }
 
   void emitRows(long weight, BatchConsumer output) {
+    visitPartitions(partition -> partition.emitRowsInMemory(weight, output));
+  }
+
+  /** Emits each distinct row once, followed by its total weight, which may be 0. */
+  void emitTotals(BatchConsumer output) {
+    visitPartitions(partition -> partition.emitTotalsInMemory(output));
+  }
+
+  /** Passes buffers to {@code visitor} that have all their rows in memory, and no row in common. */
+  private void visitPartitions(Consumer<ChangeBuffer> visitor) {
     if (spill == null) {
-      emitRowsInMemory(weight, output);
+      visitor.accept(this);
       return;
     }
     PartitionedSpill partitions = spillRows();
     for (int index = 0; index < PartitionedSpill.PARTITION_COUNT; index++) {
       ChangeBuffer partition = new ChangeBuffer(types, scope, spillLevel + 1);
       partitions.getFile(index).readBatches().forEachRemaining(partition::addChanges);
-      partition.emitRows(weight, output);
+      partition.visitPartitions(visitor);
+    }
+  }
+
+  private void emitTotalsInMemory(BatchConsumer output) {
+    int rowCount = computeBatchRowCount();
+    for (int start = 0; start < rows.getGroupCount(); start += rowCount) {
+      int count = Math.min(rowCount, rows.getGroupCount() - start);
+      output.addBatch(
+          Changes.addWeights(
+              rows.getKeys(start, count), Arrays.copyOfRange(weights, start, start + count)));
     }
   }
 

@@ -2,10 +2,8 @@ package dev.keelson.execution.stream;
 
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.BytesColumn;
-import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.ColumnLayout;
 import dev.keelson.columnar.DataType;
-import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowBatches;
@@ -70,23 +68,17 @@ final class FinalizeOperator implements Operator {
     table.findOrAddGroups(Changes.removeWeights(batch), groupIndexes);
     RowBatch rows = table.getKeys(0, table.getGroupCount());
     StateKeys keys = StateKeys.encodeKeys(rows);
-    long[] counts = readCounts(keys);
+    long[] counts = RowCounts.readCounts(store, keys);
     long[] weights = Changes.getWeights(batch);
     for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
       counts[groupIndexes[rowIndex]] += weights[rowIndex];
     }
-    BytesColumnBuilder values = new BytesColumnBuilder(counts.length);
-    byte[] value = new byte[Long.BYTES];
     for (int rowIndex = 0; rowIndex < counts.length; rowIndex++) {
-      if (counts[rowIndex] == 0) {
-        values.appendNull();
-      } else {
-        LittleEndian.setLong(value, 0, counts[rowIndex]);
-        values.appendBytes(value);
+      if (counts[rowIndex] != 0) {
         nextFinalTimeMicros = Math.min(nextFinalTimeMicros, getFinalTimeMicros(rows, rowIndex));
       }
     }
-    store.writeValues(keys, values.build());
+    RowCounts.writeCounts(store, keys, counts);
   }
 
   @Override
@@ -115,7 +107,7 @@ final class FinalizeOperator implements Operator {
     StateKeys keys = StateKeys.encodeKeys(finalRows);
     try (SpillScope scope = new SpillScope(context)) {
       ChangeBuffer result = new ChangeBuffer(types, scope);
-      result.addChanges(Changes.addWeights(finalRows, readCounts(keys)));
+      result.addChanges(Changes.addWeights(finalRows, RowCounts.readCounts(store, keys)));
       result.emitRows(Changes.INSERTION, output);
     }
     deleteKeys(keys);
@@ -124,17 +116,6 @@ final class FinalizeOperator implements Operator {
   private void deleteKeys(StateKeys keys) {
     store.writeValues(
         keys, (BytesColumn) RowBatches.createNullColumn(ColumnLayout.BYTES, keys.getKeyCount()));
-  }
-
-  private long[] readCounts(StateKeys keys) {
-    BytesColumn values = store.readValues(keys);
-    long[] counts = new long[keys.getKeyCount()];
-    for (int index = 0; index < counts.length; index++) {
-      counts[index] =
-          LittleEndian.getPaddedLong(
-              values.getData(), values.getStart(index), values.getEnd(index));
-    }
-    return counts;
   }
 
   private long getFinalTimeMicros(RowBatch rows, int rowIndex) {

@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
@@ -46,6 +47,7 @@ final class OperatorState implements AutoCloseable {
   private final Map<KeyedStateStore, ValueExpiry> valueExpiries = new HashMap<>();
   private long joinedTimeMicros = Long.MIN_VALUE;
   private final List<NamedStore> stores = new ArrayList<>();
+  private long counter;
 
   OperatorState(StreamNode node, StateEnvironment environment, OperatorContext context) {
     this.node = node;
@@ -58,6 +60,10 @@ final class OperatorState implements AutoCloseable {
     StateTimes.Builder restored = StateTimes.newBuilder();
     restoredStores.forEach(store -> restored.mergeFrom(store.getTimes()));
     this.restoredTimes = restored.build();
+    this.counter =
+        restoredStores.stream()
+            .flatMap(store -> store.getCountersList().stream())
+            .reduce(0L, Math::max);
     this.times = new StateTimeTracker(node, restoredTimes);
     restoredStores.forEach(
         store -> store.getJoinedTimesMicrosList().forEach(this::recordJoinedTime));
@@ -120,6 +126,30 @@ final class OperatorState implements AutoCloseable {
       List<AggregateCall> mergeCalls) {
     return new RowListState(
         restoreStore(storeName, keyTypes, rowTypes, mergeCalls, true), rowTypes);
+  }
+
+  /**
+   * Closes {@code store}, and returns an empty one in its place. Unlike deleting each key, this
+   * leaves no tombstones.
+   */
+  KeyedStateStore clearStore(KeyedStateStore store) {
+    int index = Lists.transform(stores, NamedStore::store).indexOf(store);
+    NamedStore named = stores.get(index);
+    KeyedStateStore emptyStore =
+        createStore(formatStoreId(named.schema()), environment.keyGroups(), List.of());
+    stores.set(
+        index,
+        new NamedStore(named.schema(), named.keyTypes(), named.rowTypes(), List.of(), emptyStore));
+    store.close();
+    return emptyStore;
+  }
+
+  /**
+   * Returns a number that no task of the operator has used in this execution or before the restored
+   * checkpoint.
+   */
+  long allocateNumber() {
+    return counter++ * KeyGroupRange.KEY_GROUP_COUNT + environment.keyGroups().start();
   }
 
   /** Throws unless the stores that the operator has opened are those of the checkpoint. */
@@ -192,6 +222,9 @@ final class OperatorState implements AutoCloseable {
             .setOperatorId(formatStoreId(named.schema()))
             .setSchema(named.schema())
             .addAllValueConversions(named.valueConversions());
+    if (counter > 0) {
+      snapshot.addCounters(counter);
+    }
     if (named.equals(stores.getFirst()) && !StateTimeTracker.listBounds(node, 0).isEmpty()) {
       snapshot.setTimes(times.takeSnapshot(effectiveWatermarkMicros));
     }

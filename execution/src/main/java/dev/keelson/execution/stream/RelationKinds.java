@@ -51,6 +51,7 @@ public final class RelationKinds {
         case CHANGELOG ->
             node.getStream().getChangelog().getEmitsVersions() ? Kind.APPEND_ONLY : Kind.CHANGING;
         case DEAD_LETTER, TEMPORAL_JOIN, DISTINCT, MINI_BATCH, FINALIZE -> Kind.APPEND_ONLY;
+        case HOLD, ROW_IDS -> Kind.CHANGING;
         case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
       };
     }

@@ -168,6 +168,8 @@ public final class StreamFragment implements AutoCloseable {
               settings.getUsesGeneralOperators()
                   ? new MiniBatchOperator(specification)
                   : new UpsertOperator(specification, new MiniBatchOperator(specification));
+          case HOLD -> new HoldOperator(specification, state, () -> lastBarrier.getIsPartial());
+          case ROW_IDS -> new RowIdOperator(specification, state);
           case FINALIZE ->
               new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
           case CHANGELOG -> new ChangelogOperator(specification, state, deadLetters);
@@ -242,6 +244,7 @@ public final class StreamFragment implements AutoCloseable {
 
   /** Makes the operators emit everything that the input before {@code barrier} implies. */
   public void flushOutput(Barrier barrier) {
+
     if (barrier.hasEffectiveWatermarkMicros()) {
       effectiveWatermarkMicros = barrier.getEffectiveWatermarkMicros();
     }

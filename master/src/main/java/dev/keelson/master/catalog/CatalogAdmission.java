@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
+import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.JobRecords;
@@ -83,7 +84,11 @@ public record CatalogAdmission(LeaderContext context) {
     for (JobRecord job :
         tables.isEmpty() ? List.<JobRecord>of() : context.state().getJobs().listUnfinishedJobs()) {
       for (String identity : JobRecords.listTableIdentities(job.getSubmission())) {
-        if (namesByPath.get(identity) instanceof TableName name) {
+        // The job of a materialized view ends with the view, which is its first sink.
+        boolean isOwnView =
+            job.getSubmission().hasViewJob()
+                && SinkProfiles.listIdentities(job.getSubmission(), 0).contains(identity);
+        if (!isOwnView && namesByPath.get(identity) instanceof TableName name) {
           return Optional.of(CatalogConflict.createForWriter(name, job.getJobId()));
         }
       }

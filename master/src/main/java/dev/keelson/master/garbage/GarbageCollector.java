@@ -189,7 +189,11 @@ public final class GarbageCollector {
     }
     // Separate limits, so that many small batch jobs cannot expire a stream's last checkpoint.
     addExpiredJobs(
-        sweep, nowMillis, finishedJobs.stream().filter(JobRecords::isResumable).toList());
+        sweep,
+        nowMillis,
+        finishedJobs.stream()
+            .filter(job -> JobRecords.isResumable(job) && !JobRecords.holdsViewState(job))
+            .toList());
     addExpiredJobs(
         sweep,
         nowMillis,

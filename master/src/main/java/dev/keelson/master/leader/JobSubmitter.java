@@ -66,6 +66,7 @@ public final class JobSubmitter {
   private final CatalogAdmission catalogAdmission;
   private final SubmissionPlanner planner;
   private final StreamEditor streamEditor;
+  private final ViewRefresher views;
 
   JobSubmitter(
       LeaderContext context,
@@ -87,6 +88,7 @@ public final class JobSubmitter {
         new SubmissionPlanner(
             context, loop, workers, jobs.getCommits(), streamAdmission, readIsolation, planning);
     this.streamEditor = new StreamEditor(context, jobs, streamAdmission, planner);
+    this.views = new ViewRefresher(context, planner, streamEditor);
     this.limiter = new SubmissionLimiter(groups, context.state().getJobs());
   }
 
@@ -254,34 +256,59 @@ public final class JobSubmitter {
       SubmissionLimiter.Permit permit,
       Consumer<Submission.Builder> editor)
       throws InterruptedException {
+    views.checkResume(request);
     Instant now = Instant.now();
     try (PlannedSubmission planned =
         request.replacesRunningJob()
             ? planner.planEdit(request, now, requester)
             : planner.planSubmission(request, now, requester)) {
-      permit.updateGroup(planned.plan().getSettings().getOptionsMap());
-      CatalogTransaction transaction = planned.catalogTransaction();
-      if (catalogAdmission.findConflict(transaction).isPresent()
-          || !tryLogSubmission(planned, editor)) {
-        // The conflicting job may have finished since.
-        return catalogAdmission
-            .findConflict(transaction)
-            .or(
-                () ->
-                    Optional.of(
-                        new CatalogConflict(
-                            "Other jobs keep changing the script's catalog entries", "", false)));
+      if (planned.plan().hasViewJob() && request.resumeJobId() != null) {
+        throw new RequestRefusedException(
+            Reason.INVALID_REQUEST,
+            "A script with a materialized view cannot resume or replace a job");
       }
-      if (planned.isDeferred()) {
-        return Optional.empty();
+      if (planned.plan().getViewJob().getIsUnresolved()) {
+        Consumer<Submission.Builder> requestEditor =
+            submission ->
+                submission.setRequestDigest(requester.requestDigest()).clearBaseDirectory();
+        return views.refreshView(
+            request,
+            planned.plan(),
+            requester,
+            refresh -> trySubmit(refresh, now, permit, requestEditor));
       }
-      startJob(planned);
-      logger.info(
-          "Job {} is submitted after {} ms",
-          planned.jobId(),
-          ChronoUnit.MILLIS.between(now, Instant.now()));
+      return trySubmit(planned, now, permit, editor);
+    }
+  }
+
+  private Optional<CatalogConflict> trySubmit(
+      PlannedSubmission planned,
+      Instant now,
+      SubmissionLimiter.Permit permit,
+      Consumer<Submission.Builder> editor)
+      throws InterruptedException {
+    permit.updateGroup(planned.plan().getSettings().getOptionsMap());
+    CatalogTransaction transaction = planned.catalogTransaction();
+    if (catalogAdmission.findConflict(transaction).isPresent()
+        || !tryLogSubmission(planned, editor)) {
+      // The conflicting job may have finished since.
+      return catalogAdmission
+          .findConflict(transaction)
+          .or(
+              () ->
+                  Optional.of(
+                      new CatalogConflict(
+                          "Other jobs keep changing the script's catalog entries", "", false)));
+    }
+    if (planned.isDeferred()) {
       return Optional.empty();
     }
+    startJob(planned);
+    logger.info(
+        "Job {} is submitted after {} ms",
+        planned.jobId(),
+        ChronoUnit.MILLIS.between(now, Instant.now()));
+    return Optional.empty();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.catalog.CatalogMaintainer;
+import dev.keelson.master.catalog.ViewMaintainer;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.garbage.GarbageCollector;
@@ -11,8 +12,10 @@ import dev.keelson.master.result.ResultReader;
 import dev.keelson.protocol.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
   private static final int DELETION_THREAD_COUNT = 16;
+  private static final Duration VIEW_INTERVAL = Duration.ofMillis(100);
   private static final Duration GARBAGE_INTERVAL = Duration.ofMillis(500);
   private static final Duration ISOLATED_READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -108,6 +112,7 @@ public final class Leader {
     core.subscribeToLog();
     loopThread.start();
     garbageThread.start();
+    jobThreads.execute(this::maintainViews);
   }
 
   void stop() {
@@ -158,6 +163,22 @@ public final class Leader {
   private static ExecutorService createDeletionThreads() {
     return Executors.newFixedThreadPool(
         DELETION_THREAD_COUNT, Thread.ofVirtual().name("leader-deletion-", 0).factory());
+  }
+
+  private void maintainViews() {
+    ViewMaintainer views =
+        new ViewMaintainer(
+            context,
+            request -> submitter.submitJob(request, OptionalLong.empty(), () -> false),
+            jobThreads);
+    try {
+      while (true) {
+        Thread.sleep(VIEW_INTERVAL);
+        views.maintainViews(loop.getNowMillis());
+      }
+    } catch (InterruptedException | LeadershipLostException | RejectedExecutionException _) {
+      // The epoch has ended.
+    }
   }
 
   private void collectGarbage() {

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param steps the first step of a batch job, if the cluster's size is known and the job need not
  *     wait for the plan budget
  * @param resumedCheckpoint empty unless the job resumes another
- * @param edit present if the job has yet to be adapted to the job that it replaces, and to be
+ * @param edit present if the job has yet to be adapted to the job that it continues, and to be
  *     verified
  * @param isDeferred whether the job starts before it is logged; {@code submission} then has no plan
  * @param reservationReleaser releases the job id, the input pins and the plan budget

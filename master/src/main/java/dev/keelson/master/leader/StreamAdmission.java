@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
@@ -13,6 +14,7 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.master.stream.VersionRanges;
 import dev.keelson.master.stream.edit.SinkMapping;
 import dev.keelson.master.stream.edit.StateEdit;
 import dev.keelson.master.stream.resume.IncompatibleResumeException;
@@ -29,6 +31,7 @@ import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.SinkDefinition;
+import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StateDescription;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.spi.option.ResumeOptions;
@@ -70,8 +73,11 @@ final class StreamAdmission {
   boolean resumesUnchangedScript(SubmitJobRequest request) {
     String resumedJobId = request.resumeJobId();
     return resumedJobId != null
-        && new RequestDigests(context.blobs().getKey())
-            .hasSameScript(request, getResumableJob(request).getSubmission())
+
+        // The query of a view is in its catalog entry, which is a dependency.
+        && (getResumableJob(request).getSubmission().hasViewJob()
+            || new RequestDigests(context.blobs().getKey())
+                .hasSameScript(request, getResumableJob(request).getSubmission()))
         && new CatalogAdmission(context)
             .hasUnchangedDependencies(getResumableJob(request).getSubmission());
   }
@@ -176,6 +182,10 @@ final class StreamAdmission {
         && ResumedStream.getReloadMode(resume.plan()) != ReloadMode.TRUE) {
       resumed.getSubmission().getPinMillisMap().forEach(submission::putPinMillis);
     }
+    submission.putAllPinMillis(
+        Maps.filterValues(
+            VersionRanges.computePins(checkpoint, stream.plan()),
+            pinMillis -> pinMillis < Long.MAX_VALUE));
     submission.setResumedJobId(resumedJobId).setResumedCommit(createCommit(jobId, checkpoint));
     if (resumed.getUnpublishedCommitsCount() > 0) {
       checkSinkColumns(resumed, submission, predecessor.isScriptUnchanged());
@@ -244,7 +254,9 @@ final class StreamAdmission {
     submission
         .clearStateDescription()
         .setHasRetainedTables(
-            description.getScansList().stream().anyMatch(StateDescription.Scan::getIsRetained));
+            description.getScansList().stream().anyMatch(StateDescription.Scan::getIsRetained)
+                || description.getStartPositionsList().stream()
+                    .anyMatch(SourcePositions::hasRange));
     if (description.build().getSerializedSize() > MAX_DESCRIPTION_BYTES) {
       description.clearScans();
     }

@@ -17,6 +17,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,23 +106,46 @@ record StreamEditor(
     }
   }
 
+  /**
+   * Returns {@code planned}, whose predecessor has finished, as a job that is ready for the log.
+   */
+  PlannedSubmission completeResume(PlannedSubmission planned) {
+    Successor successor = adaptSuccessor(planned, planned.edit().orElseThrow().stored().job());
+    jobs.getCommits()
+        .verifySinks(successor.jobId(), successor.submission(), successor.checkpoint());
+    return new PlannedSubmission(
+        planned.jobId(),
+        successor.submission(),
+        planned.catalogTransaction(),
+        successor.plan(),
+        List.of(),
+        successor.checkpoint(),
+        Optional.empty(),
+        false,
+        () -> {});
+  }
+
+  private Successor adaptSuccessor(PlannedSubmission planned, JobRecord predecessor) {
+    StreamCheckpoint checkpoint =
+        context
+            .blobs()
+            .readBlob(predecessor.getLastCommit().getContent(), StreamCheckpoint.parser());
+    Submission.Builder submission = planned.submission().toBuilder();
+    ResumedStream resumed =
+        admission.addResumedCommit(
+            planned.jobId(),
+            planned.edit().orElseThrow().withCheckpoint(predecessor, checkpoint),
+            submission);
+    JobPlan plan = planned.plan().toBuilder().setStream(resumed.plan()).build();
+    planner.storePlan(planned.jobId(), plan, List.of(), submission);
+    return new Successor(planned.jobId(), submission.build(), plan, resumed.checkpoint());
+  }
+
   private JobHandover.Steps createSteps(PlannedSubmission planned, Consumer<Submission> logWriter) {
     return new JobHandover.Steps() {
       @Override
       public Successor createSuccessor(JobRecord predecessor) {
-        StreamCheckpoint checkpoint =
-            context
-                .blobs()
-                .readBlob(predecessor.getLastCommit().getContent(), StreamCheckpoint.parser());
-        Submission.Builder submission = planned.submission().toBuilder();
-        ResumedStream resumed =
-            admission.addResumedCommit(
-                planned.jobId(),
-                planned.edit().orElseThrow().withCheckpoint(predecessor, checkpoint),
-                submission);
-        JobPlan plan = planned.plan().toBuilder().setStream(resumed.plan()).build();
-        planner.storePlan(planned.jobId(), plan, List.of(), submission);
-        return new Successor(planned.jobId(), submission.build(), plan, resumed.checkpoint());
+        return adaptSuccessor(planned, predecessor);
       }
 
       @Override

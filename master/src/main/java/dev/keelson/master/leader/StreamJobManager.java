@@ -13,6 +13,7 @@ import dev.keelson.master.stream.StreamAction;
 import dev.keelson.master.stream.StreamCoordinator;
 import dev.keelson.master.stream.StreamJobDefinition;
 import dev.keelson.master.stream.StreamJobStatus;
+import dev.keelson.master.stream.VersionRanges;
 import dev.keelson.protocol.control.MasterMessage;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
@@ -26,6 +27,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.StreamPlan;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +55,7 @@ final class StreamJobManager {
     long publicationTimeMillis;
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
+    StreamPlan plan = StreamPlan.getDefaultInstance();
 
     /**
      * The job is not yet in the log, so its first decision or its failure waits in {@code
@@ -84,12 +87,13 @@ final class StreamJobManager {
   synchronized void addJob(
       JobRecord job, JobPlan plan, StreamCheckpoint checkpoint, boolean isRecovered) {
     String jobId = job.getJobId();
-    JobPlan deployedPlan = StoredStreams.createDeployedPlan(job, plan, checkpoint);
+    JobPlan deployedPlan = applyFreshness(StoredStreams.createDeployedPlan(job, plan, checkpoint));
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
     ManagedJob managedJob = new ManagedJob();
     managedJob.firstMeasuredCheckpointId =
         checkpoint.getCheckpointId() == 0 ? 1 : checkpoint.getCheckpointId() + 2;
+    managedJob.plan = plan.getStream();
     jobs.put(jobId, managedJob);
     coordinator.addJob(
         new StreamJobDefinition(
@@ -108,6 +112,17 @@ final class StreamJobManager {
       requestStop(jobId);
     }
     streamLoop.execute(this::runCoordinator);
+  }
+
+  private static JobPlan applyFreshness(JobPlan plan) {
+    JobPlan.Builder result = plan.toBuilder();
+    if (plan.getViewJob().hasFreshnessMillis()) {
+      result
+          .getStreamBuilder()
+          .getSettingsBuilder()
+          .setCheckpointIntervalMillis(plan.getViewJob().getFreshnessMillis());
+    }
+    return result.build();
   }
 
   /** Runs a job that is not in the log until it has the snapshots of one checkpoint, or fails. */
@@ -138,6 +153,7 @@ final class StreamJobManager {
             .toList();
     List<String> operatorIds =
         nodes.stream()
+            .filter(node -> !node.hasHold())
             .filter(node -> !node.hasKeyExpiry() && !node.getIncremental().hasListExpiry())
             .map(StreamNode::getOperatorId)
             .filter(id -> !id.isEmpty())
@@ -259,7 +275,7 @@ final class StreamJobManager {
           sessions.sendWithoutDirectory(
               send.workerId(), MasterMessage.newBuilder().setStreamCommand(send.command()));
       case StreamAction.DecideCheckpoint decision ->
-          executor.executeSequentially(decision.jobId(), () -> decideCheckpoint(decision));
+          executor.executeSequentially(decision.jobId(), createDecisionTask(decision));
       case StreamAction.LogFailures request ->
           context
               .log()
@@ -271,12 +287,23 @@ final class StreamJobManager {
           endJob(
               failure.jobId(),
               JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure()));
+      case StreamAction.CompleteJob completion ->
+          endJob(completion.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.SUCCEEDED));
       case StreamAction.StopJob stop ->
           endJob(stop.jobId(), JobEnd.newBuilder().setOutcome(JobOutcome.STOPPED));
     }
   }
 
-  private void decideCheckpoint(StreamAction.DecideCheckpoint action) throws InterruptedException {
+  private JobExecutor.JobTask createDecisionTask(StreamAction.DecideCheckpoint decision) {
+    Map<String, Long> pins =
+        jobs.get(decision.jobId()) instanceof ManagedJob job
+            ? VersionRanges.computePins(decision.checkpoint(), job.plan)
+            : Map.of();
+    return () -> decideCheckpoint(decision, pins);
+  }
+
+  private void decideCheckpoint(StreamAction.DecideCheckpoint action, Map<String, Long> pins)
+      throws InterruptedException {
     String jobId = action.jobId();
     StreamCheckpoint checkpoint = action.checkpoint();
     Blob content =
@@ -295,7 +322,10 @@ final class StreamJobManager {
             LogRecord.newBuilder()
                 .setJobId(jobId)
                 .setCommitDecision(
-                    CommitDecision.newBuilder().setCommit(commit).setGarbage(garbage)));
+                    CommitDecision.newBuilder()
+                        .setCommit(commit)
+                        .setGarbage(garbage)
+                        .putAllPinMillis(pins)));
     streamLoop.execute(
         () -> coordinator.handleDecision(jobId, checkpoint.getCheckpointId(), loop.getNowMillis()));
   }

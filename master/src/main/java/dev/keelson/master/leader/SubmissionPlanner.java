@@ -173,6 +173,9 @@ final class SubmissionPlanner {
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
+    if (plan.hasViewJob()) {
+      submission.setViewJob(plan.getViewJob());
+    }
     if (plan.hasStream()) {
       submission.setScriptDigest(digests.computeScriptDigest(request));
       StreamAdmission.addStateDescription(plan.getStream(), submission);

@@ -89,7 +89,7 @@ public final class CatalogStore implements StateComponent {
             .flatMap(read -> snapshot.findEntry(TableName.ofRead(read)).stream())
             .map(entry -> entry.toBuilder().clearNeedsCreation().build())
             .toList());
-    if (record.getSubmission().getIsStream()) {
+    if (record.getSubmission().getIsStream() && !record.getSubmission().hasViewJob()) {
       applyChanges(open, record.getTimeMillis());
       open =
           OpenTransaction.create(

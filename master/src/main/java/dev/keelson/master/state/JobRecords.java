@@ -73,7 +73,16 @@ public final class JobRecords {
     return isStream(job)
         && (job.hasLastCommit() || job.getSubmission().hasPlan())
         && !job.getIsResolved()
+        && !job.getIsViewDropped()
         && job.getSuccessorJobId().isEmpty();
+  }
+
+  /**
+   * Returns whether the job is the last one of a materialized view, so that the next refresh
+   * continues it.
+   */
+  public static boolean holdsViewState(JobRecord job) {
+    return job.getSubmission().hasViewJob() && isResumable(job);
   }
 
   /** Returns whether a job that resumes {@code job} may read the bounded inputs that it pinned. */

@@ -33,6 +33,7 @@ public final class JobStore implements StateComponent {
   private final Map<String, JobRecord> unfinishedJobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> writingJobs = new LinkedHashMap<>();
   private final FinishedQueries finishedQueries = new FinishedQueries();
+  private final Map<String, JobRecord> viewJobs = new LinkedHashMap<>();
   private final Map<String, String> jobIdsByRequestId = new HashMap<>();
   // Released at the job's next change, so that a record wakes only the waiters of its own job.
   private final Map<String, CountDownLatch> changeLatchesByJobId = new HashMap<>();
@@ -96,6 +97,11 @@ public final class JobStore implements StateComponent {
 
   public FinishedQueries getFinishedQueries() {
     return finishedQueries;
+  }
+
+  /** Returns the jobs for which {@link JobRecords#holdsViewState} is true. */
+  public synchronized List<JobRecord> listViewJobs() {
+    return List.copyOf(viewJobs.values());
   }
 
   public synchronized int countUnfinishedJobs() {
@@ -168,7 +174,8 @@ public final class JobStore implements StateComponent {
     }
     JobRecord job = JobTransitions.createJob(record, sequence.getLastNumber());
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
-    if (predecessor == null && record.getSubmission().hasResumedCommit()) {
+    if ((predecessor == null || predecessor.getIsViewDropped())
+        && record.getSubmission().hasResumedCommit()) {
       return; // The resumed job has expired, so its state files are garbage.
     }
     boolean isReplacement = record.getSubmission().hasReplacedJobEnd();
@@ -184,7 +191,10 @@ public final class JobStore implements StateComponent {
       changeListener.accept(predecessor.getJobId());
       job =
           job.toBuilder()
-              .addAllPredecessorJobIds(predecessor.getPredecessorJobIdsList())
+              .addAllPredecessorJobIds(
+                  predecessor.getPredecessorJobIdsList().stream()
+                      .filter(id -> !record.getSubmission().getReleasedJobIdsList().contains(id))
+                      .toList())
               .addPredecessorJobIds(predecessor.getJobId())
               .setRejectedRowCount(predecessor.getRejectedRowCount())
               .build();
@@ -256,6 +266,7 @@ public final class JobStore implements StateComponent {
       JobRecord job = jobs.remove(jobId);
       writingJobs.remove(jobId);
       finishedQueries.removeQuery(jobId);
+      viewJobs.remove(jobId);
       releaseWaiters(jobId);
       if (job != null) {
         jobIdsByRequestId.remove(job.getSubmission().getRequestId());
@@ -275,6 +286,7 @@ public final class JobStore implements StateComponent {
   }
 
   private void putJob(JobRecord job) {
+    viewJobs.compute(job.getJobId(), (_, _) -> JobRecords.holdsViewState(job) ? job : null);
     if (!JobRecords.isQuery(job)) {
       writingJobs.put(job.getJobId(), job);
     } else if (JobRecords.isFinished(job)) {
@@ -302,7 +314,7 @@ public final class JobStore implements StateComponent {
   @Override
   public synchronized void restoreSnapshot(StateSnapshot snapshot) {
     changeLatchesByJobId.values().forEach(CountDownLatch::countDown);
-    Stream.of(jobs, unfinishedJobs, writingJobs, jobIdsByRequestId, changeLatchesByJobId)
+    Stream.of(jobs, unfinishedJobs, writingJobs, viewJobs, jobIdsByRequestId, changeLatchesByJobId)
         .forEach(Map::clear);
     finishedQueries.clear();
     snapshot.getJobsList().forEach(this::putJob);

@@ -39,6 +39,7 @@ final class JobTransitions {
                 submission.toBuilder()
                     .clearResumedCommit()
                     .clearReplacedJobEnd()
+                    .clearReleasedJobIds()
                     .clearCatalogTransaction()
                     .clearImmediateCommit()
                     .clearStartTimeMillis()
@@ -131,6 +132,17 @@ final class JobTransitions {
             "The commit is decided, so the cancellation applies only if it stalls before any table changes");
       }
       case JOB_END -> endJob(next, record);
+      case IS_VIEW_DROPPED -> {
+        next.setIsViewDropped(true);
+        if (JobRecords.isLive(job)) {
+          addEvent(next, record, "INFO", "The materialized view was dropped or replaced");
+          endJob(
+              next,
+              record.toBuilder()
+                  .setJobEnd(JobEnd.newBuilder().setOutcome(JobOutcome.CANCELLED))
+                  .build());
+        }
+      }
       case RESOLUTION -> {
         next.clearPendingCommits()
             .setIsResolved(true)
@@ -180,6 +192,7 @@ final class JobTransitions {
       case IS_CANCEL_REQUESTED ->
           !JobRecords.isLive(job) && !JobRecords.isFinished(job) && !job.hasEndRequestTimeMillis();
       case PUBLICATION_CRASH_COUNT -> job.getPendingCommitsCount() > 0;
+      case IS_VIEW_DROPPED -> !job.getIsViewDropped();
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
       case JOB_END ->
           record.getJobEnd().getAbandonsPublication()
@@ -202,6 +215,16 @@ final class JobTransitions {
             .setTimeMillis(record.getTimeMillis())
             .build();
     job.setLastCommit(commit);
+    decision
+        .getPinMillisMap()
+        .forEach(
+            (name, pinMillis) -> {
+              if (pinMillis == Long.MAX_VALUE) {
+                job.getSubmissionBuilder().removePinMillis(name);
+              } else {
+                job.getSubmissionBuilder().putPinMillis(name, pinMillis);
+              }
+            });
     boolean isStream = job.getSubmission().getIsStream();
     if (isStream || job.getSubmission().getSinksCount() > 0) {
       job.addPendingCommits(commit);

@@ -85,32 +85,32 @@ public final class CheckpointAssembler {
           .getTemporaryUrisList()
           .forEach(uri -> builder.putTemporaryFiles(uri, snapshot.getCheckpointId()));
     }
-    StreamCheckpoint checkpoint =
-        builder
-            .setCheckpointId(previous.getCheckpointId() + 1)
-            .setExecution(execution.getId())
-            .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
-            .setParallelism(execution.getPlacement().getSlotsCount())
-            .addAllTableChecksums(
-                snapshots.stream()
-                    .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())
-                    .distinct()
-                    .toList())
-            .addAllScanCopies(
-                snapshots.stream()
-                    .flatMap(snapshot -> snapshot.getScanCopiesList().stream())
-                    .distinct()
-                    .toList())
-            .addAllSources(mergeSources(previous, snapshots))
-            .addAllOperators(mergeOperators(snapshots))
-            .addAllSinks(mergeSinks(previous, snapshots))
-            .setRecordCount(
-                previous.getRecordCount()
-                    + snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum())
-            .setDeadLetterCount(
-                previous.getDeadLetterCount()
-                    + snapshots.stream().mapToLong(TaskSnapshot::getDeadLetterCount).sum())
-            .build();
+    builder
+        .setCheckpointId(previous.getCheckpointId() + 1)
+        .setExecution(execution.getId())
+        .setOwnerId(previous.getOwnerId().isEmpty() ? job.jobId() : previous.getOwnerId())
+        .setParallelism(execution.getPlacement().getSlotsCount())
+        .addAllTableChecksums(
+            snapshots.stream()
+                .flatMap(snapshot -> snapshot.getTableChecksumsList().stream())
+                .distinct()
+                .toList())
+        .addAllScanCopies(
+            snapshots.stream()
+                .flatMap(snapshot -> snapshot.getScanCopiesList().stream())
+                .distinct()
+                .toList())
+        .addAllSources(mergeSources(previous, snapshots))
+        .addAllOperators(mergeOperators(snapshots))
+        .addAllSinks(mergeSinks(previous, snapshots))
+        .setRecordCount(
+            previous.getRecordCount()
+                + snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum())
+        .setDeadLetterCount(
+            previous.getDeadLetterCount()
+                + snapshots.stream().mapToLong(TaskSnapshot::getDeadLetterCount).sum());
+    VersionRanges.advanceRanges(previous, snapshots, builder);
+    StreamCheckpoint checkpoint = builder.build();
     garbageFiles.removeAll(listStateFiles(checkpoint).keySet());
     return new DecideCheckpoint(
         job.jobId(),

@@ -46,6 +46,9 @@ final class CheckpointCoordinator {
   private StreamCheckpoint checkpoint;
   private long publishedCheckpointId;
 
+  /** Whether the last barrier started ahead of the schedule, to announce a range. */
+  private boolean wasBarrierEarly;
+
   CheckpointCoordinator(StreamJobDefinition job, long nowMillis) {
     intervalMillis = job.plan().getStream().getSettings().getCheckpointIntervalMillis();
     assembler = new CheckpointAssembler(job);
@@ -91,7 +94,8 @@ final class CheckpointCoordinator {
   }
 
   boolean isBarrierDue(long nowMillis) {
-    return schedule.isBarrierDue(nowMillis);
+    return schedule.isBarrierDue(nowMillis)
+        || (!wasBarrierEarly && VersionRanges.beginsRange(checkpoint));
   }
 
   /** Returns for how long the checkpoint in progress has been waiting for snapshots, or 0. */
@@ -125,6 +129,7 @@ final class CheckpointCoordinator {
           "Checkpoint %d is in progress".formatted(getNextCheckpointId()));
     }
     state = new Collecting();
+    wasBarrierEarly = !schedule.isBarrierDue(nowMillis);
     schedule.recordBarrier(getNextCheckpointId(), nowMillis);
     tracer.recordBarrier(getNextCheckpointId(), nowMillis);
     progress.recordBarrier(nowMillis);
@@ -136,6 +141,7 @@ final class CheckpointCoordinator {
         Barrier.newBuilder()
             .setCheckpointId(getNextCheckpointId())
             .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())
+            .putAllRanges(VersionRanges.indexRanges(checkpoint))
             .setRecordLimit(RecordLimitPolicy.getRecordLimit(checkpoint));
     if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());

@@ -35,7 +35,7 @@ final class SourceProgress {
     job.plan().getStream().getStagesList().stream()
         .flatMap(stage -> stage.getFragment().getNodesList().stream())
         .map(node -> node.getStream().getSource())
-        .filter(source -> source.hasTable())
+        .filter(source -> source.hasTable() && !source.getTable().getIsFinite())
         .forEach(source -> tablesBySourceId.put(source.getSourceId(), source.getTable()));
     recordDecision(job.checkpoint());
   }

@@ -34,4 +34,10 @@ public sealed interface StreamAction {
 
   /** Ends the job as STOPPED. The coordinator has cancelled its tasks and removed it. */
   record StopJob(String jobId) implements StreamAction {}
+
+  /**
+   * Ends the job of a view as SUCCEEDED, because its sink has caught up. The coordinator has
+   * removed it.
+   */
+  record CompleteJob(String jobId) implements StreamAction {}
 }

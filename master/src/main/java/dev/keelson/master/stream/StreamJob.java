@@ -322,7 +322,7 @@ final class StreamJob {
       checkWorkers(execution, nowMillis);
     }
     updateFailures(nowMillis);
-    if (failure != null || isReadyToStop(nowMillis)) {
+    if (failure != null || isReadyToStop(nowMillis) || isComplete()) {
       endJob();
     } else if (isSuspending && hasFinalCheckpoint()) {
       cancelExecution();
@@ -372,6 +372,18 @@ final class StreamJob {
         && (hasFinalCheckpoint() || nowMillis >= stopDeadlineMillis || state == State.WAITING);
   }
 
+  /**
+   * Returns whether the job fills or refreshes a view, and has read all that its inputs had at its
+   * submission.
+   */
+  private boolean isComplete() {
+    StreamCheckpoint checkpoint = checkpoints.getCheckpoint();
+    return definition.plan().hasViewJob()
+        && !definition.plan().getViewJob().hasFreshnessMillis()
+        && checkpoint.getIsCaughtUp()
+        && checkpoint.getExecution().getJobId().equals(definition.jobId());
+  }
+
   private void endJob() {
     cancelExecution();
     if (checkpoints.isDeciding()) {
@@ -382,7 +394,10 @@ final class StreamJob {
       transitionTo(State.ENDED);
     } else if (checkpoints.getPublishedCheckpointId()
         >= checkpoints.getCheckpoint().getCheckpointId()) {
-      actions.accept(new StreamAction.StopJob(definition.jobId()));
+      actions.accept(
+          isComplete()
+              ? new StreamAction.CompleteJob(definition.jobId())
+              : new StreamAction.StopJob(definition.jobId()));
       transitionTo(State.ENDED);
     }
   }

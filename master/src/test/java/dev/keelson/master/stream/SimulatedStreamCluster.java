@@ -251,7 +251,8 @@ final class SimulatedStreamCluster extends SimulatedStreamEnvironment {
             sendCommand(workerId, command);
         case StreamAction.DecideCheckpoint decision -> startDecision(decision);
         case StreamAction.LogFailures request -> failures = request.failures();
-        case StreamAction.FailJob _, StreamAction.StopJob _ -> endAction = action;
+        case StreamAction.FailJob _, StreamAction.StopJob _, StreamAction.CompleteJob _ ->
+            endAction = action;
       }
     }
     schedule(StreamCoordinator.TICK_MILLIS, this::advanceLeader);

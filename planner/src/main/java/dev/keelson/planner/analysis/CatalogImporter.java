@@ -76,15 +76,20 @@ record CatalogImporter(ScriptAnalysis analysis) {
         && (entry.getKind() != Kind.VIEW || existing.getSecrets().equals(entry.getSecrets()));
   }
 
-  /** A cluster deletes files only in its own storage. */
+  /**
+   * A cluster deletes files only in its own storage. A materialized view loses its query, which is
+   * its only secret.
+   */
   private static CatalogEntry convertToExternal(CatalogEntry entry, Warehouse warehouse) {
     CatalogDefinition definition = CatalogEntries.readPublicDefinition(entry);
     TableDefinition table =
         Connectors.locateManagedTable(definition.getTable(), warehouse.getPath(entry));
     return entry.toBuilder()
         .clearDirectoryName()
+        .setKind(Kind.TABLE)
+        .clearSecrets()
         .setPath(Connectors.getPath(table))
-        .setDefinition(definition.toBuilder().setTable(table).build().toByteString())
+        .setDefinition(definition.toBuilder().clearView().setTable(table).build().toByteString())
         .build();
   }
 }

@@ -62,6 +62,9 @@ final class CatalogRelations {
   private final SetMultimap<Map<String, String>, CatalogEntry> entriesByLocation =
       LinkedHashMultimap.create();
 
+  private final Set<TableName> streamedViewNames = new LinkedHashSet<>();
+  private boolean readsStreams;
+
   CatalogRelations(ScriptAnalysis analysis, CatalogEditor editor, Warehouse warehouse) {
     this.analysis = analysis;
     this.editor = editor;
@@ -79,6 +82,20 @@ final class CatalogRelations {
 
   CatalogViews getViews() {
     return views;
+  }
+
+  /**
+   * Makes the later queries read each table together with its future changes, if its connector can.
+   */
+  void readTablesAsStreams() {
+    readsStreams = true;
+    tablesById.values().removeIf(table -> !table.isNew() && !replacedManagedTables.contains(table));
+    views.clearCompiledViews();
+  }
+
+  /** Returns the materialized views that queries have read since {@link #readTablesAsStreams}. */
+  Set<TableName> getStreamedViewNames() {
+    return streamedViewNames;
   }
 
   Optional<Relation> findRelation(TableName name) {
@@ -108,9 +125,10 @@ final class CatalogRelations {
   Optional<Table> findTarget(TableName name, boolean isInsert) {
     return editor
         .findEntry(name)
-        .filter(entry -> entry.getKind() == CatalogEntry.Kind.TABLE)
+        .filter(CatalogEntries::hasTable)
         .map(
             entry -> {
+              CatalogEntries.requireKind(entry, CatalogEntry.Kind.TABLE);
               // A later read would miss this statement's rows, so it must reach the check of stale
               // reads.
               createdRowsById.remove(entry.getTableId());
@@ -147,7 +165,16 @@ final class CatalogRelations {
             storage ->
                 !storage.listStoredOptionKeys().isEmpty() && storage.readSchema().isPresent())
         .ifPresent(storage -> storage.listStoredOptionKeys().forEach(current::removeOptions));
-    Table table = createTable(entry, current.build(), false);
+    if (readsStreams && entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW) {
+      streamedViewNames.add(TableName.ofEntry(entry));
+    }
+    Table table =
+        createTable(
+            entry,
+            readsStreams
+                ? Connectors.getConnector(located).defineStream(current.build())
+                : current.build(),
+            false);
     if (stored.isPresent()) {
       table.useStoredLayout();
     }
@@ -236,9 +263,7 @@ final class CatalogRelations {
 
   /** Records that the tables among {@code entries} have lost their names. */
   void removeTables(List<CatalogEntry> entries) {
-    entries.stream()
-        .filter(entry -> entry.getKind() == CatalogEntry.Kind.TABLE)
-        .forEach(editor::addRemovedTable);
+    entries.stream().filter(CatalogEntries::hasTable).forEach(editor::addRemovedTable);
     ParallelRequests.mapInParallel(
             entries.stream().filter(Warehouse::isManaged).toList(), this::describeDrop)
         .forEach(editor::addDroppedTable);

@@ -140,7 +140,8 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
           ErrorCode.INVALID_SQL,
           "%s '%s' not found"
               .formatted(
-                  CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, kind.name()),
+                  CaseFormat.LOWER_CAMEL.to(
+                      CaseFormat.UPPER_CAMEL, CatalogEntries.formatKind(kind)),
                   name.value()));
     }
     entry.ifPresent(found -> CatalogEntries.requireKind(found, kind));

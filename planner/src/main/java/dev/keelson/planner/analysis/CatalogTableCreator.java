@@ -63,7 +63,9 @@ final class CatalogTableCreator {
     entry =
         keepsStorage
             ? existing.orElseThrow().toBuilder().clearNeedsCreation().build()
-            : createEntry(name);
+            : createEntry(name, Kind.TABLE, isManaged)
+                .setPath(Connectors.getPath(declared))
+                .build();
   }
 
   private boolean hasSameStorage(CatalogEntry other) {
@@ -80,13 +82,12 @@ final class CatalogTableCreator {
         .isPresent();
   }
 
-  private CatalogEntry createEntry(TableName name) {
+  /** Returns an entry with a new table id. */
+  static CatalogEntry.Builder createEntry(TableName name, Kind kind, boolean isManaged) {
     long tableId = random.nextLong(1, Long.MAX_VALUE);
-    return CatalogEntries.createEntry(name, Kind.TABLE)
+    return CatalogEntries.createEntry(name, kind)
         .setTableId(tableId)
-        .setDirectoryName(isManaged ? Warehouse.createDirectoryName(name, tableId) : "")
-        .setPath(Connectors.getPath(declared))
-        .build();
+        .setDirectoryName(isManaged ? Warehouse.createDirectoryName(name, tableId) : "");
   }
 
   /** Returns whether the statement takes effect. */

@@ -51,21 +51,8 @@ final class CatalogViews {
         editor, name, CatalogEntry.Kind.VIEW, getPolicyForName(statement))) {
       return;
     }
-    String schemaName = analysis.getScope().getSchemaName();
-    invalidateReaders(name);
-    View query = compileQuery(name, statement.query(), schemaName, LocalNames.REFUSED);
     CatalogDefinition.Builder definition = CatalogDefinition.newBuilder();
-    statement.comment().ifPresent(definition::setComment);
-    definition
-        .getViewBuilder()
-        .setSql(statement.query().getSql().strip())
-        .setDialect(DIALECT)
-        .setDefaultSchemaName(schemaName)
-        .addAllColumns(
-            TypeCodec.encodeFields(
-                ColumnAssignment.nameColumns(statement.subject(), statement.columnNames(), query)
-                    .columns()))
-        .addAllQueryColumnNames(Lists.transform(query.columns(), Field::name));
+    var _ = defineView(name, statement, definition);
     boolean isRepeated =
         editor
             .findEntry(name)
@@ -78,6 +65,31 @@ final class CatalogViews {
       editor.putDefinition(
           CatalogEntries.createEntry(name, CatalogEntry.Kind.VIEW).build(), definition.build());
     }
+  }
+
+  /**
+   * Adds the query and the comment of {@code statement} to {@code definition}, and returns the
+   * view's rows.
+   */
+  View defineView(
+      TableName name, Statement.CreateView statement, CatalogDefinition.Builder definition) {
+    String schemaName = analysis.getScope().getSchemaName();
+    invalidateReaders(name);
+    View query = compileQuery(name, statement.query(), schemaName, LocalNames.REFUSED);
+    View rows = ColumnAssignment.nameColumns(statement.subject(), statement.columnNames(), query);
+    statement.comment().ifPresent(definition::setComment);
+    definition
+        .getViewBuilder()
+        .setSql(statement.query().getSql().strip())
+        .setDialect(DIALECT)
+        .setDefaultSchemaName(schemaName)
+        .addAllColumns(TypeCodec.encodeFields(rows.columns()))
+        .addAllQueryColumnNames(Lists.transform(query.columns(), Field::name));
+    return rows;
+  }
+
+  void clearCompiledViews() {
+    viewsByName.clear();
   }
 
   /** A script that resumes a stream job may repeat the definitions of its first run. */

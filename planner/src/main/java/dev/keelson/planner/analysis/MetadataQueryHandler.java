@@ -97,7 +97,7 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             .flatMap(analysis.getCatalog().getEditor()::findEntry);
     TableDefinition description =
         entry.map(analysis::describeEntry).orElse(TableDefinition.getDefaultInstance());
-    if (entry.isPresent() && entry.get().getKind() == CatalogEntry.Kind.TABLE) {
+    if (entry.isPresent() && CatalogEntries.hasTable(entry.get())) {
       return description;
     }
     Relation relation =
@@ -114,11 +114,14 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     CatalogEntries.requireKind(entry, statement.kind());
     TableName name = TableName.ofEntry(entry);
     CatalogDefinition definition = analysis.getCatalog().getEditor().readDefinition(entry);
-    if (definition.hasView()) {
+    if (entry.getKind() == CatalogEntry.Kind.VIEW) {
       return View.createText(
-          List.of("Create View"), List.of(List.of(DdlText.formatView(name, definition))));
+          List.of("Create View"), List.of(List.of(DdlText.formatView(entry, definition))));
     }
-    String text = DdlText.formatTable(name, analysis.describeEntry(entry), definition.getTable());
+    String text =
+        definition.hasView()
+            ? DdlText.formatView(entry, definition)
+            : DdlText.formatTable(name, analysis.describeEntry(entry), definition.getTable());
     if (Warehouse.isManaged(entry)) {
       // Another engine that is given the location must find a table there.
       var _ = analysis.getCatalog().findRelation(name);
@@ -126,6 +129,8 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
           "-- Location: %s\n%s"
               .formatted(analysis.getCatalog().getWarehouse().getPath(entry), text);
     }
-    return View.createText(List.of("Create Table"), List.of(List.of(text)));
+    return View.createText(
+        List.of(definition.hasView() ? "Create Materialized View" : "Create Table"),
+        List.of(List.of(text)));
   }
 }

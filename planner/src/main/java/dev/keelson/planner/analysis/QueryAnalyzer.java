@@ -53,6 +53,11 @@ final class QueryAnalyzer {
   /** Compiles the query of a statement that returns or writes rows. */
   View compileOutput(Token statement, QueryText query, String name) {
     View rows = compileQuery(query, name);
+    checkOutput(statement, rows, name);
+    return rows;
+  }
+
+  void checkOutput(Token statement, View rows, String name) {
     staleReads.checkQuery(statement, rows.node());
     if (SinkOrdering.hasUnlimitedOrder(rows.node())) {
       analysis
@@ -63,6 +68,5 @@ final class QueryAnalyzer {
                   "A stream job writes its rows as they arrive, so it cannot sort %s; remove the ORDER BY, or add a LIMIT to select the first rows"
                       .formatted(name)));
     }
-    return rows;
   }
 }

@@ -19,6 +19,7 @@ import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.option.BatchOptions;
@@ -47,6 +48,7 @@ public final class ScriptAnalysis {
   private final List<Table> tables = new ArrayList<>();
   private List<String> jarUris = List.of();
   private @Nullable Token profiledStatement;
+  private Optional<ViewJob> viewJob = Optional.empty();
   private boolean hasExplain;
   private boolean readsMetadata;
   private Token position = new Token(Token.Kind.END, "", "", 1, 1);
@@ -223,6 +225,15 @@ public final class ScriptAnalysis {
         .findPendingSchema(entry)
         .map(table -> TableDescriber.addComments(table, CatalogEntries.readPublicDefinition(entry)))
         .orElseGet(() -> describer.describeEntry(entry));
+  }
+
+  /** Returns the materialized view that the script creates or refreshes. */
+  public Optional<ViewJob> findViewJob() {
+    return viewJob;
+  }
+
+  void setViewJob(ViewJob job) {
+    viewJob = Optional.of(job);
   }
 
   void setJarUris(List<String> uris) {

@@ -47,6 +47,13 @@ public final class ScriptOptions {
     overrides.put(key, JobOptions.validateOption(key, value));
   }
 
+  /** Sets an option unless the script sets it. It follows all SET statements. */
+  void addDefault(String key, String value) {
+    if (!getValues().containsKey(key)) {
+      addOverride(key, value);
+    }
+  }
+
   void addStatement(Statement.SetOption statement) {
     Token key = statement.subject();
     key.reportErrors(() -> JobOptions.validateOption(key.value(), statement.value()));

@@ -13,12 +13,14 @@ import dev.keelson.planner.script.InsertParser;
 import dev.keelson.planner.script.MergeParser;
 import dev.keelson.planner.script.MetadataParser;
 import dev.keelson.planner.script.MetadataQuery;
+import dev.keelson.planner.script.RefreshParser;
 import dev.keelson.planner.script.SelectParser;
 import dev.keelson.planner.script.SettingParser;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.script.TableStatement;
 import dev.keelson.planner.script.TableStatementParser;
+import dev.keelson.planner.script.ViewStatement;
 import dev.keelson.planner.write.WritePlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,6 +79,8 @@ public final class StatementRegistry {
         .addHandler(
             Statement.CreateFunction.class,
             context -> new CreateFunctionHandler(context.analysis().getScope()));
+    addFamily((cursor, _) -> new RefreshParser(cursor))
+        .addHandler(ViewStatement.class, MaterializedViewHandler::new);
     addFamily((cursor, _) -> new SettingParser(cursor))
         .addHandler(
             Statement.SetOption.class,

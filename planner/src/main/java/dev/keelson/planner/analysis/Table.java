@@ -25,6 +25,7 @@ import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.VersionedStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -204,7 +205,7 @@ public final class Table implements Relation {
   }
 
   private void validateSourceKey() {
-    if (getSource() instanceof TableSource.Unbounded
+    if (getStoredSource() instanceof TableSource.Unbounded
         && definition.getPrimaryKeyCount() > 0
         && !isChangelog()) {
       throw name.createError(
@@ -307,11 +308,15 @@ public final class Table implements Relation {
     return isStored() ? TableDefinitions.withColumns(definition, getColumns()) : definition;
   }
 
+  private TableSource getStoredSource() {
+    return getSource() instanceof VersionedStream stream ? stream.getSnapshot() : getSource();
+  }
+
   /** Returns false if the source finds that the table does not exist yet. */
   boolean isStored() {
     try {
       var _ =
-          name.reportErrors(this::getSource) instanceof TableSource.Correctable stored
+          name.reportErrors(this::getStoredSource) instanceof TableSource.Correctable stored
               ? name.reportErrors(stored::getStoredColumns)
               : getColumns();
       return true;
@@ -410,7 +415,7 @@ public final class Table implements Relation {
    * declares.
    */
   TableDefinition getStoredDefinition() {
-    TableSource.Correctable stored = (TableSource.Correctable) getSource();
+    TableSource.Correctable stored = (TableSource.Correctable) getStoredSource();
     return TableDefinition.newBuilder()
         .setName(definition.getName())
         .putAllOptions(definition.getOptionsMap())

@@ -6,6 +6,7 @@ import dev.keelson.planner.script.QueryBuilder;
 import dev.keelson.planner.script.TableStatement;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.spi.TableCommands;
 import java.util.List;
@@ -18,7 +19,9 @@ import java.util.function.UnaryOperator;
 record TableStatementHandler(HandlerContext context) {
   void handleChange(TableStatement.Change statement, WritePlanner writes) {
     Token name = statement.subject();
-    Table table = getStoredTable(name);
+    boolean changesContent =
+        TableCommands.getGroup(statement.commands().getFirst()) != TableCommands.Group.MAINTENANCE;
+    Table table = changesContent ? getStoredTable(name) : getTableOrViewStorage(name);
     writes.addCommands(
         name,
         table.getStoredDefinition(),
@@ -30,8 +33,6 @@ record TableStatementHandler(HandlerContext context) {
                         definition.addAllPlannedCommands(
                             Lists.transform(commands, TableCommand::toByteString)))
                 .getNode());
-    boolean changesContent =
-        TableCommands.getGroup(statement.commands().getFirst()) != TableCommands.Group.MAINTENANCE;
     if (changesContent && writes.equals(context.analysis().getWrites())) {
       context.queries().getStaleReads().addWrite(name, table.getStoredDefinition());
       statement.commands().forEach(command -> alterCatalogEntry(name, command));
@@ -72,12 +73,29 @@ record TableStatementHandler(HandlerContext context) {
             .getScope()
             .compileWithRelation(
                 historyName,
-                getStoredTable(name).deriveTable(definition -> definition.setIsHistory(true)),
+                getTableOrViewStorage(name)
+                    .deriveTable(definition -> definition.setIsHistory(true)),
                 () -> context.queries().compileOutput(name, query.buildQuery(), name.value())));
   }
 
   private Table getStoredTable(Token name) {
     Table table = context.analysis().getTable(name);
     return name.reportErrors(() -> table.deriveTable(UnaryOperator.identity()));
+  }
+
+  /** A materialized view accepts the statements that change neither its rows nor its columns. */
+  private Table getTableOrViewStorage(Token name) {
+    ScriptAnalysis analysis = context.analysis();
+    boolean isMaterializedView =
+        !analysis.getScope().isLocal(name.getTableName())
+            && analysis
+                .findCatalogName(name)
+                .flatMap(analysis.getCatalog().getEditor()::findEntry)
+                .filter(entry -> entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW)
+                .isPresent();
+    return isMaterializedView
+        ? ((Table) analysis.getScope().findRelation(name.getTableName()).orElseThrow())
+            .deriveTable(UnaryOperator.identity())
+        : getStoredTable(name);
   }
 }

@@ -142,6 +142,11 @@ public final class CatalogEditor {
     transaction.addRemovedTables(removeDefinition(entry));
   }
 
+  /** Records that the directory of {@code entry} is garbage unless the job succeeds. */
+  public void addNewDirectory(CatalogEntry entry) {
+    transaction.addNewDirectoryNames(entry.getDirectoryName());
+  }
+
   public void addDroppedTable(DroppedTable table) {
     transaction.addDroppedTables(table);
   }

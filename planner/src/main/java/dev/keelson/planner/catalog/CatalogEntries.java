@@ -31,6 +31,11 @@ public final class CatalogEntries {
     return formatKind(entry.getKind()) + " " + TableName.ofEntry(entry);
   }
 
+  public static boolean hasTable(CatalogEntry entry) {
+    return entry.getKind() == CatalogEntry.Kind.TABLE
+        || entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW;
+  }
+
   public static void requireKind(CatalogEntry entry, CatalogEntry.Kind kind) {
     if (entry.getKind() != kind) {
       throw new KeelsonException(
@@ -40,8 +45,8 @@ public final class CatalogEntries {
     }
   }
 
-  private static String formatKind(CatalogEntry.Kind kind) {
-    return kind.name().toLowerCase(Locale.ROOT);
+  public static String formatKind(CatalogEntry.Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
   /**

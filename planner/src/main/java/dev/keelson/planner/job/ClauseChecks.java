@@ -4,16 +4,20 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.Table;
+import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Token;
+import dev.keelson.planner.stream.FiniteScans;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Refuses each clause of a script that would not have the effect that its author expects. */
 record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
@@ -65,7 +69,13 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
   private void validateSnapshotTables() {
     Set<String> snapshotNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     snapshotNames.addAll(StreamOptions.SNAPSHOT_TABLES.getValue(analysis.getOptions().getValues()));
-    Set<TableSource> scannedSources = Set.copyOf(analysis.getScans().listSources(plan));
+    Set<LogicalNode> finiteScans = FiniteScans.findScans(plan, analysis.getScans());
+    Set<TableSource> scannedSources =
+        plan.listNodes().stream()
+            .filter(node -> !finiteScans.contains(node))
+            .map(analysis.getScans()::getSource)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet());
     for (Table table : analysis.getTables()) {
       Token name = table.getName();
       if (table.isReadAsSnapshot(scannedSources)

@@ -12,6 +12,7 @@ import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
+import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
 
 /** Compiles a script into a job. */
@@ -29,12 +30,32 @@ public final class ScriptPlanner {
         new ScriptAnalyzer(
             request, context.withSharedInputVersions(), OptimizedPlan::optimizePlan)) {
       ScriptAnalysis analysis = analyzer.analyzeScript();
-      JobPlan plan = planJob(analysis);
+      JobPlan plan =
+          analysis
+              .findViewJob()
+              .map(view -> planViewJob(analysis, view))
+              .orElseGet(() -> planJob(analysis));
       CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
       return transaction.getSerializedSize() == 0
           ? plan
           : plan.toBuilder().setCatalogTransaction(transaction).build();
     }
+  }
+
+  private static JobPlan planViewJob(ScriptAnalysis analysis, ViewJob view) {
+    if (analysis.getWrites().getPlan().roots().size() > (view.getIsUnresolved() ? 0 : 1)
+        || (view.getIsUnresolved() && analysis.buildCatalogTransaction(false).getHasDdl())) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A script that fills a materialized view can have no other query or output, and one that refreshes it no other change of the catalog");
+    }
+    JobPlan.Builder job =
+        view.getIsUnresolved()
+            ? JobPlan.newBuilder()
+                .setSettings(analysis.getSettings())
+                .setComputedResults(ComputedResults.getDefaultInstance())
+            : planJob(analysis).toBuilder();
+    return job.setViewJob(view).build();
   }
 
   private static JobPlan planJob(ScriptAnalysis analysis) {

@@ -7,6 +7,7 @@ import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.scan.SplitListing;
+import dev.keelson.planner.stream.FiniteScans;
 import dev.keelson.planner.stream.StreamPlanner;
 import dev.keelson.protocol.plan.JobPlan;
 
@@ -21,6 +22,8 @@ record StreamJobPlanner(ScriptAnalysis analysis, OptimizedPlan optimized) {
     ScriptRequest request = analysis.getRequest();
     job.addAllTableCopies(
         SplitListing.listTableCopies(optimized.splits().keySet(), analysis.getScans(), true));
+    FiniteScans.convertScans(
+        plan, analysis.getScans(), optimized.splits(), analysis.getConnectors());
     StreamPlanner planner =
         new StreamPlanner(
             plan,

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.keelson.columnar.DataType;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.plan.CatalogDefinition;
+import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.ViewDefinition;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Formats types and the statements that create catalog entries. */
 public final class DdlText {
+  public static final String FRESHNESS_OPTION = "freshness";
+
   private DdlText() {}
 
   /** Returns the name that standard clients know, and that CREATE TABLE accepts. */
@@ -83,6 +86,10 @@ public final class DdlText {
     if (description.getPartitionColumnsCount() > 0) {
       text.append("\nPARTITIONED BY ").append(formatNames(description.getPartitionColumnsList()));
     }
+    return text.append(formatOptions(declaration)).toString();
+  }
+
+  private static String formatOptions(TableDefinition declaration) {
     List<String> options = new ArrayList<>();
     new TreeMap<>(declaration.getOptionsMap())
         .forEach(
@@ -92,16 +99,23 @@ public final class DdlText {
                       && !TableOptions.VARIABLE.matcher(value).matches();
               options.add(quoteString(key) + " = " + quoteString(isHidden ? "***" : value));
             });
-    return text.append(options.isEmpty() ? "" : "\nWITH" + formatLines(options)).toString();
+    return options.isEmpty() ? "" : "\nWITH" + formatLines(options);
   }
 
-  public static String formatView(TableName name, CatalogDefinition definition) {
+  public static String formatView(CatalogEntry entry, CatalogDefinition definition) {
     ViewDefinition view = definition.getView();
     List<String> columnNames = Lists.transform(view.getColumnsList(), FieldDescriptor::getName);
-    return "CREATE VIEW "
-        + formatName(name)
+    TableDefinition.Builder table = definition.getTable().toBuilder();
+    if (view.hasFreshnessMillis()) {
+      table.putOptions(FRESHNESS_OPTION, view.getFreshnessMillis() + " ms");
+    }
+    return "CREATE "
+        + entry.getKind().name().replace('_', ' ')
+        + " "
+        + formatName(TableName.ofEntry(entry))
         + (columnNames.equals(view.getQueryColumnNamesList()) ? "" : " " + formatNames(columnNames))
         + formatComment(" ", definition.getComment())
+        + formatOptions(table.build())
         + " AS\n"
         + view.getSql();
   }
@@ -122,7 +136,7 @@ public final class DdlText {
     return comment.isEmpty() ? "" : separator + "COMMENT " + quoteString(comment);
   }
 
-  private static String formatName(TableName name) {
+  public static String formatName(TableName name) {
     return String.join(".", Lists.transform(name.listParts(), DdlText::quoteName));
   }
 

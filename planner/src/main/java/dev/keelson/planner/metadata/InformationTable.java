@@ -103,7 +103,11 @@ public enum InformationTable {
       case TABLES ->
           List.of(
               createRow(
-                  entry, entry.getKind() == Kind.VIEW ? "VIEW" : "BASE TABLE", findComment(entry)));
+                  entry,
+                  entry.getKind() == Kind.TABLE
+                      ? "BASE TABLE"
+                      : entry.getKind().name().replace('_', ' '),
+                  findComment(entry)));
       case VIEWS ->
           List.of(
               createRow(

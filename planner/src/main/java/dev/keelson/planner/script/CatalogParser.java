@@ -90,6 +90,9 @@ public record CatalogParser(TokenCursor cursor) implements FamilyParser {
     if (cursor.accept("VIEW")) {
       return Kind.VIEW;
     }
+    if (cursor.accept("MATERIALIZED", "VIEW")) {
+      return Kind.MATERIALIZED_VIEW;
+    }
     throw cursor.createSyntaxError("TABLE or VIEW");
   }
 

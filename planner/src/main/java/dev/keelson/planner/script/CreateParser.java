@@ -3,6 +3,7 @@ package dev.keelson.planner.script;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.script.Statement.ConflictPolicy;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Parses the CREATE statements. */
@@ -29,14 +30,19 @@ public record CreateParser(TokenCursor cursor) implements FamilyParser {
           ? new Statement.CreateTableAs(declaration, cursor.readQuery())
           : declaration;
     }
-    if (cursor.accept("VIEW")) {
+    boolean isMaterialized = !isTemporary && cursor.accept("MATERIALIZED", "VIEW");
+    if (isMaterialized || cursor.accept("VIEW")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);
       Token name = parseName(isTemporary);
       List<Token> columnNames = cursor.readColumnNames();
       Optional<String> comment = cursor.readComment();
+      Map<String, String> options =
+          isMaterialized ? new TableParser(cursor).parseWithClause() : Map.of();
       cursor.expect("AS");
-      return new Statement.CreateView(
-          name, policy, isTemporary, columnNames, comment, cursor.readQuery());
+      Statement.CreateView view =
+          new Statement.CreateView(
+              name, policy, isTemporary, columnNames, comment, cursor.readQuery());
+      return isMaterialized ? new ViewStatement.Create(view, options) : view;
     }
     if (cursor.accept("FUNCTION") || cursor.accept("SYSTEM", "FUNCTION")) {
       ConflictPolicy policy = parseConflictPolicy(isReplacing);

@@ -58,10 +58,7 @@ final class TableParser {
       table.addAllPartitionColumns(resolveColumns(readColumnNames()));
     }
     watermarkColumn.ifPresent(column -> table.setWatermarkColumn(resolveColumn(column)));
-    if (cursor.accept("WITH")) {
-      cursor.expect("(");
-      cursor.parseConfidentially(this::parseOptions);
-    }
+    var _ = parseWithClause();
     table
         .setName(name.value())
         .addAllColumns(TypeCodec.encodeFields(columns))
@@ -117,6 +114,15 @@ final class TableParser {
     }
     cursor.readComment().ifPresent(column::setComment);
     return column;
+  }
+
+  /** Returns the options of an optional WITH clause. */
+  Map<String, String> parseWithClause() {
+    if (cursor.accept("WITH")) {
+      cursor.expect("(");
+      cursor.parseConfidentially(this::parseOptions);
+    }
+    return Map.copyOf(table.getOptionsMap());
   }
 
   private void parseOptions() {

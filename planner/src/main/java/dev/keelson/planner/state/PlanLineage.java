@@ -134,6 +134,15 @@ public final class PlanLineage {
                 .flatMap(input -> input.getKeyColumnsList().stream())
                 .map(inputs.getFirst()::get)
                 .toList();
+    if (operator.hasTemporalJoin()) {
+      // A version has the keys and the time before its values.
+      output =
+          Nodes.concatenate(
+              output,
+              inputs
+                  .getLast()
+                  .subList(operator.getTemporalJoin().getKeyCount() + 1, inputs.getLast().size()));
+    }
     int keyCount = Integer.MAX_VALUE;
     List<List<ColumnLineage>> steps = new ArrayList<>();
     for (PlanNode step : BodyFragment.decodeBody(incremental.getBody()).getNodesList()) {

@@ -26,6 +26,7 @@ import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,15 +201,29 @@ public final class StateDescriber {
         }
         Derivation table = describeTable(source.getTable(), source.getColumnsList());
         yield source.getIsChanging()
-            ? Derivation.combineInputs(
+
+            // A deletion must pass the filters that its insertion has passed, as after a stateful
+            // operator.
+            ? new Derivation(
                 table.rows(),
                 Nodes.concatenate(table.columns(), List.of(Term.createTerm("weight", List.of()))),
-                List.of(table))
+                table.origins(),
+                true,
+                Set.of(),
+                Set.of())
             : table;
       }
       case DISTINCT, INCREMENTAL, FINALIZE, CHANGELOG, TEMPORAL_JOIN ->
           addOperator(location, inputs);
-      case MINI_BATCH -> inputs.getFirst();
+      case MINI_BATCH, HOLD -> inputs.getFirst();
+      case ROW_IDS -> {
+        // The term of the weight also stands for the two key columns.
+        Derivation rows = addOperator(location, inputs);
+        yield Derivation.combineInputs(
+            rows.rows(),
+            Nodes.concatenate(rows.columns(), Collections.nCopies(2, rows.columns().getLast())),
+            List.of(rows));
+      }
       case DEAD_LETTER -> Derivation.describeOperation("dead letters", node, inputs);
       case KIND_NOT_SET -> throw new IllegalArgumentException("A stream node has no known kind");
     };

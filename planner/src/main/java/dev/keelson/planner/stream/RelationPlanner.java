@@ -279,7 +279,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
 
   private StreamRelation planUnion(LogicalNode node) {
     if (!node.getInputs().stream().allMatch(sources::isUnbounded)) {
-      throw createUnsupportedError(node, "a union of a stream and a bounded table");
+      throw createUnsupportedError(node, "a union of a stream and a bounded table of constants");
     }
     List<StreamRelation> inputs = node.getInputs().stream().map(this::getResult).toList();
     boolean isChanging = inputs.stream().anyMatch(StreamRelation::isChanging);

@@ -1,5 +1,7 @@
 package dev.keelson.planner.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.logical.Expressions;
@@ -8,8 +10,10 @@ import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.plan.AggregateCall;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
+import dev.keelson.protocol.plan.HoldNode;
 import dev.keelson.protocol.plan.MiniBatchNode;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.RowIdNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.SortKey;
 import dev.keelson.protocol.plan.StreamNode;
@@ -63,7 +67,7 @@ final class SinkPlanner {
     }
     LogicalNode rows =
         sink.getMode() == SinkDefinition.Mode.UPSERT
-            ? planUpserts(query, table)
+            ? planUpserts(query, table, root.getOperator().getSink().getSinkIndex())
             : planAppends(query, table);
     return new LogicalNode(root.getOperator(), List.of(rows)).setName(table.getName());
   }
@@ -87,17 +91,25 @@ final class SinkPlanner {
   }
 
   /** The last column of {@code query} is the sink's deletion flag, which is always false there. */
-  private LogicalNode planUpserts(LogicalNode query, TableDefinition table) {
+  private LogicalNode planUpserts(LogicalNode query, TableDefinition table, int sinkIndex) {
     StreamRelation relation = relations.getResult(query);
-    if (!relation.isChanging()) {
+    if (!relation.isChanging() && !table.getHasGeneratedKey()) {
       return relation.node();
     }
-    relation =
-        relation.addProject(List.of(), query.getColumns().subList(0, table.getColumnsCount()));
     List<String> names = table.getColumnsList().stream().map(FieldDescriptor::getName).toList();
     List<Integer> keyColumns = table.getPrimaryKeyList().stream().map(names::indexOf).toList();
-    if (relation.partitioning() == null || !keyColumns.containsAll(relation.partitioning())) {
-      relation = relation.addExchange(keyColumns);
+    int valueCount = table.getColumnsCount() - (table.getHasGeneratedKey() ? keyColumns.size() : 0);
+    relation = relation.addProject(List.of(), query.getColumns().subList(0, valueCount));
+    if (table.getHasGeneratedKey()) {
+      relation =
+          addRowIds(
+              holdChanges(
+                  relation.addWeight().partitionBy(Nodes.listRange(0, valueCount)), sinkIndex));
+    } else {
+      if (relation.partitioning() == null || !keyColumns.containsAll(relation.partitioning())) {
+        relation = relation.addExchange(keyColumns);
+      }
+      relation = sources.readsVersions(query) ? holdChanges(relation, sinkIndex) : relation;
     }
     LogicalNode body = createUpsertBody(relation.node().getTypes(), keyColumns);
     StreamNode.Builder operator =
@@ -105,6 +117,32 @@ final class SinkPlanner {
             .setMiniBatch(MiniBatchNode.newBuilder().setBody(Bodies.encodeBody(body)));
     return StreamRelation.createOutput(operator, body.getTypes(), false, null, List.of(relation))
         .node();
+  }
+
+  /**
+   * The barriers of all readers reach each task through the exchange that has partitioned {@code
+   * relation}.
+   */
+  private static StreamRelation holdChanges(StreamRelation relation, int sinkIndex) {
+    StreamNode.Builder operator =
+        StreamNode.newBuilder()
+            .setOperatorId("hold-" + sinkIndex)
+            .setHold(
+                HoldNode.newBuilder()
+                    .addAllRoutingColumns(requireNonNull(relation.partitioning())));
+    return StreamRelation.createOutput(
+        operator, relation.getTypes(), true, relation.partitioning(), List.of(relation));
+  }
+
+  private static StreamRelation addRowIds(StreamRelation relation) {
+    StreamNode.Builder operator =
+        StreamNode.newBuilder().setOperatorId("row-ids").setRowIds(RowIdNode.getDefaultInstance());
+    return StreamRelation.createOutput(
+        operator,
+        Nodes.concatenate(relation.getTypes(), List.of(Expressions.BIGINT, Expressions.BIGINT)),
+        true,
+        null,
+        List.of(relation));
   }
 
   /**

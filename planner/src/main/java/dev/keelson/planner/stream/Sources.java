@@ -26,8 +26,10 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.FiniteStream;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.VersionedStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -79,6 +81,21 @@ final class Sources {
   /** Returns whether a node of the logical plan depends on an unbounded table. */
   boolean isUnbounded(LogicalNode node) {
     return unboundedness.getResult(node);
+  }
+
+  /**
+   * Returns whether the job reads all rows of {@code node} before its effective watermark advances.
+   */
+  boolean isFinite(LogicalNode node) {
+    return tables.listSources(new LogicalPlan(List.of(node))).stream()
+        .allMatch(
+            source -> source instanceof TableSource.Bounded || source instanceof FiniteStream);
+  }
+
+  /** Returns whether {@code node} depends on a table whose versions a sink must get whole. */
+  boolean readsVersions(LogicalNode node) {
+    return tables.listSources(new LogicalPlan(List.of(node))).stream()
+        .anyMatch(source -> source instanceof VersionedStream stream && stream.emitsRetractions());
   }
 
   List<ScanSplit> listSplits(LogicalNode boundedScan) {
@@ -255,16 +272,18 @@ final class Sources {
   /** A resumed source starts at its checkpoint, and its start options may no longer be valid. */
   List<SourcePositions> resolveStartPositions(List<String> resumedSourceIds) {
     return scansByTable.keySet().stream()
-        .map(
-            name ->
-                SourcePositions.newBuilder()
-                    .setSourceId(name)
-                    .putAllPositions(
-                        resumedSourceIds.contains(name)
-                            ? Map.of()
-                            : getUnboundedTable(name).resolveStartPositions())
-                    .build())
+        .map(name -> resolveStartPositions(name, resumedSourceIds.contains(name)))
         .toList();
+  }
+
+  private SourcePositions resolveStartPositions(String name, boolean isResumed) {
+    SourcePositions.Builder positions = SourcePositions.newBuilder().setSourceId(name);
+    if (getUnboundedTable(name) instanceof VersionedStream table) {
+      positions.setRange(table.resolveStartRange());
+    }
+    return positions
+        .putAllPositions(isResumed ? Map.of() : getUnboundedTable(name).resolveStartPositions())
+        .build();
   }
 
   private static int findWatermarkColumn(TableDefinition table) {

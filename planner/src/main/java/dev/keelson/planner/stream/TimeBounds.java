@@ -34,8 +34,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the columns that the effective watermark bounds from below in all later changes of a
- * relation, by column index; see {@code TimeBound} in {@code stream.proto}. Such a column is never
- * NULL.
+ * relation, by column index; see {@code TimeBound} in {@code stream.proto}. Such a column is NULL
+ * only in the rows of a finite source.
  */
 final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
   private static final long DAY_MICROS = 86_400_000_000L;
@@ -119,7 +119,14 @@ final class TimeBounds extends NodeAnalysis<Map<Integer, TimeBound>> {
                   .map(project -> projectBounds(node.getInput(0), project))
                   .toList());
       case UNNEST -> retainBounds(node, Nodes.listRange(0, node.getInput(0).getColumnCount() - 1));
-      case UNION -> intersectBounds(node.getInputs().stream().map(this::getResult).toList());
+      case UNION ->
+          sources.isFinite(node)
+              ? Map.of()
+              : intersectBounds(
+                  node.getInputs().stream()
+                      .filter(branch -> !sources.isFinite(branch))
+                      .map(this::getResult)
+                      .toList());
       case AGGREGATE ->
           selectBounds(getResult(node.getInput(0)), operator.getAggregate().getKeyColumnsList());
       case WINDOW -> findWindowBounds(node);

@@ -497,7 +497,7 @@ public final class WritePlanner {
           table.getPrimaryKeyList().stream()
               .map(key -> ColumnAssignment.findColumn(sink.name(), names, key))
               .toList();
-      if (!UniqueKeys.isUnique(rows, keyColumns)) {
+      if (!table.getHasGeneratedKey() && !UniqueKeys.isUnique(rows, keyColumns)) {
         throw sink.name()
             .createError(
                 ErrorCode.INVALID_SQL,

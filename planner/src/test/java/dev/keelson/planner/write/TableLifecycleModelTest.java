@@ -91,7 +91,11 @@ class TableLifecycleModelTest {
       model.execute("INSERT INTO t " + rows);
       tables.runScript(
           declareTable("").replace(");", ", " + chooseElement(PROPERTIES) + ") AS ") + rows);
+      DeltaStreamFollower follower = new DeltaStreamFollower(directory, seed, "id");
       for (int index = 0; index < STATEMENT_COUNT; index++) {
+        follower.catchUp();
+        assertThat(follower.listRows())
+            .containsExactlyInAnyOrderElementsOf(queryModel("SELECT id FROM t"));
         recordVersion();
         switch (random.nextInt(12)) {
           case 0, 1 -> alterColumns();

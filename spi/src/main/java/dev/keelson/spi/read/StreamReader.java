@@ -37,6 +37,14 @@ public interface StreamReader extends RowOrigins, AutoCloseable {
    */
   ReaderStatus pollStatus();
 
+  /**
+   * Returns false if a record from before the reader was opened may be unread, whatever {@link
+   * ReaderStatus#completeTimeMillis} estimates from other clocks.
+   */
+  default boolean hasReadInitialRecords() {
+    return true;
+  }
+
   /** Makes {@link ReaderStatus#discoveryTimeMillis} advance soon. */
   default void requestPartitionDiscovery() {}
 

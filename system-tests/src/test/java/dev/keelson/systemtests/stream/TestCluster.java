@@ -117,6 +117,18 @@ final class TestCluster implements AutoCloseable {
     return result.get();
   }
 
+  void waitUntilIdle() throws InterruptedException {
+    Conditions.waitUntil(
+        "all jobs have ended",
+        () -> getClient().listJobs().stream().allMatch(job -> job.state().isTerminal()));
+  }
+
+  void waitForRows(String query, String... expectedRows) throws InterruptedException {
+    Conditions.waitUntil(
+        query + " gives " + List.of(expectedRows),
+        () -> runQuery(query).equals(List.of(expectedRows)));
+  }
+
   @Override
   public void close() throws IOException {
     processes.close();

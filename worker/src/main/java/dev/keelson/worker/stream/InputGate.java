@@ -31,6 +31,10 @@ final class InputGate {
   private final Deque<Channel> readyChannels = new ArrayDeque<>();
 
   private int blockedCount;
+
+  /** The aligned barrier is partial if that of any channel is. */
+  private Optional<ChannelItem> partialBarrier = Optional.empty();
+
   private double batchTimeNanos = (double) TARGET_DRAIN_TIME.toNanos() / INITIAL_CREDIT_COUNT;
 
   /** Adds a channel whose batches belong to the exchange-read node {@code leafIndex}. */
@@ -48,18 +52,23 @@ final class InputGate {
       }
       Channel channel = readyChannels.removeFirst();
       ChannelItem item = channel.items.removeFirst();
-      if (!(item instanceof ChannelItem.CheckpointBarrier)) {
+      if (!(item instanceof ChannelItem.CheckpointBarrier(var barrier))) {
         scheduleIfReady(channel);
         return new Delivery(channel, item);
       }
       channel.isBlocked = true;
+      if (barrier.getIsPartial()) {
+        partialBarrier = Optional.of(item);
+      }
       if (++blockedCount == channels.size()) {
         blockedCount = 0;
         for (Channel alignedChannel : channels) {
           alignedChannel.isBlocked = false;
           scheduleIfReady(alignedChannel);
         }
-        return new Delivery(channel, item);
+        Delivery delivery = new Delivery(channel, partialBarrier.orElse(item));
+        partialBarrier = Optional.empty();
+        return delivery;
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.control.StreamTaskId;
 import dev.keelson.protocol.control.StreamTaskStatus;
 import dev.keelson.protocol.control.TaskSnapshot;
+import dev.keelson.protocol.plan.RangeProgress;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.spi.ConnectorRegistry;
@@ -18,6 +19,7 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
+import dev.keelson.spi.read.VersionedReader;
 import dev.keelson.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Optional;
@@ -42,11 +44,20 @@ final class SourceInput implements TaskInput {
 
   private static final long STATUS_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
+  private static final long MAX_RANGE_BUDGET_MILLIS = 1000;
+
   private final SourceControl control;
   private final SourceFilter filter;
   private final StreamReader reader;
   private final Optional<PositionLog> positionLog;
   private final Duration idlePollTimeout;
+  private final long openTimeMillis = System.currentTimeMillis();
+
+  /** For how long a barrier waits for the reader to finish its range. */
+  private final long rangeBudgetNanos;
+
+  private boolean isCaughtUp;
+  private Optional<RangeProgress> rangeProgress = Optional.empty();
   private long checkpointId;
   private long recordCount;
   private long recordLimit;
@@ -104,6 +115,14 @@ final class SourceInput implements TaskInput {
     Optional<Runnable> interrupter = reader.getPollInterrupter();
     interrupter.ifPresent(control::addBarrierListener);
     this.idlePollTimeout = interrupter.isPresent() ? INTERRUPTIBLE_POLL_TIMEOUT : POLL_TIMEOUT;
+    this.rangeBudgetNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(
+                MAX_RANGE_BUDGET_MILLIS,
+                deployment.getPlan().getSettings().getCheckpointIntervalMillis() / 4));
+    if (reader instanceof VersionedReader ranges) {
+      ranges.setRange(positions.getRange());
+    }
   }
 
   private static SourcePositions findPositions(StreamDeployment deployment, String id) {
@@ -121,6 +140,13 @@ final class SourceInput implements TaskInput {
     if (barrier.getCheckpointId() > checkpointId) {
       checkpointId = barrier.getCheckpointId();
       recordLimit = barrier.getRecordLimit();
+      if (reader instanceof VersionedReader ranges) {
+        barrier =
+            barrier.toBuilder()
+                .clearRanges()
+                .setIsPartial(!tryFinishRange(ranges, barrier))
+                .build();
+      }
       updateStatus();
       filter.handleBarrier(barrier);
       return Optional.of(barrier);
@@ -149,9 +175,30 @@ final class SourceInput implements TaskInput {
     return Optional.empty();
   }
 
+  /** Reads a small range at once, so that it is published with the barrier that announces it. */
+  private boolean tryFinishRange(VersionedReader ranges, Barrier barrier) {
+    Optional.ofNullable(barrier.getRangesMap().get(filter.getSource().getSourceId()))
+        .ifPresent(ranges::setRange);
+    long startNanos = System.nanoTime();
+    while (!ranges.isRangeFinished() && System.nanoTime() - startNanos <= rangeBudgetNanos) {
+      recordCount += ranges.pollRecords(Duration.ZERO, filter.createConsumer(ranges));
+    }
+    RangeProgress.Builder progress =
+        RangeProgress.newBuilder().setIsFinished(ranges.isRangeFinished());
+    if (progress.getIsFinished()) {
+      ranges.pollNextVersion().ifPresent(progress::setNextVersion);
+    }
+    rangeProgress = Optional.of(progress.build());
+    return progress.getIsFinished();
+  }
+
   private void updateStatus() {
     statusTimeNanos = System.nanoTime();
     ReaderStatus readerStatus = reader.pollStatus();
+    isCaughtUp |=
+        Math.min(readerStatus.completeTimeMillis(), readerStatus.discoveryTimeMillis())
+                >= openTimeMillis
+            && reader.hasReadInitialRecords();
     maxUnreadAgeMillis = readerStatus.findMaxUnreadAgeMillis(System.currentTimeMillis());
     if (filter.getSource().hasTimeColumn()) {
       WatermarkTracker watermarks = filter.getWatermarkTracker();
@@ -183,6 +230,8 @@ final class SourceInput implements TaskInput {
   @Override
   public void addToSnapshot(TaskSnapshot.Builder snapshot) {
     maxUnreadAgeMillis.ifPresent(snapshot::setUnreadAgeMillis);
+    rangeProgress.ifPresent(snapshot::setRangeProgress);
+    snapshot.setIsCaughtUp(isCaughtUp);
     SourcePositions.Builder positions =
         snapshot
             .setRecordCount(recordCount)

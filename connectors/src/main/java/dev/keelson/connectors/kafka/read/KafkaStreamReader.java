@@ -108,6 +108,11 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   @Override
+  public boolean hasReadInitialRecords() {
+    return reader.hasReadInitialRecords();
+  }
+
+  @Override
   public void requestPartitionDiscovery() {
     reader.requestMetadata();
   }

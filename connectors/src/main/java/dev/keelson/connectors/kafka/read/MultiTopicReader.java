@@ -141,6 +141,13 @@ public final class MultiTopicReader implements StreamReader {
   }
 
   @Override
+  public boolean hasReadInitialRecords() {
+    openNewTopics();
+    return discovery.getListingTimeMillis() != ReaderStatus.UNKNOWN_TIME
+        && readers.stream().allMatch(StreamReader::hasReadInitialRecords);
+  }
+
+  @Override
   public void requestPartitionDiscovery() {
     discovery.requestListing();
     readers.forEach(StreamReader::requestPartitionDiscovery);

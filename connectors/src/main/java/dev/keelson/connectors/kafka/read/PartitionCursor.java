@@ -188,6 +188,13 @@ final class PartitionCursor {
     advanceCompleteTime();
   }
 
+  /**
+   * Returns whether the cursor has reached an offset that it has seen to be the partition's end.
+   */
+  boolean hasReachedEnd() {
+    return completeTimeMillis != ReaderStatus.UNKNOWN_TIME;
+  }
+
   void setLastBatch(RecordBatch batch) {
     leaderEpoch = Optional.of(batch.partitionLeaderEpoch()).filter(epoch -> epoch >= 0);
     lastBatch = BatchIdentities.identifyBatch(batch);

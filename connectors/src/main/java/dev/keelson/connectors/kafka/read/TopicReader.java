@@ -130,6 +130,10 @@ public final class TopicReader implements AutoCloseable {
     return names;
   }
 
+  boolean hasReadInitialRecords() {
+    return cursors.values().stream().allMatch(PartitionCursor::hasReachedEnd);
+  }
+
   public ReaderStatus getStatus() {
     Map<String, PartitionState> states = new HashMap<>();
     long completeTimeMillis = cursors.isEmpty() ? fetcher.getDiscoveryTimeMillis() : Long.MAX_VALUE;

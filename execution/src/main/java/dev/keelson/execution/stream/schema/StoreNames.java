@@ -35,6 +35,15 @@ public final class StoreNames {
   /** The rows of a temporal join whose versions may still arrive. */
   public static final String PENDING_EVENTS = "pending-events";
 
+  /**
+   * The total weight of each row whose change no sink has yet, because a source is between two
+   * versions.
+   */
+  public static final String HELD_CHANGES = "held-changes";
+
+  /** The number and the count of copies of each row of a materialized view. */
+  public static final String ROW_IDS = "row-ids";
+
   private StoreNames() {}
 
   /** Returns the name of the store with the rows of input {@code inputIndex}. */

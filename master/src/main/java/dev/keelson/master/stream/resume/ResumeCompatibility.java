@@ -1,6 +1,7 @@
 package dev.keelson.master.stream.resume;
 
 import com.google.common.collect.Sets;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -12,6 +13,7 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -68,6 +70,14 @@ public final class ResumeCompatibility {
     return sink.getOmittedColumnsList().equals(previous.getOmittedColumnsList())
         && (!Connectors.hasCapability(sink.getTable(), TableCapability.APPLIES_DEFAULTS_AT_COMMIT)
             || sink.getDefaultedColumnsList().equals(previous.getDefaultedColumnsList()));
+  }
+
+  /** Returns whether each sink of {@code plan} gets the rows that it got from the predecessor. */
+  public static boolean hasSameResults(StreamPlan plan, Predecessor predecessor) {
+    return predecessor
+        .findDescription()
+        .map(StateDescription::getSinkDigestsMap)
+        .equals(Optional.of(StateDescriber.describePlan(plan).getSinkDigestsMap()));
   }
 
   /** Returns whether {@code plan} can continue the predecessor's state. */

@@ -48,7 +48,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
       Predecessor tableOwner,
       Optional<StateTransfer> transfer)
       throws IncompatibleResumeException {
-    StreamPlan plan = choosePlan(job, predecessor);
+    StreamPlan plan = ResumedRanges.continueRanges(choosePlan(job, predecessor), predecessor);
     StreamCheckpoint previous =
         transfer.map(StateTransfer::checkpoint).orElse(predecessor.checkpoint());
     StreamCheckpoint.Builder checkpoint = previous.toBuilder().clearOperators();
@@ -69,7 +69,10 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     for (OperatorSnapshot store : previous.getOperatorsList()) {
       String oldId = StoreNames.getOperatorId(store);
       // An unused store stays until the next checkpoint, which makes its files garbage.
-      String newId = newIdsByOldId.getOrDefault(oldId, "unused");
+      String newId =
+          newIdsByOldId.getOrDefault(
+              oldId,
+              ResumedRanges.hasHeldChanges(store) && store.getFilesCount() > 0 ? oldId : "unused");
       checkpoint.addOperators(
           store.toBuilder()
               .setOperatorId(StoreNames.formatStoreId(newId, StoreNames.getStoreName(store))));

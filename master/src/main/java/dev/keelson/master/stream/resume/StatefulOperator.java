@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * An operator of a stream plan that has state in checkpoints.
+ * An operator of a stream plan that has state in checkpoints, apart from the held changes of {@link
+ * ResumedRanges}.
  *
  * @param nodeIndex its index in the fragment of {@code stage}
  */
@@ -27,7 +28,8 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
         operators.add(new StatefulOperator(stage, nodeIndex));
       }
     }
-    operators.removeIf(operator -> operator.getId().isEmpty());
+    operators.removeIf(
+        operator -> operator.getId().isEmpty() || operator.getNode().getStream().hasHold());
     return operators;
   }
 
@@ -37,6 +39,7 @@ public record StatefulOperator(Stage stage, int nodeIndex) {
 
   public static List<String> listIds(StreamCheckpoint checkpoint) {
     return checkpoint.getOperatorsList().stream()
+        .filter(store -> !ResumedRanges.hasHeldChanges(store))
         .map(StoreNames::getOperatorId)
         .distinct()
         .toList();

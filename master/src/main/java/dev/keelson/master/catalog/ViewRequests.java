@@ -1,0 +1,36 @@
+package dev.keelson.master.catalog;
+
+import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.protocol.log.JobRecord;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Creates the submissions with which the leader maintains a materialized view. */
+public final class ViewRequests {
+  private static final String CONTINUATION_PREFIX = "keelson-view-continuation-";
+
+  private ViewRequests() {}
+
+  public static SubmitJobRequest createRefresh(TableName name, boolean isFull) {
+    String quotedName =
+        name.listParts().stream()
+            .map(part -> '"' + part.replace("\"", "\"\"") + '"')
+            .collect(Collectors.joining("."));
+    return new SubmitJobRequest(
+        "",
+        "REFRESH MATERIALIZED VIEW " + quotedName + (isFull ? " FULL" : ""),
+        Map.of(),
+        null,
+        null);
+  }
+
+  /** Returns the request id of the refresh that follows {@code job} and never ends. */
+  public static String formatContinuationId(JobRecord job) {
+    return CONTINUATION_PREFIX + job.getJobId();
+  }
+
+  public static boolean isContinuation(SubmitJobRequest request) {
+    return request.requestId().startsWith(CONTINUATION_PREFIX);
+  }
+}
