@@ -19,7 +19,7 @@ public final class RangeInput extends InputStream {
   private int offset;
   private int limit;
 
-  /** Reads {@code [start, end)} with requests of at least {@code readAheadBytes}. */
+  /** Reads {@code [start, end)} with requests of about {@code readAheadBytes}. */
   public RangeInput(
       ObjectStore store, ObjectMetadata object, long start, long end, int readAheadBytes) {
     this.store = store;
@@ -93,6 +93,14 @@ public final class RangeInput extends InputStream {
   public int read(byte[] destination, int destinationOffset, int length) {
     if (getRemainingBytes() == 0) {
       return length == 0 ? 0 : -1;
+    }
+    if (offset == limit && length > readAheadBytes / 2) {
+      // The buffer would save few requests, and cost a copy.
+      int count = (int) Math.min(length, getRemainingBytes());
+      store.readRange(
+          object, fetchPosition, ByteBuffer.wrap(destination, destinationOffset, count));
+      fetchPosition += count;
+      return count;
     }
     prefetchBytes(1);
     int count = Math.min(length, limit - offset);
