@@ -1,6 +1,7 @@
 package dev.keelson.worker.stream;
 
 import dev.keelson.protocol.control.Barrier;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -19,9 +20,18 @@ final class SourceControl {
     return receipt.barrier();
   }
 
-  void setBarrier(Barrier barrier) {
+  synchronized void setBarrier(Barrier barrier) {
     receipt = new Receipt(barrier, System.nanoTime());
     barrierListeners.forEach(Runnable::run);
+    notifyAll();
+  }
+
+  /** Waits at most {@code timeout} for a barrier after that of {@code checkpointId}. */
+  @SuppressWarnings("WaitNotInLoop") // The caller checks the barrier again.
+  synchronized void awaitBarrier(long checkpointId, Duration timeout) throws InterruptedException {
+    if (getBarrier().getCheckpointId() <= checkpointId) {
+      wait(timeout.toMillis());
+    }
   }
 
   /** Runs {@code listener}, which must not block, after each new barrier. */

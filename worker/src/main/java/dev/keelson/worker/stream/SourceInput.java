@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 final class SourceInput implements TaskInput {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
 
-  /** For a reader whose previous poll was empty, if a barrier interrupts its polls. */
+  /** For an idle task, if a barrier interrupts its wait. */
   private static final Duration INTERRUPTIBLE_POLL_TIMEOUT = Duration.ofMillis(50);
 
   /** A throttled source sleeps this many times as long as it has worked. */
@@ -156,7 +156,7 @@ final class SourceInput implements TaskInput {
       updateStatus();
     }
     if (recordCount >= recordLimit) {
-      Thread.sleep(POLL_TIMEOUT);
+      control.awaitBarrier(checkpointId, INTERRUPTIBLE_POLL_TIMEOUT);
       return Optional.empty();
     }
     int polledCount =

@@ -179,7 +179,7 @@ public final class KafkaTable {
 
   private Map<String, Object> createProducerProperties() {
     Map<String, Object> configuration = new HashMap<>();
-    configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(256 * 1024, getMaxRequestBytes()));
+    configuration.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(512 * 1024, getMaxRequestBytes()));
     configuration.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     configuration.put(ProducerConfig.SEND_BUFFER_CONFIG, -1);
     configuration.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 3 * REQUEST_TIMEOUT.toMillis());

@@ -46,7 +46,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchSender implements AutoCloseable {
   private static final short ACKS_FROM_ALL_REPLICAS = -1;
+
+  /** Applies while a partition waits for something other than a response. */
   private static final long POLL_TIMEOUT_MILLIS = 2;
+
+  private static final long RESPONSE_POLL_TIMEOUT_MILLIS = 50;
   private static final int MAX_QUEUED_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 32, 1 << 20, 32 << 20);
 
@@ -96,6 +100,9 @@ final class BatchSender implements AutoCloseable {
   private int inFlightRequestCount;
   private @Nullable RuntimeException failure;
 
+  /** Whether a partition waits for its retry time, or to be added to the transaction. */
+  private boolean hasDelayedPartition;
+
   /** {@code configuration} is that of the producer of {@code transaction}. */
   BatchSender(
       KafkaTable table,
@@ -130,6 +137,7 @@ final class BatchSender implements AutoCloseable {
     if (partition.batches.size() == 1) {
       scheduleFirstBatch(partition);
     }
+    sendRequests();
     pollBrokers(0);
     awaitQueuedBytes(maxQueuedBytes);
   }
@@ -152,7 +160,9 @@ final class BatchSender implements AutoCloseable {
 
   private void awaitQueuedBytes(long maxBytes) {
     while (queuedBytes > maxBytes) {
-      pollBrokers(POLL_TIMEOUT_MILLIS);
+      sendRequests();
+      boolean awaitsOnlyResponses = inFlightRequestCount > 0 && !hasDelayedPartition;
+      pollBrokers(awaitsOnlyResponses ? RESPONSE_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS);
     }
   }
 
@@ -194,7 +204,7 @@ final class BatchSender implements AutoCloseable {
     return configuration.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG);
   }
 
-  private void pollBrokers(long timeoutMillis) {
+  private void sendRequests() {
     if (Thread.interrupted()) {
       throw new InterruptException("Interrupted while sending records");
     }
@@ -203,8 +213,12 @@ final class BatchSender implements AutoCloseable {
       throw new KafkaException("the topic was deleted and created again during a commit");
     }
     Map<Node, Request> requests = new HashMap<>();
+    hasDelayedPartition = false;
     waitingPartitions.removeIf(partition -> tryAddToRequest(partition, requests));
     requests.forEach(this::sendRequest);
+  }
+
+  private void pollBrokers(long timeoutMillis) {
     client.pollNetwork(timeoutMillis);
     if (failure != null) {
       throw failure;
@@ -220,6 +234,7 @@ final class BatchSender implements AutoCloseable {
           partition.lastError);
     }
     if (nowNanos - partition.retryTimeNanos < 0 || !transaction.addPartition(partition.id)) {
+      hasDelayedPartition = true;
       return false;
     }
     Node leader = client.getMetadata().currentLeader(partition.id).leader.orElse(null);
