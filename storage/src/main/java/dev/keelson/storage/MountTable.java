@@ -95,6 +95,9 @@ record MountTable(List<Mount> mounts) {
    * Returns nothing if another mount hides the path, or if NFS has given two exports one device.
    */
   private Optional<Path> translatePath(Path path, Mount source, Mount target) {
+    if (source.equals(target)) {
+      return Optional.of(path);
+    }
     Path directory = target.point.resolve(target.root.relativize(source.root));
     Path translated = directory.resolve(source.point.relativize(path));
     return findMount(translated).equals(Optional.of(target))

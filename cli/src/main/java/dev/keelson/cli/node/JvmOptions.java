@@ -87,6 +87,13 @@ public final class JvmOptions {
           "-XX:Tier3MinInvocationThreshold=8");
 
   /**
+   * A master has a flat profile, so deep inlining compiles the same callees into hundreds of
+   * methods. These options halve the optimizing compiler's time; see journal/fixed-costs.md.
+   */
+  private static final List<String> MASTER_INLINING_OPTIONS =
+      List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=500", "-XX:MaxInlineLevel=6");
+
+  /**
    * A method of the training run is compiled at the interpreter's first notification, so frequent
    * notifications would queue thousands at once. It is profiled again only if it is very hot.
    */
@@ -137,6 +144,7 @@ public final class JvmOptions {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors())));
     options.addAll(EARLY_COMPILER_OPTIONS);
+    options.addAll(MASTER_INLINING_OPTIONS);
     return appendRoleOptions(options, NodeStatus.MASTER_ROLE, NodeStatus.MASTER_ROLE);
   }
 

@@ -88,6 +88,9 @@ public final class ParquetFormat implements FileFormat {
   }
 
   private static List<Field> replaceTypes(List<Field> columns, List<Field> typedColumns) {
+    if (columns.equals(typedColumns)) {
+      return columns;
+    }
     List<String> names = Lists.transform(columns, Field::name);
     List<String> typedNames = Lists.transform(typedColumns, Field::name);
     return columns.stream()

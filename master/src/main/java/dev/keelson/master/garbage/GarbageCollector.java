@@ -222,7 +222,7 @@ public final class GarbageCollector {
   /** Deletes nothing, so the masters' memory stays bounded while deletions are not allowed. */
   private void expireQueries(long nowMillis) {
     FinishedQueries.Prefix queries =
-        context.state().getJobs().getFinishedQueries().getPrefix(QueryHistory.MAX_JOBS_PER_PASS);
+        queryHistory.selectCandidates(context.state().getJobs().getFinishedQueries(), nowMillis);
     Sweep.Builder sweep = Sweep.newBuilder();
     for (JobRecord job : queryHistory.listExpiredJobs(queries, isResultInUse, nowMillis)) {
       sweep.addExpiredJobIds(job.getJobId());

@@ -16,7 +16,16 @@ import java.util.function.Predicate;
 record QueryHistory(int maxJobCount, long maxBytes) {
   private static final long MIN_RETENTION_MILLIS = 120_000;
   // Bounds the record that a pass appends.
-  static final int MAX_JOBS_PER_PASS = 10_000;
+  private static final int MAX_JOBS_PER_PASS = 10_000;
+
+  /** Returns the first of {@code queries}, up to one that cannot expire at {@code nowMillis}. */
+  FinishedQueries.Prefix selectCandidates(FinishedQueries queries, long nowMillis) {
+    boolean exceedsMaxBytes = queries.getSerializedBytes() > maxBytes;
+    // An end time in the future is from another clock, and must not hide the queries after it.
+    return queries.getPrefix(
+        MAX_JOBS_PER_PASS,
+        job -> exceedsMaxBytes || Math.abs(nowMillis - job.getEndTimeMillis()) >= MIN_RETENTION_MILLIS);
+  }
 
   /**
    * Returns the queries of {@code prefix} that leave the history at {@code nowMillis}, oldest

@@ -1,5 +1,6 @@
 package dev.keelson.master.state;
 
+import java.util.function.Predicate;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,9 +18,13 @@ public final class FinishedQueries {
   private final Map<String, JobRecord> unsweptQueriesById = new LinkedHashMap<>();
   private long serializedBytes;
 
-  /** Returns the queries that finished first or, of those in a snapshot, were submitted first. */
-  public synchronized Prefix getPrefix(int maxCount) {
-    List<JobRecord> queries = queriesById.values().stream().limit(maxCount).toList();
+  public synchronized long getSerializedBytes() {
+    return serializedBytes;
+  }
+
+  /** Returns the queries that finished first or, of those in a snapshot, were submitted first, while they satisfy {@code condition}. */
+  public synchronized Prefix getPrefix(int maxCount, Predicate<JobRecord> condition) {
+    List<JobRecord> queries = queriesById.values().stream().limit(maxCount).takeWhile(condition).toList();
     return new Prefix(
         queries,
         queriesById.size() - queries.size(),
