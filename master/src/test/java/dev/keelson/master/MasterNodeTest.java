@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,6 +119,25 @@ class MasterNodeTest {
         .isEqualTo(ApiError.STALE_GENERATION_STATUS);
     assertThat(client.listJobs()).hasSize(3);
     assertThat(client.submitJob(request)).isNotIn(jobIds);
+  }
+
+  @Test
+  void keepsDdlScriptsInTheHistoryOfWritingJobs() throws Exception {
+    stopMaster();
+    options = new HashMap<>(OPTIONS);
+    options.put("jobs.max-history", "1");
+    startMaster();
+
+    var _ = client.submitJob(SubmitJobRequest.forScript("CREATE SCHEMA a"));
+    String lastDdlJobId = client.submitJob(SubmitJobRequest.forScript("CREATE SCHEMA b"));
+    String queryId = client.submitJob(SubmitJobRequest.forScript("SHOW SCHEMAS"));
+
+    while (client.listJobs().size() > 2) {
+      Thread.sleep(20);
+    }
+    assertThat(client.listJobs())
+        .extracting(JobStatus::id)
+        .containsExactlyInAnyOrder(lastDdlJobId, queryId);
   }
 
   @Test

@@ -5,8 +5,11 @@ import dev.keelson.protocol.plan.TableDefinition;
 import java.util.List;
 import java.util.Optional;
 
-/** Creates the source or sink that a table's {@code connector} option selects, without I/O. */
-public final class ConnectorRegistry {
+/**
+ * Creates the source or sink that a table's {@code connector} option selects, without I/O. The plan
+ * cache overrides each method whose result can change, in order to record it.
+ */
+public class ConnectorRegistry {
   private final ConnectorContext context;
 
   public ConnectorRegistry(ConnectorContext context) {

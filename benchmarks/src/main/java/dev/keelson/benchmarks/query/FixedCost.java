@@ -8,11 +8,11 @@ import java.util.function.ToDoubleFunction;
 /**
  * The parts of a query's time in which none of its stages runs.
  *
- * @param resultSeconds from the end of the last stage until the client has all rows
+ * @param outerSeconds before the job's start and after its last stage, until the client has all
+ *     rows
  */
-record FixedCost(double submissionSeconds, double stageGapSeconds, double resultSeconds) {
-  static FixedCost computeCost(
-      double submissionSeconds, double totalSeconds, List<StageStatus> stages) {
+record FixedCost(double stageGapSeconds, double outerSeconds) {
+  static FixedCost computeCost(double totalSeconds, List<StageStatus> stages) {
     double gapSeconds = 0;
     double endSeconds = 0;
     for (StageStatus stage :
@@ -20,16 +20,14 @@ record FixedCost(double submissionSeconds, double stageGapSeconds, double result
       gapSeconds += Math.max(0, stage.startSeconds() - endSeconds);
       endSeconds = Math.max(endSeconds, stage.endSeconds());
     }
-    return new FixedCost(
-        submissionSeconds, gapSeconds, totalSeconds - submissionSeconds - endSeconds);
+    return new FixedCost(gapSeconds, totalSeconds - endSeconds);
   }
 
   static String formatMeans(List<FixedCost> costs) {
-    return "mean ms outside stages: submission %.1f, between stages %.1f, result %.1f"
+    return "mean ms outside stages: submission and result %.1f, between stages %.1f"
         .formatted(
-            computeMeanMillis(costs, FixedCost::submissionSeconds),
-            computeMeanMillis(costs, FixedCost::stageGapSeconds),
-            computeMeanMillis(costs, FixedCost::resultSeconds));
+            computeMeanMillis(costs, FixedCost::outerSeconds),
+            computeMeanMillis(costs, FixedCost::stageGapSeconds));
   }
 
   private static double computeMeanMillis(List<FixedCost> costs, ToDoubleFunction<FixedCost> part) {

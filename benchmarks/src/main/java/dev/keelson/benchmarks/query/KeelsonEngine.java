@@ -42,7 +42,7 @@ final class KeelsonEngine implements QueryEngine {
     String script = declarations + (sql.contains("CREATE FUNCTION") ? addJarStatement : "") + sql;
     long startNanos = System.nanoTime();
     String jobId = client.submitJob(SubmitJobRequest.forScript(script));
-    double submissionSeconds = (System.nanoTime() - startNanos) / 1e9;
+
     JobStatus status = client.waitForJob(jobId, _ -> {});
     if (status.state() != JobState.SUCCEEDED) {
       throw new IllegalStateException(
@@ -54,9 +54,7 @@ final class KeelsonEngine implements QueryEngine {
         jobId,
         page ->
             page.rows().forEach(row -> row.forEach(value -> values.add(String.valueOf(value)))));
-    fixedCosts.add(
-        FixedCost.computeCost(
-            submissionSeconds, (System.nanoTime() - startNanos) / 1e9, lastStages));
+    fixedCosts.add(FixedCost.computeCost((System.nanoTime() - startNanos) / 1e9, lastStages));
     return values;
   }
 

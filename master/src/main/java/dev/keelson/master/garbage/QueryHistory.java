@@ -24,7 +24,9 @@ record QueryHistory(int maxJobCount, long maxBytes) {
     // An end time in the future is from another clock, and must not hide the queries after it.
     return queries.getPrefix(
         MAX_JOBS_PER_PASS,
-        job -> exceedsMaxBytes || Math.abs(nowMillis - job.getEndTimeMillis()) >= MIN_RETENTION_MILLIS);
+        job ->
+            exceedsMaxBytes
+                || Math.abs(nowMillis - job.getEndTimeMillis()) >= MIN_RETENTION_MILLIS);
   }
 
   /**

@@ -22,7 +22,7 @@ import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.Session;
 import dev.keelson.planner.catalog.Catalog;
-import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.planner.job.PlanCache;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.BatchCommit;
 import dev.keelson.protocol.log.Blob;
@@ -69,6 +69,7 @@ final class SubmissionPlanner {
   private final InputPinner inputPinner;
   private final RequestDigests digests;
   private final PlanBudget planBudget;
+  private final PlanCache plans = new PlanCache(Runtime.getRuntime().maxMemory() / 64);
   private volatile @Nullable RecentShape recentShape;
 
   SubmissionPlanner(
@@ -357,6 +358,6 @@ final class SubmissionPlanner {
             shared.storageUri(),
             shared.environment(),
             session.observePins(pins));
-    return planning.runPlanner(() -> ScriptPlanner.planScript(script, observed), requester);
+    return planning.runPlanner(() -> plans.planScript(script, observed), requester);
   }
 }

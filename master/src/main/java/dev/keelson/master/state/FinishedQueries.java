@@ -1,10 +1,10 @@
 package dev.keelson.master.state;
 
-import java.util.function.Predicate;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * An index of the finished queries in the {@link JobStore}, of which there can be too many to scan
@@ -22,9 +22,13 @@ public final class FinishedQueries {
     return serializedBytes;
   }
 
-  /** Returns the queries that finished first or, of those in a snapshot, were submitted first, while they satisfy {@code condition}. */
+  /**
+   * Returns the queries that finished first or, of those in a snapshot, were submitted first, while
+   * they satisfy {@code condition}.
+   */
   public synchronized Prefix getPrefix(int maxCount, Predicate<JobRecord> condition) {
-    List<JobRecord> queries = queriesById.values().stream().limit(maxCount).takeWhile(condition).toList();
+    List<JobRecord> queries =
+        queriesById.values().stream().limit(maxCount).takeWhile(condition).toList();
     return new Prefix(
         queries,
         queriesById.size() - queries.size(),

@@ -53,10 +53,10 @@ public final class ScriptAnalysis {
   private boolean readsMetadata;
   private Token position = new Token(Token.Kind.END, "", "", 1, 1);
 
-  ScriptAnalysis(ScriptRequest request, ConnectorContext context) {
+  ScriptAnalysis(ScriptRequest request, ConnectorContext context, ConnectorRegistry connectors) {
     this.request = request;
     this.context = context;
-    this.connectors = new ConnectorRegistry(context);
+    this.connectors = connectors;
     this.scope = new ScriptScope(scans::readsUnboundedTable, request.getRules());
     this.writes = new WritePlanner(connectors);
     Warehouse warehouse = new Warehouse(context.storageUri());

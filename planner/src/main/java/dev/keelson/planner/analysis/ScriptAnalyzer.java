@@ -6,6 +6,7 @@ import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
 import java.util.HashSet;
@@ -31,10 +32,11 @@ public final class ScriptAnalyzer implements AutoCloseable {
   public ScriptAnalyzer(
       ScriptRequest request,
       ConnectorContext context,
+      ConnectorRegistry connectors,
       BiConsumer<ScriptAnalysis, LogicalPlan> optimizer) {
     this.request = request;
     this.environment = context.environment();
-    this.analysis = new ScriptAnalysis(request, context.withPlannedJob(request.jobId()));
+    this.analysis = new ScriptAnalysis(request, context, connectors);
     this.handlerContext =
         new HandlerContext(
             analysis,

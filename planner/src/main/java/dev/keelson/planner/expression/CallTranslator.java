@@ -19,6 +19,7 @@ import dev.keelson.spi.function.SqlVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
@@ -28,10 +29,10 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class CallTranslator {
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
-  private final long submissionTimeMicros;
+  private final LongSupplier submissionTimeMicros;
   private final int sqlVersion;
 
-  CallTranslator(long submissionTimeMicros, int sqlVersion) {
+  CallTranslator(LongSupplier submissionTimeMicros, int sqlVersion) {
     this.sqlVersion = sqlVersion;
     this.submissionTimeMicros = submissionTimeMicros;
   }
@@ -192,7 +193,8 @@ final class CallTranslator {
       case PMOD -> translatePositiveModulo(type, arguments);
       case CURRENT_TIMESTAMP, NOW -> Expressions.createLiteral(getCurrentMicros(arguments), type);
       case CURRENT_DATE ->
-          Expressions.createLiteral(Math.floorDiv(submissionTimeMicros, MICROS_PER_DAY), type);
+          Expressions.createLiteral(
+              Math.floorDiv(submissionTimeMicros.getAsLong(), MICROS_PER_DAY), type);
       case CURRENT_TIME ->
           Expressions.createLiteral(
               Math.floorMod(getCurrentMicros(arguments), MICROS_PER_DAY), type);
@@ -224,7 +226,8 @@ final class CallTranslator {
             : arguments.getFirst().getLiteral().getLongValue();
     long unitMicros =
         Math.powExact(10L, (int) Math.max(0, SqlTypeSystem.MICROSECOND_PRECISION - digitCount));
-    return submissionTimeMicros - Math.floorMod(submissionTimeMicros, unitMicros);
+    long timeMicros = submissionTimeMicros.getAsLong();
+    return timeMicros - Math.floorMod(timeMicros, unitMicros);
   }
 
   /** PostgreSQL takes a DATE as midnight in UTC, and other engines as midnight in the zone. */

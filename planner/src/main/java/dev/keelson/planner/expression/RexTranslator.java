@@ -16,6 +16,7 @@ import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
@@ -64,7 +65,7 @@ public final class RexTranslator {
 
   public RexTranslator(
       QueryText query,
-      long submissionTimeMicros,
+      LongSupplier submissionTimeMicros,
       ClassLoader userClassLoader,
       PlanningRules rules) {
     this.versions = new CallVersions(rules);

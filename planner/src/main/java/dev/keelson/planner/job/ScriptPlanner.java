@@ -14,10 +14,21 @@ import dev.keelson.protocol.plan.ComputedResults;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.ConnectorRegistry;
 
 /** Compiles a script into a job. */
 public final class ScriptPlanner {
+  /**
+   * {@code isRepeatable} is false if the plan holds the current time or a description of the
+   * catalog.
+   */
+  record PlannedScript(JobPlan plan, boolean isRepeatable) {}
+
   private ScriptPlanner() {}
+
+  static ConnectorContext createJobContext(ScriptRequest request, ConnectorContext context) {
+    return context.withSharedInputVersions().withPlannedJob(request.jobId());
+  }
 
   /**
    * Plans a script and pins its input files. Blocks on storage; thread-safe.
@@ -26,9 +37,14 @@ public final class ScriptPlanner {
    * @throws KeelsonException if a definition is invalid or an input is unreadable
    */
   public static JobPlan planScript(ScriptRequest request, ConnectorContext context) {
+    ConnectorContext jobContext = createJobContext(request, context);
+    return planScript(request, jobContext, new ConnectorRegistry(jobContext)).plan();
+  }
+
+  static PlannedScript planScript(
+      ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
     try (ScriptAnalyzer analyzer =
-        new ScriptAnalyzer(
-            request, context.withSharedInputVersions(), OptimizedPlan::optimizePlan)) {
+        new ScriptAnalyzer(request, jobContext, connectors, OptimizedPlan::optimizePlan)) {
       ScriptAnalysis analysis = analyzer.analyzeScript();
       JobPlan plan =
           analysis
@@ -36,9 +52,11 @@ public final class ScriptPlanner {
               .map(view -> planViewJob(analysis, view))
               .orElseGet(() -> planJob(analysis));
       CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
-      return transaction.getSerializedSize() == 0
-          ? plan
-          : plan.toBuilder().setCatalogTransaction(transaction).build();
+      return new PlannedScript(
+          transaction.getSerializedSize() == 0
+              ? plan
+              : plan.toBuilder().setCatalogTransaction(transaction).build(),
+          !analysis.readsMetadata() && !analysis.getScope().readsCurrentTime());
     }
   }
 

@@ -43,7 +43,13 @@ public final class QueryCompiler {
     List<SqlCall> currentTimeCalls = new ArrayList<>();
     RexTranslator expressions =
         new RexTranslator(
-            query, submissionTimeMicros, scriptScope.getUserClassLoader(), scriptScope.getRules());
+            query,
+            () -> {
+              scriptScope.markCurrentTimeRead();
+              return submissionTimeMicros;
+            },
+            scriptScope.getUserClassLoader(),
+            scriptScope.getRules());
     RelTranslator translator = new RelTranslator(scriptScope, expressions);
     try {
       BoundQuery bound =

@@ -54,6 +54,7 @@ public final class ScriptScope implements Environment {
   private String schemaName = "";
   private LocalNames localNames = LocalNames.VISIBLE;
   private long lastRecursionId;
+  private boolean readsCurrentTime;
   private int modifiedStarCount;
   private int plainStarCount;
   private ClassLoader userClassLoader = ScriptScope.class.getClassLoader();
@@ -203,6 +204,15 @@ public final class ScriptScope implements Environment {
 
   public RandomCalls getRandomCalls() {
     return randomCalls;
+  }
+
+  /** Returns whether an expression of the script has become a literal of the submission time. */
+  public boolean readsCurrentTime() {
+    return readsCurrentTime;
+  }
+
+  void markCurrentTimeRead() {
+    readsCurrentTime = true;
   }
 
   public ClassLoader getUserClassLoader() {
