@@ -22,7 +22,7 @@ On a warm cluster, the nightly job at 5M scans took 3.5 s. Its 29 later steps to
 about 50), most of it on the critical path. A step could run while its record is in flight, if the stage keys included the
 planning epoch. But a leader that is cut off would then run a step that never commits, and its successor would plan and
 run those stages again. That breaks the rule that a failover reruns no finished task, for at most a tenth of a short job
-and far less of a long one. It was not built.
+and far less of a long one. It was later built [for queries only](fixed-costs.md#running-ahead-of-the-log).
 
 ## Reads that see all of a job's tables
 

@@ -117,7 +117,7 @@ The training halves an append. The lower threshold gains a sixth of a later job 
   leader retried an append that was still running, and the follower threw "Already running a method". The last three rows
   were measured with it off; it is on again.
 - Not built: starting a job's tasks while its submission is in flight. It would save one append of a job that a command
-  waits 240 ms or more for.
+  waits 240 ms or more for. [Queries now do so](fixed-costs.md#running-ahead-of-the-log).
 
 ## Reading Ratis 3.3.0
 
