@@ -27,6 +27,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [A budget for planning](planning-budget.md)
 - [Planning a scan of a million files](scan-manifests.md)
 - [Whatever SQL is accepted takes effect](accepted-sql.md)
+- [Trino's dialect](trino-dialect.md)
 
 ## Batch operators
 
@@ -85,6 +86,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The HTTP server: Netty in place of the JDK's](http-server.md)
 - [The catalog in the replicated log](catalog.md)
 - [Exporting a result as CSV](csv-export.md)
+- [Trino's client protocol](trino-protocol.md)
 
 ## Connectors and commits
 

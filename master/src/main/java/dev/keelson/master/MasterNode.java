@@ -9,6 +9,8 @@ import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.rest.RestServer;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.trino.StatementService;
+import dev.keelson.master.trino.TicketStore;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.ProtocolVersions;
@@ -108,7 +110,14 @@ public final class MasterNode implements AutoCloseable {
                             .getWorkerGateway()
                             .createHeartbeatHandler(log::recordWorkerHeartbeat)),
             () -> ProtocolVersions.CURRENT.excludeBefore(state.getCluster().getProtocolVersion())));
-    RestServer restServer = addResource(new RestServer(configuration, log, state, leadership));
+    StatementService.Settings statementSettings =
+        new StatementService.Settings(
+            new TicketStore(
+                key, connectorContext.objectStore(), connectorContext.storageUri(), clusterId),
+            options.abandonTimeout,
+            configuration.credentials().tlsFiles());
+    RestServer restServer =
+        addResource(new RestServer(configuration, log, state, leadership, statementSettings));
     restPort = restServer.getPort();
     leadership.setDescriptor(
         LeaderDescriptor.newBuilder()

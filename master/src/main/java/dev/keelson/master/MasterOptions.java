@@ -26,6 +26,7 @@ public final class MasterOptions {
   final int snapshotIntervalEntries;
   final boolean skipsVoteGate;
   final Duration activationDelay;
+  final Duration abandonTimeout;
 
   MasterOptions(Map<String, String> values) {
     this.values = values;
@@ -48,6 +49,7 @@ public final class MasterOptions {
                     parseInteger(
                         "planning.timeout-millis", PlanningLimits.DEFAULT.timeout().toMillis()))));
     snapshotIntervalEntries = parseInteger("log.snapshot-interval-entries", 2048);
+    abandonTimeout = Duration.ofMillis(parseInteger("clients.abandon-timeout-millis", 300_000));
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
     activationDelay = Duration.ofMillis(parseInteger("upgrade.activation-delay-millis", 600_000));
     for (String key : values.keySet()) {

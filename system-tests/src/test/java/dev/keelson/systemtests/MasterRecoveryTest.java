@@ -25,6 +25,7 @@ import dev.keelson.storage.ObjectUris;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.testservices.LoopbackPorts;
+import dev.keelson.testservices.TrinoClients;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,12 +33,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -98,6 +102,38 @@ class MasterRecoveryTest {
     cluster.restoreAllNodes();
 
     assertAcknowledgedJobsSucceed();
+  }
+
+  @Test
+  void followerServesJdbcClientWhileLeaderIsPaused() throws Exception {
+    String leaderId = cluster.getLeaderId();
+    URI followerUrl =
+        cluster
+            .getLocalCluster()
+            .getServerUrls()
+            .get((MASTER_IDS.indexOf(leaderId) + 1) % MASTER_IDS.size());
+    CredentialsDirectory credentials = cluster.getLocalCluster().getCredentials();
+    Properties properties = new Properties();
+    properties.setProperty("accessToken", credentials.findSubmitterToken().orElseThrow());
+    properties.setProperty(
+        "SSLTrustStorePath",
+        credentials.findTlsFiles().orElseThrow().authorityCertificateFile().toString());
+    try (Connection connection =
+        TrinoClients.getJdbcDriver()
+            .connect(
+                "jdbc:trino://%s?SSL=true&validateConnection=true"
+                    .formatted(followerUrl.getAuthority()),
+                properties)) {
+      cluster.pauseNodes(List.of(leaderId));
+
+      ResultSet rows = connection.createStatement().executeQuery("SELECT 7");
+
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getInt(1)).isEqualTo(7);
+    } finally {
+      cluster.resumeNodes(List.of(leaderId));
+    }
+    cluster.restoreAllNodes();
   }
 
   /** Each election needs the vote of the leader that was paused before. */

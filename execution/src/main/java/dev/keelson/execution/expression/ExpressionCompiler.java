@@ -47,13 +47,22 @@ public final class ExpressionCompiler {
 
   /** Creates a compiler for use outside a task. It leaves a large constant unfolded. */
   public ExpressionCompiler(ClassLoader userClassLoader) {
+    this(userClassLoader, ExpressionMemory.createUnreserved());
+  }
+
+  private ExpressionCompiler(ClassLoader userClassLoader, ExpressionMemory memory) {
     this.userClassLoader = userClassLoader;
-    this.memory = ExpressionMemory.createUnreserved();
+    this.memory = memory;
   }
 
   public ExpressionCompiler(OperatorContext context) {
     this.userClassLoader = context.getUserClassLoader();
     this.memory = new ExpressionMemory(() -> context.createReservation("expression"));
+  }
+
+  /** Returns a compiler for the body of a closure, whose columns are not this one's. */
+  ExpressionCompiler createBodyCompiler() {
+    return new ExpressionCompiler(userClassLoader, memory.createSibling());
   }
 
   ExpressionMemory getMemory() {
@@ -107,7 +116,7 @@ public final class ExpressionCompiler {
     return evaluators;
   }
 
-  private Evaluator compileExpression(Expression expression) {
+  Evaluator compileExpression(Expression expression) {
     Evaluator shared = sharedEvaluators.get(expression);
     if (shared != null) {
       return shared;
@@ -155,6 +164,8 @@ public final class ExpressionCompiler {
           case CASE -> new CaseEvaluator(type, operands);
           case COALESCE -> compileCoalesce(type, operands);
           case TRUE_OR_FAILING -> new TolerantEvaluator(operands.getFirst());
+          case TRY, ARRAY_TRANSFORM, ARRAY_FILTER, ARRAY_REDUCE ->
+              new ClosureEvaluator(call, type, operands, this);
           case IN -> compileIn(operands, types);
           default ->
               bindCall(

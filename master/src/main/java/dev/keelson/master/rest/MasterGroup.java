@@ -11,6 +11,7 @@ import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.trino.LeaderLocator;
 import dev.keelson.protocol.http.MetricsPage;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.raft.PositionReport;
@@ -28,7 +29,8 @@ record MasterGroup(
     String nodeId,
     ReplicatedLog log,
     ReplicatedState state,
-    LeadershipManager leadership) {
+    LeadershipManager leadership)
+    implements LeaderLocator {
   private static final long MAX_FOLLOWER_SILENCE_MILLIS = 2000;
 
   /**
@@ -57,8 +59,13 @@ record MasterGroup(
     return leader;
   }
 
-  /** Returns the REST URL of the leader, if it is another master and known. */
-  Optional<String> findLeaderUrl() {
+  @Override
+  public Optional<Leader> findLocalLeader() {
+    return leadership.findLeader();
+  }
+
+  @Override
+  public Optional<String> findLeaderUrl() {
     LeaderDescriptor announced = state.getCluster().getLeader();
     return log.findLeader()
         .map(RaftMember::nodeId)

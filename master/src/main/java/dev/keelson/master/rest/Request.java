@@ -16,9 +16,13 @@ import java.io.IOException;
  */
 record Request(ServerRequest http, String id, RequestMemory.Reservation memory) {
 
-  <T> T readBody(Class<T> type) throws IOException {
+  byte[] readBytes() throws IOException {
     long maxLength = http.findHeader("Content-Length").map(Long::parseLong).orElse(Long.MAX_VALUE);
-    byte[] body = memory.readBody(http.getBody(), maxLength);
+    return memory.readBody(http.getBody(), maxLength);
+  }
+
+  <T> T readBody(Class<T> type) throws IOException {
+    byte[] body = readBytes();
     try {
       return ApiJson.decode(body, type);
     } catch (IOException e) {

@@ -16,6 +16,7 @@ import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.trino.StatementService;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServer;
 import dev.keelson.protocol.http.ServerRequest;
@@ -44,6 +45,7 @@ public final class RestServer implements AutoCloseable {
 
   private final MasterGroup masters;
   private final BearerTokens tokens;
+  private final StatementService statements;
   private final List<Route> routes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("rest-", 0).daemon().factory());
@@ -56,7 +58,8 @@ public final class RestServer implements AutoCloseable {
       MasterConfiguration configuration,
       ReplicatedLog log,
       ReplicatedState state,
-      LeadershipManager leadership)
+      LeadershipManager leadership,
+      StatementService.Settings statementSettings)
       throws IOException {
     masters =
         new MasterGroup(
@@ -66,7 +69,8 @@ public final class RestServer implements AutoCloseable {
             state,
             leadership);
     tokens = new BearerTokens(configuration.credentials());
-    routes = listRoutes(masters);
+    statements = new StatementService(masters, state, statementSettings);
+    routes = listRoutes();
     server =
         new HttpServer(
             configuration.restBindAddress(),
@@ -77,9 +81,10 @@ public final class RestServer implements AutoCloseable {
             + new NodeAddress(getAdvertisedHost(configuration), getPort());
   }
 
-  private static List<Route> listRoutes(MasterGroup masters) {
+  private List<Route> listRoutes() {
     return Stream.of(
             new ApiRoutes(masters).listRoutes(),
+            new TrinoRoutes(statements, tokens).listRoutes(),
             new MonitoringRoutes(masters).listRoutes(),
             StaticFiles.listRoutes())
         .flatMap(List::stream)
@@ -192,5 +197,6 @@ public final class RestServer implements AutoCloseable {
   public void close() {
     server.close();
     threads.shutdownNow();
+    statements.close();
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.planner.catalog.ColumnChanges;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
 import dev.keelson.planner.metadata.InformationTable;
+import dev.keelson.planner.metadata.SystemViews;
 import dev.keelson.planner.scan.TableDefinitions;
 import dev.keelson.planner.sql.Relation;
 import dev.keelson.planner.sql.Relation.View;
@@ -107,6 +108,9 @@ final class CatalogRelations {
                   analysis
                       .getInformationScans()
                       .createRelation(table, editor.getCurrentSnapshot()));
+    }
+    if (name.isSystem()) {
+      return SystemViews.findQuery(name).map(sql -> views.compileSystemView(name, sql));
     }
     views.recordRead(name);
     return editor.findEntry(name).map(this::resolveEntry);

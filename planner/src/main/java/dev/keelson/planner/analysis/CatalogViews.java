@@ -21,6 +21,8 @@ import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.ViewDefinition;
+import dev.keelson.spi.option.CommonOptions;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +32,7 @@ import org.apache.calcite.sql.SqlUtil;
 
 /** Stores views in the catalog, and compiles each of them once for a script. */
 final class CatalogViews {
-  private static final String DIALECT = "keelson";
+
   private static final int MAX_DEPTH = 64;
 
   private final ScriptAnalysis analysis;
@@ -81,7 +83,7 @@ final class CatalogViews {
     definition
         .getViewBuilder()
         .setSql(statement.query().getSql().strip())
-        .setDialect(DIALECT)
+        .setDialect(analysis.getScope().getDialect().getName())
         .setDefaultSchemaName(schemaName)
         .addAllColumns(TypeCodec.encodeFields(rows.columns()))
         .addAllQueryColumnNames(Lists.transform(query.columns(), Field::name));
@@ -119,27 +121,58 @@ final class CatalogViews {
       return known;
     }
     ViewDefinition definition = editor.readDefinition(entry).getView();
-    if (!definition.getDialect().equals(DIALECT)) {
-      throw new KeelsonException(
-          ErrorCode.UNSUPPORTED,
-          "View %s has the dialect '%s'; expected '%s'"
-              .formatted(name, definition.getDialect(), DIALECT));
-    }
+    SqlDialect dialect =
+        CommonOptions.DIALECT
+            .parser()
+            .parseText(definition.getDialect())
+            .orElseThrow(
+                () ->
+                    new KeelsonException(
+                        ErrorCode.UNSUPPORTED,
+                        "View %s has the dialect '%s'; expected %s"
+                            .formatted(
+                                name,
+                                definition.getDialect(),
+                                CommonOptions.DIALECT.parser().expectation())));
     try {
       View view =
           selectColumns(
               definition,
-              compileQuery(
-                  name,
-                  QueryText.restoreQuery(definition.getSql(), analysis.getPosition()),
-                  definition.getDefaultSchemaName(),
-                  LocalNames.HIDDEN));
+              analysis
+                  .getScope()
+                  .compileInDialect(
+                      dialect,
+                      () ->
+                          compileQuery(
+                              name,
+                              QueryText.restoreQuery(definition.getSql(), analysis.getPosition()),
+                              definition.getDefaultSchemaName(),
+                              LocalNames.HIDDEN)));
       viewsByName.put(name, view);
       return view;
     } catch (SqlException e) {
       throw new KeelsonException(
           e.getErrorCode(), "Cannot read view %s: %s".formatted(name, e.getReason()));
     }
+  }
+
+  View compileSystemView(TableName name, String sql) {
+    if (viewsByName.get(name) instanceof View known) {
+      return known;
+    }
+    View view =
+        analysis
+            .getScope()
+            .compileInDialect(
+                SqlDialect.KEELSON,
+                () ->
+                    compileQuery(
+                        name,
+                        QueryText.restoreQuery(sql, analysis.getPosition()),
+                        "",
+                        LocalNames.HIDDEN));
+    viewsByName.put(name, view);
+    return view;
   }
 
   private View compileQuery(
@@ -175,7 +208,10 @@ final class CatalogViews {
                 .toList();
     return new View(
             indexes.stream().map(query.columns()::get).toList(),
-            query.node().selectColumns(indexes))
+            query.node().selectColumns(indexes),
+            query.dialectTypes().isEmpty()
+                ? List.of()
+                : indexes.stream().map(query.dialectTypes()::get).toList())
         .renameColumns(Lists.transform(definition.getColumnsList(), FieldDescriptor::getName));
   }
 

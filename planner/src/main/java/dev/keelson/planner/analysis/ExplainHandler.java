@@ -30,7 +30,7 @@ record ExplainHandler(
 
   private View explainStatement(Statement statement) {
     analysis.markExplained();
-    WritePlanner explained = new WritePlanner(analysis.getConnectors());
+    WritePlanner explained = new WritePlanner(analysis.getConnectors(), analysis.getScope());
     dispatcher.handleStatement(statement, explained);
     // The optimizer changes nodes in place, and the job may also use the statement's views.
     LogicalPlan plan = analysis.getScans().copyPlan(explained.getPlan());

@@ -239,11 +239,11 @@ final class MergePlanner {
                     !keepsOtherColumns
                         || columnNames.stream().map(Token::value).anyMatch(key::equalsIgnoreCase));
     Token name = clause.position().withTableName(statement.subject().getTableName());
+    ColumnAssignment assignment = target.analysis().getWrites().getAssignment();
     LogicalNode assignedRows =
         keepsOtherColumns
-            ? ColumnAssignment.updateColumns(
-                name, targetAlias.columns(), columnNames, rows, valueIndexes)
-            : ColumnAssignment.assignColumns(
+            ? assignment.updateColumns(name, targetAlias.columns(), columnNames, rows, valueIndexes)
+            : assignment.assignColumns(
                 name,
                 targetAlias.columns(),
                 columnNames,

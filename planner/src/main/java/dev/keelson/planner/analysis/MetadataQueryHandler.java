@@ -1,10 +1,12 @@
 package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
+import dev.keelson.planner.dialect.ClientTypes;
 import dev.keelson.planner.metadata.ColumnDescription;
 import dev.keelson.planner.metadata.DdlText;
 import dev.keelson.planner.scan.TableDefinitions;
@@ -16,6 +18,7 @@ import dev.keelson.planner.sql.Relation;
 import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.planner.write.WritePlanner;
+import dev.keelson.protocol.client.ClientType;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -63,6 +66,7 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
                               column.comment()))
                   .toList());
       case MetadataQuery.ShowCreate show -> formatDefinition(show);
+      case MetadataQuery.DescribeOutput describe -> describeOutput(describe);
     };
   }
 
@@ -76,6 +80,39 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     return queries
         .compileQuery(query.addSyntax("ORDER BY name").buildQuery(), "query")
         .renameColumns(List.of(columnName));
+  }
+
+  private View describeOutput(MetadataQuery.DescribeOutput statement) {
+    QueryBuilder rows =
+        new QueryBuilder(statement.subject())
+            .addSyntax(
+                "SELECT name, '', '', '', type_name, CAST(0 AS BIGINT), FALSE FROM (VALUES (-1, '', '')");
+    statement
+        .query()
+        .map(query -> queries.compileQuery(query, "query").nameResultColumns())
+        .ifPresent(
+            output -> {
+              List<ClientType> types =
+                  ClientTypes.describeResult(output.columns(), output.dialectTypes());
+              for (int index = 0; index < output.columns().size(); index++) {
+                Field column = output.columns().get(index);
+                rows.addSyntax(", (" + index + ",")
+                    .addString(column.name())
+                    .addSyntax(",")
+                    .addString(
+                        ClientTypes.formatType(
+                            types.isEmpty()
+                                ? ClientTypes.describeType(column.type())
+                                : types.get(index)))
+                    .addSyntax(")");
+              }
+            });
+    return queries
+        .compileQuery(
+            rows.addSyntax(") AS listed (n, name, type_name) WHERE n >= 0 ORDER BY n").buildQuery(),
+            "query")
+        .renameColumns(
+            List.of("Column Name", "Catalog", "Schema", "Table", "Type", "Type Size", "Aliased"));
   }
 
   private String getSchemaName(MetadataQuery.ShowTables statement) {

@@ -58,7 +58,7 @@ public final class ScriptAnalysis {
     this.context = context;
     this.connectors = connectors;
     this.scope = new ScriptScope(scans::readsUnboundedTable, request.getRules());
-    this.writes = new WritePlanner(connectors);
+    this.writes = new WritePlanner(connectors, scope);
     Warehouse warehouse = new Warehouse(context.storageUri());
     this.describer = new TableDescriber(connectors, warehouse, request.catalog().cipher());
     this.informationScans = new InformationScans(context, describer, scans);

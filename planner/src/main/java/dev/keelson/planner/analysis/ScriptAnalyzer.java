@@ -1,14 +1,18 @@
 package dev.keelson.planner.analysis;
 
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Statement;
+import dev.keelson.planner.script.StatementParser;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOptions;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +73,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
     statements.stream()
         .filter(isOption)
         .forEach(statement -> dispatchStatement(statement, analysis.getWrites()));
+    applyDialect();
     // Unlike with USE, the schema need not exist, so a session can create its own.
     CommonOptions.SCHEMA
         .getValue(analysis.getOptions().getValues())
@@ -81,6 +86,28 @@ public final class ScriptAnalyzer implements AutoCloseable {
     analysis.findDeadLetterTable().ifPresent(Table::markUsed);
     analysis.getTables().forEach(Table::validateIfUnused);
     return analysis;
+  }
+
+  private void applyDialect() {
+    Map<String, String> options = analysis.getOptions().getValues();
+    SqlDialect dialect = CommonOptions.DIALECT.getValue(options);
+    if (dialect
+        != StatementParser.findDialect(
+            request.script(), key -> Optional.ofNullable(request.session().options().get(key)))) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' needs a plain SET statement without variables, or -D"
+              .formatted(CommonOptions.DIALECT));
+    }
+    Optional<String> zone = CommonOptions.TIME_ZONE.getValue(options);
+    if (zone.isPresent() && dialect != SqlDialect.TRINO) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "Option '%s' has no effect unless '%s' is 'trino'; remove it"
+              .formatted(CommonOptions.TIME_ZONE, CommonOptions.DIALECT));
+    }
+    analysis.getScope().setDialect(dialect);
+    zone.ifPresent(analysis.getScope()::setTimeZone);
   }
 
   private void dispatchStatement(Statement statement, WritePlanner writes) {

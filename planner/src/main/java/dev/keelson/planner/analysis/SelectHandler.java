@@ -7,6 +7,7 @@ import dev.keelson.planner.write.WritePlanner;
 record SelectHandler(QueryAnalyzer queries) implements StatementHandler<Statement.Select> {
   @Override
   public void handleStatement(Statement.Select statement, WritePlanner writes) {
-    writes.addResult(queries.compileOutput(statement.subject(), statement.query(), "query"));
+    writes.addResult(
+        queries.compileOutput(statement.subject(), statement.query(), "query").nameResultColumns());
   }
 }

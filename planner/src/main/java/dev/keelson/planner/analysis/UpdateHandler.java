@@ -7,7 +7,6 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.script.Correction;
 import dev.keelson.planner.script.Token;
-import dev.keelson.planner.write.ColumnAssignment;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.TableColumns;
@@ -41,12 +40,14 @@ record UpdateHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             statement.alias(),
             Lists.transform(statement.assignments(), Correction.Assignment::value));
     LogicalNode newRows =
-        ColumnAssignment.updateColumns(
-            name,
-            columns,
-            columnNames,
-            values,
-            Nodes.listRange(oldRows.getColumnCount(), values.getColumnCount()));
+        writes
+            .getAssignment()
+            .updateColumns(
+                name,
+                columns,
+                columnNames,
+                values,
+                Nodes.listRange(oldRows.getColumnCount(), values.getColumnCount()));
     writes.addChangedRows(
         name,
         definition,

@@ -99,7 +99,7 @@ final class AggregateBinder {
       if (!sortItems.isEmpty()) {
         throw new BindException(keys, "A call cannot have both ORDER BY and WITHIN GROUP");
       }
-      sortItems.addAll(SortItem.parseItems(keys));
+      sortItems.addAll(SortItem.parseItems(keys, scope.context()));
     } else {
       arguments.add(
           operand.getKind() == SqlKind.SEPARATOR ? ((SqlCall) operand).operand(0) : operand);
@@ -193,7 +193,7 @@ final class AggregateBinder {
               position, null, SqlNodeList.of(filter), SqlNodeList.of(arguments.getFirst()), null));
     }
     SqlWindow definition = scope.windows().resolveWindow(windowOrName);
-    List<SortItem> orderItems = SortItem.parseItems(definition.getOrderList());
+    List<SortItem> orderItems = SortItem.parseItems(definition.getOrderList(), scope.context());
     List<RexNode> orderKeys = orderItems.stream().map(item -> bindWindowKey(item.key())).toList();
     Signature signature = resolveSignature();
     List<RexNode> operands = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.keelson.planner.binder;
 import dev.keelson.planner.relational.BoundRelation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -43,13 +44,26 @@ public record BoundQuery(BoundRelation relation, List<Column> columns) {
     return new BoundQuery(relation, renamed);
   }
 
-  BoundQuery castColumns(List<RelDataType> types) {
+  BoundQuery castColumns(List<RelDataType> types, QueryContext context) {
     List<Column> outputs = new ArrayList<>();
     for (Column column : columns) {
       outputs.add(
-          new Column(
-              column.name(), ScalarConverter.castValue(column.value(), types.get(outputs.size()))));
+          new Column(column.name(), context.castValue(column.value(), types.get(outputs.size()))));
     }
     return outputs.equals(columns) ? this : createProject(relation, outputs);
+  }
+
+  /**
+   * Gives the columns {@code types}, which have the same stored values. An empty list keeps theirs.
+   */
+  BoundQuery retypeColumns(List<RelDataType> types) {
+    return types.isEmpty()
+        ? this
+        : new BoundQuery(
+            relation,
+            IntStream.range(0, types.size())
+                .mapToObj(
+                    index -> Column.createField(columns.get(index).name(), index, types.get(index)))
+                .toList());
   }
 }

@@ -121,7 +121,7 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
     // The engine's types have no string length, so the second operand may give longer strings.
     List<DataType> anchorTypes = first.getTypes().stream().map(TypeMapping::toDataType).toList();
     List<RelDataType> types = anchorTypes.stream().map(TypeMapping::toCalciteType).toList();
-    BoundQuery anchor = first.castColumns(types);
+    BoundQuery anchor = first.castColumns(types, context);
     long id = context.environment().allocateRecursionId();
     AtomicBoolean isRecursive = new AtomicBoolean();
     CommonTable newRows =
@@ -152,7 +152,7 @@ record CommonTable(String name, Function<QueryContext, BoundQuery> bindReference
     boolean isDistinct = !((SqlSetOperator) union.getOperator()).isAll();
     return new BoundQuery(
         new BoundRelation.Recursion(
-            id, anchor.relation(), step.castColumns(types).relation(), isDistinct),
+            id, anchor.relation(), step.castColumns(types, context).relation(), isDistinct),
         anchor.columns());
   }
 }

@@ -2,9 +2,11 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.protocol.plan.TableVersion;
 import java.util.List;
 import java.util.Optional;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlOperatorTable;
 
 /** What the binder needs from the script that contains a query. */
@@ -21,6 +23,18 @@ public interface Environment {
   List<TableName> listQualifiers(TableName name);
 
   SqlOperatorTable getOperators();
+
+  /** Returns nothing if the query has Keelson's dialect. */
+  Optional<TrinoSession> findDialect();
+
+  /**
+   * Returns the types that the query's dialect gives to {@link #findColumns}, or none for the usual
+   * ones.
+   */
+  List<RelDataType> listDialectTypes(TableName name);
+
+  /** Returns the schema of unqualified names, or the empty string. */
+  String getSchemaName();
 
   /** Returns whether the script defines a scalar Java function called {@code name}. */
   boolean hasScalarFunction(String name);

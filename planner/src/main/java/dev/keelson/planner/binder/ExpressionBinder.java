@@ -4,6 +4,7 @@ import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.expression.CastTargets;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.relational.Operation;
@@ -28,6 +29,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -53,7 +55,9 @@ final class ExpressionBinder {
   }
 
   RexNode bindExpression(SqlNode expression) {
-    return converter.convertExpression(bindLeaves(expression));
+    return scope.context().environment().findDialect().orElse(null) instanceof TrinoSession dialect
+        ? dialect.bindExpression(expression, new DialectScope(scope))
+        : converter.convertExpression(bindLeaves(expression));
   }
 
   RexNode bindCondition(SqlNode condition, String clause) {
@@ -87,6 +91,16 @@ final class ExpressionBinder {
    * changes that copy in place and records a type for each of its nodes.
    */
   SqlNode bindLeaves(SqlNode node) {
+    // Calcite checks the value of some numeric arguments, and gives NULL the type of its context.
+    return scope.context().hasTrinoDialect()
+            && !(node instanceof SqlNumericLiteral)
+            && !SqlUtil.isNullLiteral(node, false)
+        ? new BoundValue(bindExpression(node), node.getParserPosition())
+        : bindStandardLeaves(node);
+  }
+
+  /** Like {@link #bindLeaves}, but {@code node} itself has its meaning in Keelson's dialect. */
+  SqlNode bindStandardLeaves(SqlNode node) {
     Cancellation.checkInterrupt();
     return switch (node) {
       case BoundValue _, SqlIntervalQualifier _ -> node;

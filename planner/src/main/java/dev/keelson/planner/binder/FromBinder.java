@@ -139,7 +139,10 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     return context
         .environment()
         .findColumns(name)
-        .map(fields -> createScan(name, Optional.empty(), fields));
+        .map(
+            fields ->
+                createScan(name, Optional.empty(), fields)
+                    .retypeColumns(context.environment().listDialectTypes(name)));
   }
 
   /**
@@ -210,7 +213,12 @@ record FromBinder(QueryContext context, QueryContext lateralContext) {
     boolean hasOrdinality =
         call.getOperator() instanceof SqlUnnestOperator unnest && unnest.withOrdinality;
     if (hasOrdinality) {
-      columns.add(Column.createField("ORDINALITY", 0, TypeMapping.toCalciteType(DataType.INTEGER)));
+      columns.add(
+          Column.createField(
+              "ORDINALITY",
+              0,
+              TypeMapping.toCalciteType(
+                  context.hasTrinoDialect() ? DataType.BIGINT : DataType.INTEGER)));
     }
     return BoundQuery.createQuery(
         new BoundRelation.Unnest(collections, expandsRows, hasOrdinality), columns);

@@ -242,7 +242,8 @@ final class JoinBinder {
       rightColumns.remove(rightColumn);
       List<RexNode> values = List.of(leftColumn.value(), rightColumn.value());
       conjuncts.add(
-          converter.convertCall(SqlStdOperatorTable.EQUALS, name.getParserPosition(), values));
+          from.context()
+              .applyOperator(SqlStdOperatorTable.EQUALS, name.getParserPosition(), values));
       columns.add(new Column(leftColumn.name(), mergeValues(values, name)));
     }
     columns.addAll(leftColumns);
@@ -252,11 +253,13 @@ final class JoinBinder {
 
   private RexNode mergeValues(List<RexNode> values, SqlIdentifier name) {
     if (join.getJoinType() == JoinType.FULL) {
-      return converter.convertCall(SqlStdOperatorTable.COALESCE, name.getParserPosition(), values);
+      return from.context()
+          .applyOperator(SqlStdOperatorTable.COALESCE, name.getParserPosition(), values);
     }
-    return ScalarConverter.castValue(
-        join.getJoinType() == JoinType.RIGHT ? values.getLast() : values.getFirst(),
-        converter.findCommonType(RexUtil.types(values), name));
+    return from.context()
+        .castValue(
+            join.getJoinType() == JoinType.RIGHT ? values.getLast() : values.getFirst(),
+            from.context().findCommonType(RexUtil.types(values), name));
   }
 
   private BoundRelation createLateralJoin(

@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.parser.SyntaxNodes;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
 import java.math.BigDecimal;
@@ -111,13 +112,13 @@ public final class QueryBinder {
       SqlCall call, BoundQuery left, BoundQuery right, QueryContext context) {
     List<RelDataType> types =
         findCommonTypes(List.of(left.getTypes(), right.getTypes()), call, context);
-    BoundQuery first = left.castColumns(types);
+    BoundQuery first = left.castColumns(types, context);
     return new BoundQuery(
         new BoundRelation.SetOperation(
             call.getKind(),
             ((SqlSetOperator) call.getOperator()).isAll(),
             first.relation(),
-            right.castColumns(types).relation()),
+            right.castColumns(types, context).relation()),
         first.columns());
   }
 
@@ -136,10 +137,8 @@ public final class QueryBinder {
     return IntStream.range(0, columnCount)
         .mapToObj(
             column ->
-                context
-                    .converter()
-                    .findCommonType(
-                        rowTypes.stream().map(types -> types.get(column)).toList(), call))
+                context.findCommonType(
+                    rowTypes.stream().map(types -> types.get(column)).toList(), call))
         .toList();
   }
 
@@ -156,13 +155,16 @@ public final class QueryBinder {
                               expressions.bindExpression(value), "VALUES"))
                   .toList());
     }
+    if (context.hasTrinoDialect()) {
+      rows.replaceAll(TrinoSession::expandRow);
+    }
     List<RelDataType> types =
         findCommonTypes(rows.stream().map(RexUtil::types).toList(), values, context);
     List<Integer> indexes = Nodes.listRange(0, types.size());
     rows.replaceAll(
         row ->
             indexes.stream()
-                .map(index -> ScalarConverter.castValue(row.get(index), types.get(index)))
+                .map(index -> context.castValue(row.get(index), types.get(index)))
                 .toList());
     return new BoundQuery(
         new BoundRelation.Values(types, rows),

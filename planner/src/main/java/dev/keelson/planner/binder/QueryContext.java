@@ -6,7 +6,11 @@ import dev.keelson.planner.relational.Operation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
@@ -62,5 +66,35 @@ record QueryContext(
 
   Scope createScope(Namespace namespace) {
     return new Scope(this, namespace, new NamedWindows(List.of()), List.of(), _ -> true, false);
+  }
+
+  boolean hasTrinoDialect() {
+    return environment.findDialect().isPresent();
+  }
+
+  /** Applies {@code operator} to bound values, by the rules of the query's dialect. */
+  RexNode applyOperator(SqlOperator operator, SqlParserPos position, List<RexNode> operands) {
+    return hasTrinoDialect()
+        ? new ExpressionBinder(createScope(Namespace.EMPTY))
+            .bindExpression(
+                operator.createCall(
+                    position,
+                    operands.stream().map(value -> new BoundValue(value, position)).toList()))
+        : converter.convertCall(operator, position, operands);
+  }
+
+  RelDataType findCommonType(List<RelDataType> types, SqlNode position) {
+    return environment
+        .findDialect()
+        .map(dialect -> dialect.getCommonType(types))
+        .orElseGet(() -> converter.findCommonType(types, position));
+  }
+
+  /** Converts {@code value} implicitly to a result of {@link #findCommonType}. */
+  RexNode castValue(RexNode value, RelDataType type) {
+    return environment
+        .findDialect()
+        .map(dialect -> dialect.coerceValue(value, type))
+        .orElseGet(() -> ScalarConverter.castValue(value, type));
   }
 }

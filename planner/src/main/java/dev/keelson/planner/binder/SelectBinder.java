@@ -85,7 +85,8 @@ final class SelectBinder {
               new ExpressionBinder(scope).bindCondition(where, "WHERE"), "WHERE"));
     }
     ExpressionBinder outputExpressions = new ExpressionBinder(scope.preferAliases(outputs));
-    List<SortItem> sortItems = orderBy == null ? List.of() : SortItem.parseItems(orderBy.orderList);
+    List<SortItem> sortItems =
+        orderBy == null ? List.of() : SortItem.parseItems(orderBy.orderList, scope.context());
     List<Integer> sortFields =
         sortItems.stream().map(item -> addSortKey(item.key(), outputExpressions)).toList();
     SqlNode qualify = select.getQualify();

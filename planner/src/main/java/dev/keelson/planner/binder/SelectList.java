@@ -53,7 +53,11 @@ final class SelectList {
     if (list.outputs.isEmpty()) {
       throw new BindException(items.getFirst(), "The select list has no columns");
     }
-    list.renameRepeatedStarOutputs();
+    if (scope.context().hasTrinoDialect()) {
+      list.derivedNames.clear();
+    } else {
+      list.renameRepeatedStarOutputs();
+    }
     return list;
   }
 

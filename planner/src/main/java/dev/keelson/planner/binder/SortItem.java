@@ -5,11 +5,24 @@ import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 
 /** One key of an ORDER BY clause. By default NULL is the largest value. */
 record SortItem(SqlNode key, SortOrder order) {
   static List<SortItem> parseItems(List<SqlNode> nodes) {
     return nodes.stream().map(SortItem::parseItem).toList();
+  }
+
+  /** In Trino's dialect, NULL is last by default in both directions. */
+  static List<SortItem> parseItems(List<SqlNode> nodes, QueryContext context) {
+    return parseItems(
+        nodes.stream()
+            .map(
+                node ->
+                    context.hasTrinoDialect() && node.getKind() == SqlKind.DESCENDING
+                        ? SqlStdOperatorTable.NULLS_LAST.createCall(node.getParserPosition(), node)
+                        : node)
+            .toList());
   }
 
   static List<SortOrder> listOrders(List<SortItem> items) {

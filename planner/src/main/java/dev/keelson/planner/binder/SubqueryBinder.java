@@ -2,6 +2,7 @@ package dev.keelson.planner.binder;
 
 import dev.keelson.parser.SyntaxNodes;
 import dev.keelson.parser.SyntaxOperators;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.logical.IndexedList;
 import dev.keelson.planner.logical.Nodes;
 import dev.keelson.planner.relational.BoundRelation;
@@ -164,6 +165,16 @@ final class SubqueryBinder {
     List<RexNode> operands = new ArrayList<>();
     List<RexNode> candidates = new ArrayList<>();
     for (Column column : query.columns()) {
+      if (outerContext.environment().findDialect().orElse(null) instanceof TrinoSession dialect) {
+        List<RexNode> sides =
+            dialect.coerceSubqueryOperands(
+                comparison,
+                expressions.bindExpression(values.get(operands.size())),
+                column.value());
+        operands.add(sides.getFirst());
+        candidates.add(sides.getLast());
+        continue;
+      }
       SqlCall call =
           SyntaxOperators.getComparison(comparison)
               .createCall(

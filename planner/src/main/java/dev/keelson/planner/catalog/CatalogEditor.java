@@ -51,9 +51,9 @@ public final class CatalogEditor {
 
   /** Like {@link #findEntry}, for a statement that may create, change or delete the entry. */
   public Optional<CatalogEntry> findEntryToChange(TableName name) {
-    if (name.schemaName().equals(INFORMATION_SCHEMA)) {
+    if (name.schemaName().equals(INFORMATION_SCHEMA) || name.isSystem()) {
       throw new KeelsonException(
-          ErrorCode.INVALID_SQL, "The schema %s is read-only".formatted(INFORMATION_SCHEMA));
+          ErrorCode.INVALID_SQL, "The schema %s is read-only".formatted(name.schemaName()));
     }
     for (String part : name.listParts()) {
       // The log would store another name in place of an unpaired surrogate.

@@ -6,6 +6,7 @@ import dev.keelson.protocol.plan.CatalogEntryOrBuilder;
 import dev.keelson.protocol.plan.CatalogRead;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * The name of a table or a view.
@@ -15,12 +16,21 @@ import java.util.Locale;
 public record TableName(String schemaName, String simpleName) implements Comparable<TableName> {
   public static final String CATALOG_NAME = "keelson";
 
+  /** The schemas of the catalog {@code system}, each with that catalog's name. */
+  private static final Set<String> SYSTEM_SCHEMA_NAMES = Set.of("system.jdbc", "system.metadata");
+
   public static TableName createUnqualified(String simpleName) {
     return new TableName("", simpleName);
   }
 
   /** Parses the parts of {@code [[keelson.]schema.]table}. */
   public static TableName parseParts(List<String> parts) {
+    if (parts.size() == 3
+        && new TableName(parts.getFirst() + "." + parts.get(1), parts.getLast())
+            instanceof TableName name
+        && name.isSystem()) {
+      return name;
+    }
     return parts.size() == 1
         ? createUnqualified(parts.getFirst())
         : new TableName(parseSchemaName(parts.subList(0, parts.size() - 1)), parts.getLast());
@@ -69,6 +79,10 @@ public record TableName(String schemaName, String simpleName) implements Compara
   public int compareTo(TableName other) {
     int order = schemaName.compareTo(other.schemaName);
     return order != 0 ? order : simpleName.compareTo(other.simpleName);
+  }
+
+  public boolean isSystem() {
+    return SYSTEM_SCHEMA_NAMES.contains(schemaName.toLowerCase(Locale.ROOT));
   }
 
   public boolean isQualified() {

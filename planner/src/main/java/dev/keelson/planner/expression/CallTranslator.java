@@ -42,6 +42,9 @@ final class CallTranslator {
     if (call.getOperator() instanceof UserOperators.Scalar userFunction) {
       return userFunction.createCall(arguments);
     }
+    if (call.getOperator() instanceof DialectOperator operator) {
+      return operator.translateCall(call, arguments);
+    }
     if (call.getKind() == SqlKind.JSON_TYPE) {
       return arguments.getFirst();
     }

@@ -82,7 +82,7 @@ public final class FunctionAliases {
     this.function = removeClauses(syntax);
   }
 
-  private static SqlCall removeClauses(SqlCall call) {
+  public static SqlCall removeClauses(SqlCall call) {
     return call.isA(CLAUSE_KINDS) ? removeClauses(call.operand(0)) : call;
   }
 
@@ -126,6 +126,11 @@ public final class FunctionAliases {
         .filter(alias -> alias.matchesArguments(function.getOperandList()))
         .findFirst()
         .flatMap(alias -> new FunctionAliases(call).expandAlias(alias));
+  }
+
+  /** Returns {@code replacement} with the DISTINCT and the clauses of {@code call}. */
+  public static SqlCall replaceFunction(SqlCall call, SqlCall replacement) {
+    return addClauses(call, new FunctionAliases(call).addQuantifier(replacement));
   }
 
   /** A scalar definition does not match a call that has DISTINCT or a clause. */

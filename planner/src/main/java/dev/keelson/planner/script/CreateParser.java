@@ -27,7 +27,7 @@ public record CreateParser(TokenCursor cursor) implements FamilyParser {
       Statement.CreateTable declaration =
           new TableParser(cursor).parseTable(name, policy, isTemporary);
       return cursor.accept("AS")
-          ? new Statement.CreateTableAs(declaration, cursor.readQuery())
+          ? new Statement.CreateTableAs(declaration, cursor.readTableQuery())
           : declaration;
     }
     boolean isMaterialized = !isTemporary && cursor.accept("MATERIALIZED", "VIEW");
@@ -38,6 +38,9 @@ public record CreateParser(TokenCursor cursor) implements FamilyParser {
       Optional<String> comment = cursor.readComment();
       Map<String, String> options =
           isMaterialized ? new TableParser(cursor).parseWithClause() : Map.of();
+      if (cursor.hasTrinoDialect() && cursor.accept("SECURITY") && !cursor.accept("INVOKER")) {
+        cursor.expect("DEFINER");
+      }
       cursor.expect("AS");
       Statement.CreateView view =
           new Statement.CreateView(

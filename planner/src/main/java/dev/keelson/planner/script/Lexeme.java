@@ -1,10 +1,11 @@
 package dev.keelson.planner.script;
 
 import dev.keelson.planner.script.Token.Kind;
-import java.util.ArrayList;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * The extent of one token in a script. Finding it never fails, so it also serves a shell whose
@@ -16,18 +17,23 @@ import java.util.function.IntPredicate;
 public record Lexeme(Kind kind, String text, int start, boolean isClosed) {
   /** Returns the lexemes of {@code script} other than white space and comments. */
   public static List<Lexeme> listLexemes(String script) {
-    List<Lexeme> lexemes = new ArrayList<>();
-    for (int offset = 0; offset < script.length(); ) {
-      Lexeme lexeme = readLexeme(script, offset);
-      if (lexeme.kind != Kind.TRIVIA) {
-        lexemes.add(lexeme);
-      }
-      offset = lexeme.getEnd();
-    }
-    return lexemes;
+    return streamLexemes(script, SqlDialect.KEELSON).toList();
   }
 
-  static Lexeme readLexeme(String script, int start) {
+  /** Like {@link #listLexemes}, on demand. In Trino's dialect, comments do not nest. */
+  public static Stream<Lexeme> streamLexemes(String script, SqlDialect dialect) {
+    Lexeme end = new Lexeme(Kind.END, "", script.length(), true);
+    return Stream.iterate(
+            new Lexeme(Kind.TRIVIA, "", 0, true),
+            lexeme -> lexeme.kind != Kind.END,
+            lexeme ->
+                lexeme.getEnd() == script.length()
+                    ? end
+                    : readLexeme(script, lexeme.getEnd(), dialect))
+        .filter(lexeme -> lexeme.kind != Kind.TRIVIA);
+  }
+
+  static Lexeme readLexeme(String script, int start, SqlDialect dialect) {
     char first = script.charAt(start);
     if (first == '\'' || first == '"' || first == '`') {
       return createDelimited(
@@ -37,7 +43,12 @@ public record Lexeme(Kind kind, String text, int start, boolean isClosed) {
           findQuotedEnd(script, start));
     }
     if (script.startsWith("/*", start)) {
-      return createDelimited(Kind.TRIVIA, script, start, BlockComments.findEnd(script, start));
+      int firstEnd = dialect == SqlDialect.TRINO ? script.indexOf("*/", start + 2) : -1;
+      return createDelimited(
+          Kind.TRIVIA,
+          script,
+          start,
+          firstEnd >= 0 ? OptionalInt.of(firstEnd + 2) : BlockComments.findEnd(script, start));
     }
     if (script.startsWith("--", start)) {
       return readWhile(

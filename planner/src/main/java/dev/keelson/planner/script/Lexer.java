@@ -4,6 +4,7 @@ import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import dev.keelson.planner.script.Token.Kind;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,7 @@ final class Lexer {
   private final String script;
   private final Function<String, Optional<String>> variables;
   private final boolean validatesVariables;
+  private final SqlDialect dialect;
   private int offset;
   private int line = 1;
   private int column = 1;
@@ -54,8 +56,12 @@ final class Lexer {
   private final int[] operatorCountsByDepth = new int[MAX_NESTING_DEPTH + 1];
 
   private Lexer(
-      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
+      String script,
+      Function<String, Optional<String>> variables,
+      boolean validatesVariables,
+      SqlDialect dialect) {
     this.validatesVariables = validatesVariables;
+    this.dialect = dialect;
     this.script = script;
     this.variables = variables;
     this.offset = !script.isEmpty() && script.charAt(0) == BYTE_ORDER_MARK ? 1 : 0;
@@ -63,8 +69,11 @@ final class Lexer {
 
   /** Returns the tokens of {@code script}. The last has the kind END. */
   static List<Token> readTokens(
-      String script, Function<String, Optional<String>> variables, boolean validatesVariables) {
-    Lexer lexer = new Lexer(script, variables, validatesVariables);
+      String script,
+      Function<String, Optional<String>> variables,
+      boolean validatesVariables,
+      SqlDialect dialect) {
+    Lexer lexer = new Lexer(script, variables, validatesVariables, dialect);
     List<Token> tokens = new ArrayList<>();
     while (lexer.offset < script.length()) {
       tokens.add(lexer.readToken());
@@ -79,6 +88,9 @@ final class Lexer {
       int end = script.indexOf("*/", offset + 2);
       if (end < 0) {
         throw createError(ErrorCode.SYNTAX_ERROR, "The comment has no closing */");
+      }
+      if (dialect == SqlDialect.TRINO) {
+        return consumeTrivia(end + 2);
       }
       if (script.startsWith("/*+", offset)) {
         validateHints(script.substring(offset, end));
@@ -98,7 +110,7 @@ final class Lexer {
       // Every string is Unicode, whereas the query parser would limit this one to Latin-1.
       return consumeTrivia(offset + 1);
     }
-    Lexeme lexeme = Lexeme.readLexeme(script, offset);
+    Lexeme lexeme = Lexeme.readLexeme(script, offset, dialect);
     return switch (lexeme.kind()) {
       case TRIVIA -> consumeTrivia(lexeme.getEnd());
       case STRING, QUOTED_IDENTIFIER -> readQuoted(lexeme);
@@ -210,7 +222,7 @@ final class Lexer {
   }
 
   private String replaceVariables(String value) {
-    if (validatesVariables && containsMalformedVariable(value)) {
+    if (validatesVariables && dialect == SqlDialect.KEELSON && containsMalformedVariable(value)) {
       refuseVariable(
           "A variable is malformed; expected ${key}, whose key has only ASCII letters, digits, '_', '.' and '-'. If it is plain text, pass that text with -D");
     }
@@ -244,9 +256,11 @@ final class Lexer {
     }
   }
 
+  /** Trino has no variables, so in its dialect an undefined one is plain text. */
   private String getVariable(String key) {
     return variables
         .apply(key)
+        .or(() -> Optional.of("${" + key + "}").filter(_ -> dialect == SqlDialect.TRINO))
         .orElseThrow(
             () ->
                 createError(

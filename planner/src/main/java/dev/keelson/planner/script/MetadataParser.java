@@ -16,6 +16,12 @@ public record MetadataParser(TokenCursor cursor) implements FamilyParser {
   @Override
   public Optional<Statement> parseStatement() {
     Token start = cursor.peekToken();
+    if (cursor.accept("DESCRIBE", "OUTPUT", "IMMEDIATE")) {
+      boolean isQuery = cursor.isAt("(") || cursor.isAtQueryKeyword();
+      return Optional.of(
+          new MetadataQuery.DescribeOutput(
+              start, Optional.of(cursor.readQuery()).filter(_ -> isQuery)));
+    }
     if (cursor.accept("DESCRIBE") || cursor.accept("DESC")) {
       cursor.accept("TABLE");
       return Optional.of(new MetadataQuery.ShowColumns(cursor.readTableName()));

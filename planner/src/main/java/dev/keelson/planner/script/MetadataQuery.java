@@ -19,6 +19,9 @@ public sealed interface MetadataQuery extends Statement {
   /** {@code DESCRIBE subject} or {@code SHOW COLUMNS FROM subject}. */
   record ShowColumns(Token subject) implements MetadataQuery {}
 
+  /** {@code DESCRIBE OUTPUT IMMEDIATE statement}. Only a query has an output. */
+  record DescribeOutput(Token subject, Optional<QueryText> query) implements MetadataQuery {}
+
   /** {@code SHOW CREATE kind subject}. */
   record ShowCreate(Token subject, Kind kind) implements MetadataQuery {}
 

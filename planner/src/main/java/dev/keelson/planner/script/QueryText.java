@@ -3,9 +3,11 @@ package dev.keelson.planner.script;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.planner.SqlException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query as text for the query parser, with the way back to the script's positions. */
@@ -45,6 +47,42 @@ public final class QueryText {
   public static QueryText restoreQuery(String sql, Token position) {
     return new QueryText(
         List.of(new Token(Token.Kind.SYMBOL, sql, sql, position.line(), position.column())));
+  }
+
+  /**
+   * The new {@code text} for the characters from {@code start} to {@code end} of {@link #getSql}.
+   */
+  public record Replacement(int start, int end, String text) {}
+
+  private QueryText(String sql, int[] sqlOffsets, QueryText original) {
+    this.sql = sql;
+    this.sqlOffsets = sqlOffsets;
+    this.scriptLines = original.scriptLines;
+    this.scriptColumns = original.scriptColumns;
+  }
+
+  /** Applies disjoint {@code replacements}. All other tokens keep their positions in the script. */
+  public QueryText replaceRanges(List<Replacement> replacements) {
+    StringBuilder text = new StringBuilder();
+    int[] offsets = new int[sqlOffsets.length];
+    int copiedLength = 0;
+    int tokenIndex = 0;
+    Replacement end = new Replacement(sql.length(), sql.length(), "");
+    for (Replacement range :
+        Stream.concat(replacements.stream(), Stream.of(end))
+            .sorted(Comparator.comparingInt(Replacement::start))
+            .toList()) {
+      int shift = text.length() - copiedLength;
+      text.append(sql, copiedLength, range.start()).append(range.text());
+      copiedLength = range.end();
+      for (; tokenIndex < offsets.length && sqlOffsets[tokenIndex] < range.end(); tokenIndex++) {
+        offsets[tokenIndex] =
+            sqlOffsets[tokenIndex] <= range.start()
+                ? sqlOffsets[tokenIndex] + shift
+                : text.length() - 1;
+      }
+    }
+    return new QueryText(text.toString(), offsets, this);
   }
 
   public String getSql() {

@@ -3,10 +3,13 @@ package dev.keelson.planner.script;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.script.Token.Kind;
+import dev.keelson.spi.option.CommonOptions;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Parses a script into statements. It parses DDL itself and leaves queries as text. */
 public final class StatementParser {
@@ -40,9 +43,34 @@ public final class StatementParser {
           "The script has %d characters; expected at most %d"
               .formatted(script.length(), MAX_SCRIPT_LENGTH));
     }
-    List<Token> tokens = Lexer.readTokens(script, variables, validatesVariables);
-    return new StatementParser(new TokenCursor(tokens, validatesVariables), families)
+    SqlDialect dialect = findDialect(script, variables);
+    List<Token> tokens =
+        ImmediateStatements.expandStatements(
+            Lexer.readTokens(script, variables, validatesVariables, dialect));
+    return new StatementParser(new TokenCursor(tokens, validatesVariables, dialect), families)
         .parseStatements();
+  }
+
+  /**
+   * The lexer needs the dialect before any SET is parsed. The analyzer refuses an invalid value.
+   */
+  public static SqlDialect findDialect(String script, Function<String, Optional<String>> options) {
+    String key = CommonOptions.DIALECT.key();
+    return options
+        .apply(key)
+        .or(
+            () ->
+                Lexeme.streamLexemes(script.contains(key) ? script : "", SqlDialect.KEELSON)
+                    .gather(Gatherers.windowSliding(4))
+                    .filter(
+                        words ->
+                            words.size() == 4
+                                && words.getFirst().matches("SET")
+                                && words.get(1).getValue().equals(key))
+                    .map(words -> words.getLast().getValue())
+                    .findFirst())
+        .flatMap(CommonOptions.DIALECT.parser()::parseText)
+        .orElse(SqlDialect.KEELSON);
   }
 
   private List<Statement> parseStatements() {

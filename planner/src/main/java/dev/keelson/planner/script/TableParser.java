@@ -132,7 +132,21 @@ final class TableParser {
     cursor.expect(")");
   }
 
+  /** Parses a table property of Trino's Delta connector. */
+  private void parseProperty() {
+    if (cursor.accept("partitioned_by", "=", "ARRAY")) {
+      table.addAllPartitionColumns(resolveColumns(cursor.readList("[", cursor::readString, "]")));
+    } else {
+      throw cursor.createSyntaxError(
+          "partitioned_by = ARRAY['column'], or an option in single quotes");
+    }
+  }
+
   private void parseOption() {
+    if (cursor.hasTrinoDialect() && cursor.peekToken().kind() != Token.Kind.STRING) {
+      parseProperty();
+      return;
+    }
     Token key = cursor.readString();
     cursor.expect("=");
     if (table.containsOptions(key.value())) {
@@ -283,7 +297,8 @@ final class TableParser {
   private DataType parseDecimal(Token name) {
     if (!cursor.isAt("(")) {
       decimalWithoutPrecision = Optional.of(name);
-      return DataType.ofDecimal(DEFAULT_DECIMAL_PRECISION, 0);
+      return DataType.ofDecimal(
+          cursor.hasTrinoDialect() ? DataType.MAX_DECIMAL_PRECISION : DEFAULT_DECIMAL_PRECISION, 0);
     }
     List<Integer> parameters = cursor.readList("(", cursor::readInteger, ")");
     if (parameters.size() > 2) {

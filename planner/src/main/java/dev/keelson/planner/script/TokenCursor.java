@@ -6,6 +6,7 @@ import dev.keelson.planner.SqlException;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.script.Token.Kind;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,13 +23,19 @@ public final class TokenCursor {
 
   private final List<Token> tokens;
   private final boolean validatesVariables;
+  private final SqlDialect dialect;
   private int index;
   private boolean hidesTokenText;
 
-  TokenCursor(List<Token> tokens, boolean validatesVariables) {
-    this.validatesVariables = validatesVariables;
+  TokenCursor(List<Token> tokens, boolean validatesVariables, SqlDialect dialect) {
+    this.validatesVariables = validatesVariables && dialect == SqlDialect.KEELSON;
+    this.dialect = dialect;
     this.tokens = tokens;
     skipTrivia();
+  }
+
+  boolean hasTrinoDialect() {
+    return dialect == SqlDialect.TRINO;
   }
 
   Token peekToken() {
@@ -196,6 +203,30 @@ public final class TokenCursor {
     while (!isAtStatementEnd()) {
       readQueryToken();
     }
+    return new QueryText(tokens.subList(startIndex, index));
+  }
+
+  /** Consumes the query of CREATE TABLE AS, with Trino's optional WITH [NO] DATA. */
+  QueryText readTableQuery() {
+    if (!hasTrinoDialect() || isAtStatementEnd()) {
+      return readQuery();
+    }
+    int startIndex = index;
+    do {
+      int endIndex = index;
+      boolean hasNoData = accept("WITH", "NO", "DATA");
+      if ((hasNoData || accept("WITH", "DATA")) && isAtStatementEnd() && endIndex > startIndex) {
+        List<Token> query = tokens.subList(startIndex, endIndex);
+        return hasNoData
+            ? new QueryBuilder(query.getFirst())
+                .addSyntax("SELECT * FROM")
+                .addExpression(new ExpressionText(query))
+                .addSyntax("WHERE FALSE")
+                .buildQuery()
+            : new QueryText(query);
+      }
+      readQueryToken();
+    } while (!isAtStatementEnd());
     return new QueryText(tokens.subList(startIndex, index));
   }
 

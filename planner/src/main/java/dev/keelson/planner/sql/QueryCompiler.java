@@ -10,6 +10,7 @@ import dev.keelson.planner.SqlException;
 import dev.keelson.planner.binder.BindException;
 import dev.keelson.planner.binder.BoundQuery;
 import dev.keelson.planner.binder.QueryBinder;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.expression.ExpansionLimit;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
@@ -17,6 +18,8 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.script.QueryText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -35,11 +38,14 @@ public final class QueryCompiler {
 
   /** Compiles {@code query}. Its new nodes get {@code name}. */
   public static Relation.View compileQuery(
-      QueryText query,
+      QueryText writtenQuery,
       String name,
       ScriptScope scriptScope,
       long submissionTimeMicros,
       StreamFindings streamFindings) {
+    Optional<TrinoSession> dialect = scriptScope.findDialect();
+    QueryText query =
+        dialect.map(session -> session.rewriteQuery(writtenQuery)).orElse(writtenQuery);
     List<SqlCall> currentTimeCalls = new ArrayList<>();
     RexTranslator expressions =
         new RexTranslator(
@@ -60,11 +66,14 @@ public final class QueryCompiler {
       }
       LogicalNode node = translator.translateQuery(bound.relation(), name);
       streamFindings.mixesTextWithNumbers |= expressions.mixesTextWithNumbers();
+      List<RelDataType> types = bound.columns().stream().map(column -> column.getType()).toList();
+      dialect.ifPresent(session -> session.recordOutput(types));
       return new Relation.View(
           bound.columns().stream()
               .map(column -> new Field(column.name(), TypeMapping.toDataType(column.getType())))
               .toList(),
-          node);
+          node,
+          dialect.isPresent() ? types : List.of());
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new QueryCompiler(query).translateError(e);
     }

@@ -13,6 +13,8 @@ import dev.keelson.protocol.plan.TableVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlUtil;
 
 /** What a name in a FROM clause refers to. */
 public interface Relation {
@@ -35,8 +37,17 @@ public interface Relation {
         "FOR SYSTEM_TIME AS OF applies to a table, but not to a view; put the view's expressions into computed columns of the table");
   }
 
-  /** A planned query. Every reference gets the same node, so it is computed once. */
-  record View(List<Field> columns, LogicalNode node) implements Relation {
+  /**
+   * A planned query. Every reference gets the same node, so it is computed once.
+   *
+   * @param dialectTypes the column types of a query in Trino's dialect, and otherwise empty
+   */
+  record View(List<Field> columns, LogicalNode node, List<RelDataType> dialectTypes)
+      implements Relation {
+    public View(List<Field> columns, LogicalNode node) {
+      this(columns, node, List.of());
+    }
+
     @Override
     public List<Field> getColumns() {
       return columns;
@@ -73,6 +84,20 @@ public interface Relation {
               TypeCodec.encodeTypes(Lists.transform(columns, Field::type)), List.of()));
     }
 
+    /** Returns this query under the column names that its dialect gives to a result. */
+    public View nameResultColumns() {
+      return dialectTypes.isEmpty()
+          ? this
+          : renameColumns(
+              IntStream.range(0, columns.size())
+                  .mapToObj(
+                      index ->
+                          SqlUtil.isGeneratedAlias(columns.get(index).name())
+                              ? "_col" + index
+                              : columns.get(index).name())
+                  .toList());
+    }
+
     public View renameColumns(List<String> names) {
       if (names.size() != columns.size()) {
         throw new KeelsonException(
@@ -84,7 +109,8 @@ public interface Relation {
           IntStream.range(0, names.size())
               .mapToObj(index -> new Field(names.get(index), columns.get(index).type()))
               .toList(),
-          node);
+          node,
+          dialectTypes);
     }
   }
 }

@@ -1,19 +1,23 @@
 package dev.keelson.planner.sql;
 
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.function.UserFunction;
 import dev.keelson.planner.binder.Environment;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.dialect.TrinoSession;
 import dev.keelson.planner.expression.FunctionAliases;
 import dev.keelson.planner.expression.OperatorTable;
 import dev.keelson.planner.expression.PurityAnalysis;
 import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.PlanningRules;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableVersion;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +27,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlTableFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The relations and functions that a script has defined so far. Names ignore case. */
 public final class ScriptScope implements Environment {
@@ -53,6 +59,8 @@ public final class ScriptScope implements Environment {
   private Function<TableName, Optional<Relation>> catalogResolver = _ -> Optional.empty();
   private String schemaName = "";
   private LocalNames localNames = LocalNames.VISIBLE;
+  private SqlDialect dialect = SqlDialect.KEELSON;
+  private @Nullable TrinoSession trinoSession;
   private long lastRecursionId;
   private boolean readsCurrentTime;
   private int modifiedStarCount;
@@ -104,7 +112,54 @@ public final class ScriptScope implements Environment {
     catalogResolver = resolver;
   }
 
-  /** Returns the schema of unqualified names, or the empty string. */
+  public SqlDialect getDialect() {
+    return dialect;
+  }
+
+  public void setDialect(SqlDialect newDialect) {
+    dialect = newDialect;
+  }
+
+  public void setTimeZone(String zoneName) {
+    trinoSession = new TrinoSession(zoneName);
+  }
+
+  @Override
+  public Optional<TrinoSession> findDialect() {
+    if (dialect == SqlDialect.KEELSON) {
+      return Optional.empty();
+    }
+    if (trinoSession == null) {
+      trinoSession = new TrinoSession("UTC");
+    }
+    return Optional.of(trinoSession);
+  }
+
+  /** Returns the result of {@code compiler} for a query that is written in {@code queryDialect}. */
+  public <T> T compileInDialect(SqlDialect queryDialect, Supplier<T> compiler) {
+    SqlDialect outerDialect = dialect;
+    dialect = queryDialect;
+    try {
+      return compiler.get();
+    } finally {
+      dialect = outerDialect;
+    }
+  }
+
+  @Override
+  public List<RelDataType> listDialectTypes(TableName name) {
+    return dialect == SqlDialect.TRINO
+            && findRelation(name).orElseThrow() instanceof Relation.View view
+        ? view.dialectTypes()
+        : List.of();
+  }
+
+  /** Returns {@code value} as the dialect prepares it for a column of {@code type}. */
+  public Expression convertForColumn(Expression value, DataType type) {
+    return findDialect().map(session -> session.convertForColumn(value, type)).orElse(value);
+  }
+
+  @Override
   public String getSchemaName() {
     return schemaName;
   }

@@ -15,10 +15,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 
 /** Matches the columns of a query with those of a table or a column list. */
 public final class ColumnAssignment {
-  private ColumnAssignment() {}
+  private final BiFunction<Expression, DataType, Expression> dialectConversion;
+
+  /**
+   * {@code dialectConversion} gets each value, and the type of its column, before the implicit
+   * cast.
+   */
+  ColumnAssignment(BiFunction<Expression, DataType, Expression> dialectConversion) {
+    this.dialectConversion = dialectConversion;
+  }
 
   /** Applies a column list, if there is one, and refuses duplicate names. */
   public static View nameColumns(Token name, List<Token> columnNames, View query) {
@@ -39,7 +48,7 @@ public final class ColumnAssignment {
   }
 
   /** Returns the rows of {@code query} with the order and the types of {@code columns}. */
-  public static LogicalNode assignColumns(
+  public LogicalNode assignColumns(
       Token name, List<Field> columns, List<Token> columnNames, View query) {
     List<String> allNames = columns.stream().map(Field::name).toList();
     List<Integer> targets =
@@ -70,7 +79,7 @@ public final class ColumnAssignment {
    * Returns the new versions of {@code rows}, which start with their old {@code columns}. Each of
    * {@code columnNames} gets the column at the same index of {@code valueIndexes}.
    */
-  public static LogicalNode updateColumns(
+  public LogicalNode updateColumns(
       Token name,
       List<Field> columns,
       List<Token> columnNames,
@@ -85,7 +94,7 @@ public final class ColumnAssignment {
     return assignColumns(name, columns, List.of(), View.createUnnamed(rows.selectColumns(indexes)));
   }
 
-  private static Expression castToColumn(Token name, Expression value, Field column) {
+  private Expression castToColumn(Token name, Expression value, Field column) {
     DataType type = Coercions.getType(value);
     if (!Coercions.isAssignable(type, column.type())) {
       throw name.createError(
@@ -93,7 +102,8 @@ public final class ColumnAssignment {
           "Column %s of %s has type %s, but the query gives %s"
               .formatted(column.name(), name.value(), column.type(), type));
     }
-    return Coercions.castImplicitly(value, TypeCodec.encodeType(column.type()));
+    return Coercions.castImplicitly(
+        dialectConversion.apply(value, column.type()), TypeCodec.encodeType(column.type()));
   }
 
   public static int findColumn(Token position, List<String> names, String name) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.SqlException;
+import dev.keelson.planner.dialect.ClientTypes;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
@@ -14,6 +15,7 @@ import dev.keelson.planner.optimizer.UniqueKeys;
 import dev.keelson.planner.scan.TableDefinitions;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.sql.Relation.View;
+import dev.keelson.planner.sql.ScriptScope;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
@@ -54,14 +56,20 @@ public final class WritePlanner {
   }
 
   private final ConnectorRegistry connectors;
+  private final ColumnAssignment assignment;
   private final Map<String, Sink> sinks = new LinkedHashMap<>();
   private final List<ResultDefinition> results = new ArrayList<>();
   private final List<LogicalNode> roots = new ArrayList<>();
   private final Set<LogicalNode> rootsWithCondition = new HashSet<>();
   private final Set<LogicalNode> rootsWithUpdateFlag = new HashSet<>();
 
-  public WritePlanner(ConnectorRegistry connectors) {
+  public WritePlanner(ConnectorRegistry connectors, ScriptScope scope) {
     this.connectors = connectors;
+    this.assignment = new ColumnAssignment(scope::convertForColumn);
+  }
+
+  public ColumnAssignment getAssignment() {
+    return assignment;
   }
 
   public LogicalPlan getPlan() {
@@ -81,6 +89,7 @@ public final class WritePlanner {
     results.add(
         ResultDefinition.newBuilder()
             .addAllColumns(TypeCodec.encodeFields(query.columns()))
+            .addAllClientTypes(ClientTypes.describeResult(query.columns(), query.dialectTypes()))
             .build());
     roots.add(LogicalNode.create(PlanNode.newBuilder().setResult(result), List.of(), query.node()));
   }
@@ -119,7 +128,7 @@ public final class WritePlanner {
                                         ColumnAssignment.findColumn(name, allNames, column)))
                             .toList()))
             .build();
-    LogicalNode rows = ColumnAssignment.assignColumns(name, columns, columnNames, query);
+    LogicalNode rows = assignment.assignColumns(name, columns, columnNames, query);
     TableSink declaredSink = name.reportErrors(() -> connectors.createSink(declaration));
     if (!declaredSink.keepsRowOrder() && SinkOrdering.hasUnlimitedOrder(rows)) {
       throw name.createError(

@@ -51,6 +51,7 @@ class CatalogStatementTest {
           parts
               .getFirst()
               .replace("$delta", "WITH ('connector' = 'delta', 'path' = 'external')")
+              .replace("$trino", "SET 'sql.dialect' = 'trino'")
               .replace("$csv", CSV);
       String expected = parts.size() == 1 ? "" : parts.getLast();
       if (expected.startsWith("ERROR ")) {

@@ -56,7 +56,10 @@ class JobOptionEffectTest {
     Files.createDirectory(directory.resolve("events"));
     assertThat(CASES_BY_KEY.keySet()).as("the cases in job_options.txt").contains(option.key());
     Case testCase = CASES_BY_KEY.get(option.key());
-    Map<String, String> options = Map.of(option.key(), testCase.value());
+    Map<String, String> options =
+        option.key().equals("sql.time-zone")
+            ? Map.of(option.key(), testCase.value(), "sql.dialect", "trino")
+            : Map.of(option.key(), testCase.value());
     boolean isStream = option.jobKind() == JobKind.STREAM;
 
     JobPlan plan = planWithoutSettings(isStream, options);

@@ -30,5 +30,13 @@ public final class CommonOptions {
   public static final JobOption<Optional<String>> SCHEMA =
       declareOption("sql.schema", ANY, OptionParser.createTextParser("the name of a schema"));
 
+  public static final JobOption<SqlDialect> DIALECT =
+      declareOption(
+          "sql.dialect", ANY, OptionParser.createEnumParser(SqlDialect.class), SqlDialect.KEELSON);
+
+  /** The session's time zone in Trino's dialect. */
+  public static final JobOption<Optional<String>> TIME_ZONE =
+      declareOption("sql.time-zone", ANY, OptionParser.createTextParser("a time zone"));
+
   private CommonOptions() {}
 }

@@ -17,6 +17,7 @@ import dev.keelson.execution.expression.function.text.PatternFunctions;
 import dev.keelson.execution.expression.function.text.StringFunctions;
 import dev.keelson.execution.expression.function.text.SubstringFunctions;
 import dev.keelson.execution.expression.function.text.TextFunctions;
+import dev.keelson.execution.expression.function.trino.TrinoFunctions;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
@@ -45,7 +46,8 @@ public final class FunctionLibrary {
           call -> ArrayFunctions.bindFunction(call),
           call -> ArraySetFunctions.bindFunction(call),
           call -> TextFunctions.bindFunction(call),
-          call -> JsonFunctions.bindFunction(call));
+          call -> JsonFunctions.bindFunction(call),
+          call -> TrinoFunctions.bindFunction(call));
 
   private FunctionLibrary() {}
 

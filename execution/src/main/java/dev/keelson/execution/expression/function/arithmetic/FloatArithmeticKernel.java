@@ -12,22 +12,33 @@ import dev.keelson.execution.expression.function.kernel.Nulls;
  * REAL and DOUBLE arithmetic. As in PostgreSQL, division by zero and an infinite result of finite
  * operands are errors. Only a batch with a result that is not finite is checked row by row.
  */
-final class FloatArithmeticKernel implements ArenaKernel {
+public final class FloatArithmeticKernel implements ArenaKernel {
   private static final long EXPONENT_MASK = 0x7FF0_0000_0000_0000L;
   private static final long EXPONENT_UNIT = 0x0010_0000_0000_0000L;
 
   private final Arithmetic operator;
   private final DataType type;
+  private final boolean allowsInfinity;
 
   FloatArithmeticKernel(Arithmetic operator, DataType type) {
+    this(operator, type, false);
+  }
+
+  private FloatArithmeticKernel(Arithmetic operator, DataType type, boolean allowsInfinity) {
     this.operator = operator;
     this.type = type;
+    this.allowsInfinity = allowsInfinity;
+  }
+
+  /** Returns a kernel on the last two arguments that gives IEEE 754's results instead of errors. */
+  public static ArenaKernel createUnchecked(String operatorName, DataType type) {
+    return new FloatArithmeticKernel(Arithmetic.valueOf(operatorName), type, true);
   }
 
   @Override
   public Column computeColumn(Column[] arguments, int rowCount, ArrayArena arena) {
-    long[] left = ((LongColumn) arguments[0]).getValues();
-    long[] right = ((LongColumn) arguments[1]).getValues();
+    long[] left = ((LongColumn) arguments[arguments.length - 2]).getValues();
+    long[] right = ((LongColumn) arguments[arguments.length - 1]).getValues();
     long[] values = arena.allocateLongs(rowCount);
     switch (operator) {
       case ADD -> addArrays(left, right, rowCount, values, 1);
@@ -84,7 +95,7 @@ final class FloatArithmeticKernel implements ArenaKernel {
   }
 
   private long checkResult(double left, double right, double result) {
-    if (!Double.isFinite(result)) {
+    if (!allowsInfinity && !Double.isFinite(result)) {
       if (operator.isDivision() && right == 0 && !Double.isNaN(left)) {
         throw operator.createDivisionByZeroError(left);
       }

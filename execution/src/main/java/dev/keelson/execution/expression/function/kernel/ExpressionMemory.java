@@ -54,6 +54,11 @@ public final class ExpressionMemory {
         });
   }
 
+  /** Returns an instance with a reservation of its own in the same task. */
+  public ExpressionMemory createSibling() {
+    return new ExpressionMemory(reservationFactory);
+  }
+
   /** Runs {@code kernel}. Its result counts until {@link #releaseResults}. */
   public Column applyKernel(Kernel kernel, Column[] arguments, int rowCount) {
     try {

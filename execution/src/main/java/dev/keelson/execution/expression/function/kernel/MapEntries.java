@@ -17,10 +17,16 @@ public final class MapEntries {
   private final Map<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private final ByteWriter scratch = new ByteWriter(32);
 
-  public void addEntry(Column keys, int keyRow, Column values, int valueRow) {
+  /** Returns false, having added nothing, if the key is NULL or has an entry. */
+  public boolean tryAddEntry(Column keys, int keyRow, Column values, int valueRow) {
     ExpressionMemory.reserveRowBuffer(entries.size() * ENTRY_OVERHEAD_BYTES);
-    if (keys.isNull(keyRow)
-        || entries.put(encodeComponent(keys, keyRow), encodeComponent(values, valueRow)) != null) {
+    return !keys.isNull(keyRow)
+        && entries.putIfAbsent(encodeComponent(keys, keyRow), encodeComponent(values, valueRow))
+            == null;
+  }
+
+  public void addEntry(Column keys, int keyRow, Column values, int valueRow) {
+    if (!tryAddEntry(keys, keyRow, values, valueRow)) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT, "The keys of a MAP must be distinct and not NULL");
     }

@@ -4,8 +4,6 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
-import dev.keelson.columnar.ErrorCode;
-import dev.keelson.columnar.KeelsonException;
 import java.util.Arrays;
 
 /** A reusable view of one string argument, so that string kernels allocate nothing per row. */
@@ -62,10 +60,10 @@ public final class Slice {
   /** Checks and reserves the size of one result before it is built. */
   public static void checkResultLength(long byteCount) {
     if (byteCount > MAX_RESULT_BYTES) {
-      throw new KeelsonException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw new FunctionLimitException(
           "A string or array result has at least %d bytes; expected at most %d"
-              .formatted(byteCount, MAX_RESULT_BYTES));
+              .formatted(byteCount, MAX_RESULT_BYTES),
+          null);
     }
     ExpressionMemory.reserveRowBuffer(byteCount);
   }

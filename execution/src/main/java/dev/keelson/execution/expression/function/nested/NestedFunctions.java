@@ -54,6 +54,7 @@ public final class NestedFunctions {
       case MAP_VALUES -> bindMapField(call, 1);
       case MAP_ENTRIES -> bindMapEntries(call);
       case MAP_FROM_ARRAYS -> bindMapFromArrays(call);
+      case MAP_OF_FIRST_ENTRIES -> bindMapOfFirstEntries(call);
       default -> null;
     };
   }
@@ -163,6 +164,24 @@ public final class NestedFunctions {
               NestedKernels.toRowWriter((_, row, output) -> writePairs(keys, values, row, output)))
           .computeColumn(arguments, rowCount);
     };
+  }
+
+  /** Takes an array of pairs, and skips those whose key is NULL or has occurred. */
+  private static Kernel bindMapOfFirstEntries(CallSignature call) {
+    DataType pairType = call.getType(0).fields().getFirst().type();
+    return NestedKernels.transformNested(
+        call,
+        "A",
+        (array, _, row, output) -> {
+          NestedColumn pairs =
+              NestedColumn.decodeColumn(
+                  pairType, array.getField(0).slice(array.getStart(row), array.getLength(row)));
+          MapEntries entries = new MapEntries();
+          for (int index = 0; index < pairs.getField(0).getRowCount(); index++) {
+            var _ = entries.tryAddEntry(pairs.getField(0), index, pairs.getField(1), index);
+          }
+          entries.writeMap(output);
+        });
   }
 
   private static void writePairs(

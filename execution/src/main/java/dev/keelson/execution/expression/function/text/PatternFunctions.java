@@ -12,6 +12,7 @@ import dev.keelson.columnar.LongColumnBuilder;
 import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.ArgumentCache;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
+import dev.keelson.execution.expression.function.kernel.FunctionLimitException;
 import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.Nulls;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
@@ -82,6 +83,18 @@ public final class PatternFunctions {
               (matcher, arguments, row, output) ->
                   writeAllGroups(call, matcher, arguments, row, output));
       case REGEXP_REPLACE -> bindReplace(call);
+      case TRINO_REGEXP -> {
+        String operation = call.getConstantString(2);
+        yield bindRegex(
+            call,
+            "sss[a",
+            TrinoRegex::compilePattern,
+            (matcher, arguments, row, output) ->
+                ColumnValues.appendObject(
+                    output,
+                    call.resultType(),
+                    TrinoRegex.computeResult(operation, matcher, arguments, row)));
+      }
       default -> null;
     };
   }
@@ -180,8 +193,7 @@ public final class PatternFunctions {
       try {
         writer.writeMatch(matcher.reset(new MeteredText(text)), arguments, row, output);
       } catch (StackOverflowError | MeteredText.ExhaustedException e) {
-        throw new KeelsonException(
-            ErrorCode.INVALID_ARGUMENT,
+        throw new FunctionLimitException(
             "The regular expression '%s' is too complex for a string of %d characters"
                 .formatted(matcher.pattern(), text.length()),
             e);
@@ -229,11 +241,11 @@ public final class PatternFunctions {
   }
 
   /** After an empty match, Matcher advances by one char, which may be half a code point. */
-  private static boolean startsAtCodePoint(MatchResult match, String text) {
+  static boolean startsAtCodePoint(MatchResult match, String text) {
     return match.start() == text.length() || !Character.isLowSurrogate(text.charAt(match.start()));
   }
 
-  private static int checkGroup(Matcher matcher, long group) {
+  static int checkGroup(Matcher matcher, long group) {
     if (group < 0 || group > matcher.groupCount()) {
       throw new KeelsonException(
           ErrorCode.INVALID_ARGUMENT,

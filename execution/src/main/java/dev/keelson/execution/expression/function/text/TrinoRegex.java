@@ -1,0 +1,114 @@
+package dev.keelson.execution.expression.function.text;
+
+import dev.keelson.columnar.Column;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.function.kernel.ExpressionMemory;
+import dev.keelson.execution.expression.function.kernel.RowKernels;
+import dev.keelson.execution.expression.function.kernel.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+
+/** Trino's regular expressions, as far as {@link Pattern} gives the same matches. */
+final class TrinoRegex {
+  /** An escape sequence, a group with flags, or the start of a POSIX class. */
+  private static final Pattern CONSTRUCT =
+      Pattern.compile("(?s)\\\\[pP]\\{[^}]*}|\\\\.|\\(\\?[a-zA-Z-]+|\\[:\\^?[a-z]+:]");
+
+  private static final Pattern SUPPORTED_CONSTRUCT =
+      Pattern.compile("(?s)\\\\([pP]\\{[A-Z][a-z]?}|[^a-zA-Z]|[dDsSwWtnrfAzZbBk])|\\(\\?[ims-]+");
+  private static final Pattern CASE_FLAG = Pattern.compile("\\(\\?[ms]*i");
+
+  private TrinoRegex() {}
+
+  static Pattern compilePattern(String text) {
+    String translated =
+        CONSTRUCT
+            .matcher(text)
+            .replaceAll(
+                construct -> {
+                  if (!SUPPORTED_CONSTRUCT.matcher(construct.group()).matches()) {
+                    throw new KeelsonException(
+                        ErrorCode.UNSUPPORTED,
+                        "%s is not supported in a regular expression of Trino's dialect"
+                            .formatted(construct.group()));
+                  }
+                  // In Trino only a word boundary knows letters beyond ASCII.
+                  return construct.group().equalsIgnoreCase("\\b") ? "(?U:$0)" : "$0";
+                });
+    try {
+      return Pattern.compile(translated, Pattern.UNIX_LINES | Pattern.UNICODE_CASE);
+    } catch (PatternSyntaxException e) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The regular expression '%.100s' is invalid: %s".formatted(text, e.getDescription()));
+    }
+  }
+
+  /** The arguments are the text, the pattern, the operation, and its group or replacement. */
+  static @Nullable Object computeResult(
+      String operation, Matcher matcher, Column[] arguments, int row) {
+    String text = RowKernels.getString(arguments[0], row);
+    requireSimpleCaseFolding(text, matcher.pattern().pattern());
+    return switch (operation) {
+      case "like" -> matcher.find();
+      case "extract" -> {
+        int group = PatternFunctions.checkGroup(matcher, RowKernels.getLong(arguments[3], row));
+        yield matcher.find() ? matcher.group(group) : null;
+      }
+      case "replace" -> replaceMatches(matcher, text, RowKernels.getString(arguments[3], row));
+      default -> {
+        int group =
+            operation.equals("split")
+                ? -1
+                : PatternFunctions.checkGroup(matcher, RowKernels.getLong(arguments[3], row));
+        List<@Nullable String> parts = new ArrayList<>();
+        int offset = 0;
+        for (; findMatch(matcher, text); offset = matcher.end()) {
+          parts.add(group < 0 ? text.substring(offset, matcher.start()) : matcher.group(group));
+          ExpressionMemory.reserveRowBuffer(16L * parts.size());
+        }
+        if (group < 0) {
+          parts.add(text.substring(offset));
+        }
+        yield parts;
+      }
+    };
+  }
+
+  /** Without case, Trino matches a character such as ß with several others. */
+  private static void requireSimpleCaseFolding(String text, String pattern) {
+    if (pattern.contains("(?")
+        && CASE_FLAG.matcher(pattern).find()
+        && (text + pattern).toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT).length()
+            != text.length() + pattern.length()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "The flag (?i) is not supported for a character whose other case has several; match lower(text) instead");
+    }
+  }
+
+  private static boolean findMatch(Matcher matcher, String text) {
+    return matcher.find() && (PatternFunctions.startsAtCodePoint(matcher, text) || matcher.find());
+  }
+
+  private static String replaceMatches(Matcher matcher, String text, String replacement) {
+    StringBuilder result = new StringBuilder();
+    try {
+      while (findMatch(matcher, text)) {
+        matcher.appendReplacement(result, replacement);
+        Slice.checkResultLength(result.length());
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The replacement '%.100s' is invalid: %s".formatted(replacement, e.getMessage()));
+    }
+    return matcher.appendTail(result).toString();
+  }
+}

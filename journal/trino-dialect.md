@@ -1,0 +1,38 @@
+# Trino's dialect
+
+## Problem
+
+Trino's clients generate Trino's SQL. Many names exist in both dialects with other values: `concat` with NULL, `md5`, decimal
+division, NaN in comparisons, the precision and the zone of a timestamp. Each expression must have Trino's value or be refused.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Rewrite the known differences, and pass the rest through | Every difference that nobody has noticed is a wrong answer. |
+| A second set of kernels | Duplicates most of the registry, and hides comparisons and arithmetic from the optimizer. |
+| An allow-list with its own type rules, which expands to the registry's functions | Chosen. An unknown construct is an error. |
+
+`trino_functions.txt` defines each function by others and by kernels. Queries, joins, aggregation and the optimizer are shared. New kernels
+exist only where no composition gives the value: `TRY`, lambdas, time zones, date patterns, JSON casts and IEEE arithmetic.
+
+Trino stores a zone in each `timestamp with time zone`, and Keelson stores an instant. The dialect keeps the zone and the precision in
+the expression's type, which costs nothing per row. A zone that varies by row works within one expression, and is refused beyond it.
+
+## The reference
+
+`TrinoReferenceTest` evaluates each function over all combinations of boundary values, in Keelson and in Trino 476's own engine, and
+compares types, values and the presence of errors. By default it uses recorded digests of Trino's answers, because the engine takes
+minutes.
+
+The engine corrected these guesses, none of which its documentation settles:
+
+- An array concatenated with a NULL element is NULL, and `array_except` with an empty array keeps duplicates.
+- `date_parse` without a year uses 2000 if the pattern has a month or a day, and otherwise 1970.
+- A repeated local time is the earlier instant in a cast from a string, but depends on the zone's side of UTC in a cast from a timestamp.
+- The difference of two instants rounds their fractions of a millisecond separately.
+
+## Remaining differences
+
+- Keelson's columns have no negative zero, so `1 / (-1 * 0e0)` is positive infinity.
+- Trino's cast of a timestamp before 1970 to `time` is one second early if it has a fraction. Keelson gives the documented value.

@@ -1,0 +1,38 @@
+# Trino's client protocol
+
+## Problem
+
+JDBC, Python and BI tools need a protocol that they already speak. Trino's clients repeat a POST or a GET after a connection
+error or a 503, send no request id, and never change their address. A statement must still run once, and survive a failover.
+
+## Where the POST stores a statement
+
+A repeated POST looks like a second statement with the same text, so a POST cannot run anything. The client follows only the
+`nextUri` of the response that it received, and the first GET of that URI starts the job. Between the two, the statement must be
+somewhere that every master can reach.
+
+| Option | Cost of a POST | After a failover |
+|---|---|---|
+| The leader's memory | None | Lost |
+| The master log | One replicated, synced record, and later its expiry | Kept |
+| Durable storage | One write, one read and one deletion | Kept |
+| The URI itself, encrypted and authenticated | None | Kept |
+
+Keelson uses the URI up to 2,900 bytes, which fit the request line of common load balancers, and storage above that. The query
+id in it becomes the job's request id, so the existing rules for request ids give the rest: at most one job per id, and no start
+after a reported refusal. The protocol adds no replicated state.
+
+Authenticated encryption also makes the URI unguessable. That matters because JDBC without TLS sends its token only with the POST.
+
+## Followers
+
+A follower forwards a GET to the leader, and holds it for up to 25 s without one, which is below the clients' timeout. It abandons the
+exchange as soon as it learns of another leader, because a paused leader keeps its connections open. It reads the whole page before
+it answers, within a memory budget, because not every client repeats a request whose body breaks off.
+
+A page token is a position in the stored result, so a page is the same on every fetch, and a master keeps no cursor.
+
+## Sessions
+
+The clients keep the session in headers. `PREPARE`, `SET SESSION` and transactions are answered by the POST, on any master.
+Parameters are substituted as tokens, not as text, so a value cannot change the statement's structure, and errors keep their positions.

@@ -1,0 +1,192 @@
+package dev.keelson.master.trino;
+
+import com.google.common.base.Strings;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.expression.function.trino.TimeZones;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.planner.script.Lexeme;
+import dev.keelson.protocol.client.StatementTicket;
+import dev.keelson.spi.option.CommonOptions;
+import dev.keelson.spi.option.SqlDialect;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Converts a client's statement into the script and the options of one job. */
+record JobStatements(ClientSession session) {
+  /** Any other statement counts as a write. */
+  private static final Set<String> QUERY_KEYWORDS =
+      Set.of("SELECT", "WITH", "VALUES", "TABLE", "(", "SHOW", "DESCRIBE", "DESC");
+
+  /** A parameter after one of these is a row count, which cannot be NULL. */
+  private static final Set<String> COUNT_KEYWORDS = Set.of("LIMIT", "OFFSET", "FIRST", "NEXT");
+
+  /**
+   * A statement without its EXECUTE.
+   *
+   * @param usingClause is empty if there are no parameters
+   */
+  record Unwrapped(String sql, String usingClause) {}
+
+  Unwrapped unwrapStatement(String text) {
+    requireOneStatement(text);
+    StatementHead head = new StatementHead(text);
+    if (head.accept("DESCRIBE", "OUTPUT")) {
+      return new Unwrapped(
+          "DESCRIBE OUTPUT IMMEDIATE "
+              + replaceLexemes(
+                  SessionStatements.readPreparedStatement(head, session),
+                  "?",
+                  previous -> COUNT_KEYWORDS.stream().anyMatch(previous::matches) ? "1" : "NULL")
+              + "\n"
+              + head.getRemainder(),
+          "");
+    }
+    if (!head.accept("EXECUTE")) {
+      return new Unwrapped(text, "");
+    }
+    String sql =
+        head.accept("IMMEDIATE")
+            ? head.readString()
+            : SessionStatements.readPreparedStatement(head, session);
+    requireOneStatement(sql);
+    return new Unwrapped(sql, head.getRemainder());
+  }
+
+  private static void requireOneStatement(String sql) {
+    if (sql.indexOf(';') >= 0
+        && Lexeme.streamLexemes(sql, SqlDialect.TRINO)
+                .dropWhile(lexeme -> !lexeme.matches(";"))
+                .skip(1)
+                .findFirst()
+                .orElse(null)
+            instanceof Lexeme next) {
+      throw StatementHead.createError(
+          sql,
+          next.start(),
+          ErrorCode.SYNTAX_ERROR,
+          "Found text after a semicolon; expected one statement per request");
+    }
+  }
+
+  /** Fills in what {@code ticket} says about {@code statement}. */
+  void describeStatement(Unwrapped statement, StatementTicket.Builder ticket) {
+    TableName.validateCatalogName(session.catalogName());
+    classifyStatement(new StatementHead(statement.sql()), ticket);
+    if (session.isInTransaction() && !ticket.getIsReadOnly()) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A write in a transaction is not supported, because ROLLBACK could not undo it; use autocommit");
+    }
+    Map<String, String> options = SessionProperties.convertProperties(session.properties());
+    if (options
+        .computeIfAbsent(CommonOptions.DIALECT.key(), _ -> SqlDialect.TRINO.getName())
+        .equals(SqlDialect.TRINO.getName())) {
+      options.put(CommonOptions.TIME_ZONE.key(), TimeZones.parseZone(session.timeZone()).getId());
+    }
+    if (!session.schemaName().isEmpty()) {
+      options.put(CommonOptions.SCHEMA.key(), session.schemaName());
+    }
+    // A view would keep its author's name instead of its reader's, so the planner refuses it there.
+    String sql =
+        ticket.getUpdateType().endsWith("VIEW")
+            ? statement.sql()
+            : replaceLexemes(statement.sql(), "CURRENT_USER", _ -> quoteString(session.userName()));
+    ticket
+        .setTimeoutMillis(SessionProperties.getTimeoutMillis(session.properties()))
+        .getStatementBuilder()
+        .putAllOptions(options)
+        // The planner splits this text into lexemes as the checks above did, in either dialect.
+        .setScript("EXECUTE IMMEDIATE " + quoteString(sql) + " " + statement.usingClause());
+  }
+
+  private void classifyStatement(StatementHead head, StatementTicket.Builder ticket) {
+    if (head.isAtEnd()) {
+      throw head.createSyntaxError("a statement");
+    }
+    String keyword = head.readKeyword();
+    switch (keyword) {
+      case "EXPLAIN" ->
+          ticket.setIsReadOnly(
+              !head.accept("ANALYZE") || QUERY_KEYWORDS.contains(head.readKeyword()));
+      case "USE" ->
+          ticket.setIsReadOnly(true).setUpdateType(keyword).setNewSchemaName(parseSchemaName(head));
+      case "CREATE" -> ticket.setUpdateType("CREATE " + parseCreatedKind(head));
+      case "DROP", "ALTER", "TRUNCATE" -> ticket.setUpdateType(keyword + " " + readKind(head));
+      case "ADD" -> throw createScriptScopeError("ADD JAR");
+      case String _ when QUERY_KEYWORDS.contains(keyword) -> ticket.setIsReadOnly(true);
+      default -> ticket.setUpdateType(limitKeyword(keyword));
+    }
+  }
+
+  private static String parseSchemaName(StatementHead head) {
+    String name = TableName.parseSchemaName(head.readNameParts()).toLowerCase(Locale.ROOT);
+    if (!name.matches("[!-~]([ -~]*[!-~])?")) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "A header cannot hold the schema name '%s'; expected printable ASCII, or qualify the table names"
+              .formatted(name));
+    }
+    return name;
+  }
+
+  private static String readKind(StatementHead head) {
+    return head.accept("MATERIALIZED", "VIEW")
+        ? "MATERIALIZED VIEW"
+        : limitKeyword(head.readKeyword());
+  }
+
+  /** The planner refuses any other text, which must not make the URI long. */
+  private static String limitKeyword(String text) {
+    return text.matches("[A-Z]{1,20}") ? text : "STATEMENT";
+  }
+
+  /** Refuses a definition that would end with its job. */
+  private String parseCreatedKind(StatementHead head) {
+    head.accept("OR", "REPLACE");
+    String kind = readKind(head);
+    if (Set.of("TEMPORARY", "TEMP", "FUNCTION", "SYSTEM").contains(kind)) {
+      throw createScriptScopeError("CREATE " + kind);
+    }
+    head.accept("IF", "NOT", "EXISTS");
+    if ((kind.equals("TABLE") || kind.equals("VIEW"))
+        && session.schemaName().isEmpty()
+        && head.readNameParts().size() == 1) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_SQL, "No schema is in use; qualify the name, or run USE schema first");
+    }
+    return kind;
+  }
+
+  private static KeelsonException createScriptScopeError(String statementName) {
+    return new KeelsonException(
+        ErrorCode.UNSUPPORTED,
+        statementName + " lasts for one script, and each request is a script of its own");
+  }
+
+  /** {@code replacer} gets the lexeme before each match. */
+  private static String replaceLexemes(String sql, String text, Function<Lexeme, String> replacer) {
+    StringBuilder result = new StringBuilder();
+    int offset = 0;
+    Lexeme previous = null;
+    for (Iterator<Lexeme> lexemes = Lexeme.streamLexemes(sql, SqlDialect.TRINO).iterator();
+        lexemes.hasNext(); ) {
+      Lexeme lexeme = lexemes.next();
+      if (previous != null && lexeme.matches(text)) {
+        result
+            .append(sql, offset, lexeme.start())
+            .append(Strings.padEnd(" " + replacer.apply(previous) + " ", text.length(), ' '));
+        offset = lexeme.getEnd();
+      }
+      previous = lexeme;
+    }
+    return result.append(sql, offset, sql.length()).toString();
+  }
+
+  private static String quoteString(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.planner.dialect;
+
+import com.google.common.collect.Iterables;
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.function.trino.TimeZones;
+import dev.keelson.planner.expression.Coercions;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.script.QueryText;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.function.BuiltInScalar;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** Trino's dialect within one script; see journal/trino-dialect.md. Not thread-safe. */
+public final class TrinoSession {
+  /** The release of Trino whose values the dialect gives. */
+  public static final String VERSION = "476";
+
+  private final String zone;
+  private final TrinoCasts casts;
+  private final Set<String> outputZones = new HashSet<>();
+
+  public TrinoSession(String zoneName) {
+    zone = TimeZones.parseZone(zoneName).getId();
+    casts = new TrinoCasts(new Calls(SqlParserPos.ZERO), zone);
+  }
+
+  /** Returns {@code query} in the form that the query parser accepts. */
+  public QueryText rewriteQuery(QueryText query) {
+    return TrinoSyntax.rewriteQuery(query, zone);
+  }
+
+  public RexNode bindExpression(SqlNode expression, QueryScope scope) {
+    return new TrinoBinder(zone, scope).bindNode(expression, Frame.EMPTY);
+  }
+
+  public RelDataType getCommonType(List<RelDataType> types) {
+    return casts
+        .getCommonType(types.stream().distinct().map(TrinoType::convertType).toList())
+        .toCalciteType();
+  }
+
+  public RexNode coerceValue(RexNode value, RelDataType type) {
+    return casts.coerceValue(value, TrinoType.convertType(type));
+  }
+
+  /** Returns the columns of a row of VALUES. One that is a single ROW stands for its fields. */
+  public static List<RexNode> expandRow(List<RexNode> values) {
+    RexNode first = values.getFirst();
+    return values.size() == 1 && first.getType().isStruct()
+        ? IntStream.range(0, first.getType().getFieldCount())
+            .mapToObj(index -> Calls.selectField(Calls.requireDeterministic(first), index))
+            .toList()
+        : values;
+  }
+
+  /** Converts the two sides of IN, ANY or ALL with a subquery, which compare stored values. */
+  public List<RexNode> coerceSubqueryOperands(
+      SqlKind comparison, RexNode value, RexNode candidate) {
+    List<RexNode> operands =
+        new TrinoOperators(casts.calls(), casts).coerceOperands(value, candidate);
+    TrinoType type = TrinoType.getType(operands.getFirst());
+    if (type.kind().isNested() || (type.kind().isFloatingPoint() && comparison != SqlKind.EQUALS)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "This comparison of %s values with a subquery is not supported; use EXISTS"
+              .formatted(type));
+    }
+    return operands;
+  }
+
+  /** Records the zones in the output of a query, which {@link #convertForColumn} needs. */
+  public void recordOutput(List<RelDataType> types) {
+    types.stream()
+        .flatMap(type -> TrinoType.convertType(type).streamParts())
+        .filter(part -> part.kind().isZoned())
+        .forEach(part -> outputZones.add(part.zone()));
+  }
+
+  /**
+   * Applies the zone to a {@code value} that a write converts between a local time and an instant.
+   */
+  public Expression convertForColumn(Expression value, DataType target) {
+    DataType source = Coercions.getType(value);
+    boolean isUtc = zone.equals(TrinoType.UTC) && Set.of(TrinoType.UTC).containsAll(outputZones);
+    if (isUtc || !dependsOnZone(source, target)) {
+      return value;
+    }
+    TypeDescriptor localType = TypeCodec.encodeType(DataType.TIMESTAMP);
+    if (target.kind() == TypeKind.TIMESTAMP_TZ) {
+      return Expressions.createCall(
+          BuiltInScalar.STRICT_PARSE,
+          TypeCodec.encodeType(target),
+          Expressions.createCast(value, Expressions.VARCHAR),
+          Expressions.createLiteral(TrinoType.MAX_TIME_PRECISION, Expressions.BIGINT),
+          Expressions.createString(zone));
+    }
+    if (source.kind() != TypeKind.TIMESTAMP_TZ
+        || outputZones.size() != 1
+        || outputZones.contains(TrinoType.VARYING_ZONE)) {
+      throw new KeelsonException(
+          ErrorCode.UNSUPPORTED,
+          "Writing a %s to a column of type %s depends on a time zone; add a CAST"
+              .formatted(source, target));
+    }
+    return Expressions.createCall(
+        BuiltInScalar.ZONED_LOCAL,
+        localType,
+        value,
+        Expressions.createString(Iterables.getOnlyElement(outputZones)));
+  }
+
+  private static boolean dependsOnZone(DataType source, DataType target) {
+    return (source.kind() == TypeKind.TIMESTAMP_TZ) != (target.kind() == TypeKind.TIMESTAMP_TZ)
+        || IntStream.range(0, Math.min(source.fields().size(), target.fields().size()))
+            .anyMatch(
+                index ->
+                    dependsOnZone(
+                        source.fields().get(index).type(), target.fields().get(index).type()));
+  }
+}
