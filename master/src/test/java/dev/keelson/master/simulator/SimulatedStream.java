@@ -9,6 +9,7 @@ import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A chain of resumed stream jobs, and the check of what their table shows. */
@@ -20,6 +21,11 @@ final class SimulatedStream {
   /** Submits the first job. */
   SimulatedStream(SimulatedCluster cluster, int parallelism) {
     this.cluster = cluster;
+    plan = createPlan(parallelism).build();
+    cluster.leader.submitJob("stream-0", plan, createSubmission());
+  }
+
+  static JobPlan.Builder createPlan(int parallelism) {
     JobPlan.Builder builder = JobPlan.newBuilder().addSinks(SinkDefinition.getDefaultInstance());
     builder
         .getStreamBuilder()
@@ -28,8 +34,7 @@ final class SimulatedStream {
         .setCheckpointIntervalMillis(1000)
         .setParallelism(parallelism)
         .addMaxStageParallelisms(SimulatedStreamWorker.PARTITION_COUNT);
-    plan = builder.build();
-    cluster.leader.submitJob("stream-0", plan, createSubmission());
+    return builder;
   }
 
   String getJobId() {
@@ -71,8 +76,13 @@ final class SimulatedStream {
    * of the oldest record that it lacks.
    */
   long computeLagMillis() {
+    return cluster.events.getNowMillis()
+        - computeMinOffset(cluster.getTable(SimulatedTable.SHARED_NAME).getWrites("stream-0"));
+  }
+
+  static long computeMinOffset(List<String> writes) {
     long[] offsets = new long[SimulatedStreamWorker.PARTITION_COUNT];
-    for (String write : cluster.getTable(SimulatedTable.SHARED_NAME).getWrites("stream-0")) {
+    for (String write : writes) {
       String[] fields = write.split(" ", -1);
       int partition = Integer.parseInt(fields[0]);
       assertThat(Long.parseLong(fields[1]))
@@ -80,7 +90,7 @@ final class SimulatedStream {
           .isEqualTo(offsets[partition]);
       offsets[partition] = Long.parseLong(fields[2]);
     }
-    return cluster.events.getNowMillis() - Arrays.stream(offsets).min().orElseThrow();
+    return Arrays.stream(offsets).min().orElseThrow();
   }
 
   private Submission.Builder createSubmission() {

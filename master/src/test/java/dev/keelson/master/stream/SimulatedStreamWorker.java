@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.StreamTopology;
+import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
 import dev.keelson.protocol.control.SinkWrites;
 import dev.keelson.protocol.control.SourceStatus;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 public final class SimulatedStreamWorker {
   public static final int PARTITION_COUNT = 6;
 
+  public static final String SOURCE_ID = "events";
   private static final int RETAINED_FILE_COUNT = 3;
 
   private final class RunningExecution {
@@ -39,6 +41,7 @@ public final class SimulatedStreamWorker {
     final Map<Integer, TaskSnapshot> snapshots = new TreeMap<>();
     final Map<String, ByteString> positions = new HashMap<>();
     final Map<Integer, List<StateFile>> files = new TreeMap<>();
+    final Map<Integer, SimulatedVersionedReader> readers = new HashMap<>();
     final long startTimeMillis = cluster.getTimeMillis();
     long barrierId;
     boolean isRestored;
@@ -55,6 +58,14 @@ public final class SimulatedStreamWorker {
       for (int index = 0; index < deployment.getPlacement().getSlotsCount(); index++) {
         if (deployment.getPlacement().getSlots(index).getWorkerId().equals(workerId)) {
           files.put(index, new ArrayList<>());
+          for (SourcePositions source : deployment.getCheckpoint().getSourcesList()) {
+            if (source.hasRange()) {
+              readers.put(
+                  index,
+                  new SimulatedVersionedReader(
+                      cluster, index, deployment.getPlacement().getSlotsCount(), source));
+            }
+          }
           deployment.getCheckpoint().getOperatorsList().stream()
               .flatMap(operator -> operator.getFilesList().stream())
               .limit(RETAINED_FILE_COUNT)
@@ -63,12 +74,8 @@ public final class SimulatedStreamWorker {
       }
     }
 
-    TaskSnapshot takeSnapshot(int taskIndex) {
-      TaskSnapshot.Builder snapshot =
-          TaskSnapshot.newBuilder()
-              .setTask(StreamTopology.createTaskId(0, taskIndex))
-              .setCheckpointId(barrierId);
-      SourcePositions.Builder source = snapshot.addSourcesBuilder().setSourceId("events");
+    void readPartitions(int taskIndex, TaskSnapshot.Builder snapshot) {
+      SourcePositions.Builder source = snapshot.addSourcesBuilder().setSourceId(SOURCE_ID);
       SinkWrites.Builder sink = snapshot.addSinksBuilder();
       for (int partition = taskIndex;
           partition < PARTITION_COUNT;
@@ -86,6 +93,18 @@ public final class SimulatedStreamWorker {
         sink.addPendingWrites(
             ByteString.copyFromUtf8(name + " " + start + " " + end.toStringUtf8()));
         snapshot.setRecordCount(snapshot.getRecordCount() + endOffset - Long.parseLong(start));
+      }
+    }
+
+    TaskSnapshot takeSnapshot(int taskIndex, Barrier barrier) {
+      TaskSnapshot.Builder snapshot =
+          TaskSnapshot.newBuilder()
+              .setTask(StreamTopology.createTaskId(0, taskIndex))
+              .setCheckpointId(barrierId);
+      if (readers.get(taskIndex) instanceof SimulatedVersionedReader reader) {
+        reader.readUntilBarrier(barrier, snapshot);
+      } else {
+        readPartitions(taskIndex, snapshot);
       }
       String uri = "%s/%d-%d".formatted(deployment.getStateDirectory(), taskIndex, barrierId);
       cluster.storedFiles.add(uri);
@@ -199,12 +218,13 @@ public final class SimulatedStreamWorker {
       switch (command.getKindCase()) {
         case IS_CANCELLED -> execution = null;
         case IS_THROTTLED -> isThrottled = command.getIsThrottled();
-        default -> emitBarrier(execution, command.getBarrier().getCheckpointId());
+        default -> emitBarrier(execution, command.getBarrier());
       }
     }
   }
 
-  private void emitBarrier(RunningExecution current, long checkpointId) {
+  private void emitBarrier(RunningExecution current, Barrier barrier) {
+    long checkpointId = barrier.getCheckpointId();
     assertThat(current.barrierId).isNotEqualTo(SpareWarmer.WARM_UP_CHECKPOINT_ID);
     if (checkpointId <= current.barrierId) {
       return;
@@ -213,7 +233,7 @@ public final class SimulatedStreamWorker {
     current.barrierId = checkpointId;
     cluster.sendReport(this, current.createStatusReport().build());
     for (int taskIndex : current.files.keySet()) {
-      TaskSnapshot snapshot = current.takeSnapshot(taskIndex);
+      TaskSnapshot snapshot = current.takeSnapshot(taskIndex, barrier);
       runLater(
           current,
           snapshotDelayMillis,
