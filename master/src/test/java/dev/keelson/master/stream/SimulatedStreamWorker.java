@@ -58,7 +58,10 @@ public final class SimulatedStreamWorker {
       for (int index = 0; index < deployment.getPlacement().getSlotsCount(); index++) {
         if (deployment.getPlacement().getSlots(index).getWorkerId().equals(workerId)) {
           files.put(index, new ArrayList<>());
-          for (SourcePositions source : deployment.getCheckpoint().getSourcesList()) {
+          for (SourcePositions source :
+              barrierId == 0
+                  ? deployment.getPlan().getSettings().getStartPositionsList()
+                  : deployment.getCheckpoint().getSourcesList()) {
             if (source.hasRange()) {
               readers.put(
                   index,

@@ -34,7 +34,7 @@ final class SimulatedVersionedReader extends VersionedReader {
 
   void readUntilBarrier(Barrier barrier, TaskSnapshot.Builder snapshot) {
     String sourceId = SimulatedStreamWorker.SOURCE_ID;
-    setRange(barrier.getRangesOrThrow(sourceId));
+    setRange(barrier.getRangesOrDefault(sourceId, getRange()));
     var _ = pollRecords(Duration.ZERO, _ -> {});
     RangeProgress.Builder progress =
         snapshot.getRangeProgressBuilder().setIsFinished(isRangeFinished());
@@ -73,4 +73,7 @@ final class SimulatedVersionedReader extends VersionedReader {
   protected long getCompleteTimeMillis() {
     return getRange().getEnd().getTimeMillis();
   }
+
+  @Override
+  public void close() {}
 }
