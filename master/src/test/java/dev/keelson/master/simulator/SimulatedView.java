@@ -124,7 +124,7 @@ final class SimulatedView {
 
   private static void submitJob(
       SimulatedLeader leader, String jobId, Submission.Builder submission) {
-    JobPlan.Builder plan = SimulatedStream.createPlan(4).setViewJob(submission.getViewJob());
+    JobPlan.Builder plan = SimulatedStream.createPlan(2).setViewJob(submission.getViewJob());
     plan.getStreamBuilder()
         .getSettingsBuilder()
         .setCheckpointIntervalMillis(FRESHNESS_MILLIS)

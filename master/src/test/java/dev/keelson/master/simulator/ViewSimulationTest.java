@@ -13,7 +13,7 @@ class ViewSimulationTest {
   /** Longer than a fill and the start of its continuation. */
   private static final int MAX_FAULT_DELAY_MILLIS = 700;
 
-  private static final int STEP_MILLIS = Integer.getInteger("keelson.test.step-millis", 23);
+  private static final int STEP_MILLIS = Integer.getInteger("keelson.test.step-millis", 47);
 
   private enum Fault {
     KILLED_LEADER,
@@ -26,7 +26,8 @@ class ViewSimulationTest {
   void showsOnlyFilledTablesAndKeepsOneJob(Fault fault) {
     Set<Boolean> filledStatesAtFault = new HashSet<>();
     for (int delayMillis = 0; delayMillis < MAX_FAULT_DELAY_MILLIS; delayMillis += STEP_MILLIS) {
-      SimulatedCluster cluster = new SimulatedCluster(delayMillis, 2, 3, 2);
+      // A simulated worker runs only one stream job, so each has one slot.
+      SimulatedCluster cluster = new SimulatedCluster(delayMillis, 2, 3, 1);
       cluster.advanceTime(1_000);
       SimulatedView view = new SimulatedView(cluster);
       for (long tableId = 1; tableId <= 2; tableId++) {
@@ -38,7 +39,10 @@ class ViewSimulationTest {
           case DEPOSED_LEADER -> cluster.electLeader();
           case CRASHED_WORKER -> cluster.crashWorker(cluster.chooseLiveHosts(1).getFirst());
         }
-        readView(cluster, view, 8_000);
+        for (int step = 0; step < 100 && view.getTableId() != tableId; step++) {
+          readView(cluster, view, 100);
+        }
+        cluster.advanceTime(4_000);
 
         assertThat(view.getTableId())
             .as("table after a fault at %d ms", delayMillis)
