@@ -123,6 +123,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Watermarks follow arrival times](arrival-times.md)
 - [Resuming a stream job across versions](resuming-streams.md)
 - [The identity of stream state](state-identity.md)
+- [Editing a running stream job](stream-edits.md)
+- [Delta tables as streams](delta-streams.md)
+- [Materialized views](materialized-views.md)
 - [Upgrades that change a job's meaning](upgrade-changes.md)
 - [A stream job detects changes of the bounded tables that it joins](changing-joined-tables.md)
 - [A warm standby against a restart of all tasks](stream-standby.md)

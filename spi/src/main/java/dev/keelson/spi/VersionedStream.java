@@ -13,9 +13,6 @@ import java.util.Map;
  * versions, unless the table is finite.
  */
 public interface VersionedStream extends TableSource.Unbounded {
-  static boolean isEmpty(VersionRange range) {
-    return range.hasStart() && range.getStart().getNumber() == range.getEnd().getNumber();
-  }
 
   /** Returns the range with which a new job starts. It is logged before any read. */
   VersionRange resolveStartRange();

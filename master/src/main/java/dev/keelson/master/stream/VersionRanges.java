@@ -1,12 +1,12 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.protocol.SourceRanges;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.TaskSnapshot;
 import dev.keelson.protocol.plan.RangeProgress;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.VersionRange;
-import dev.keelson.spi.VersionedStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +81,7 @@ public final class VersionRanges {
         .anyMatch(
             source ->
                 source.getRange().hasStart()
-                    && !VersionedStream.isEmpty(source.getRange())
+                    && !SourceRanges.isEmpty(source.getRange())
                     && source.getPositionsCount() == 0);
   }
 
@@ -98,7 +98,7 @@ public final class VersionRanges {
     indexRanges(checkpoint)
         .forEach(
             (sourceId, range) -> {
-              boolean isEmpty = VersionedStream.isEmpty(range);
+              boolean isEmpty = SourceRanges.isEmpty(range);
               if (range.getPinName().isEmpty()) {
                 return;
               }

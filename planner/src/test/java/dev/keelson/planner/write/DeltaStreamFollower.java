@@ -10,6 +10,7 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.planner.LocalJobRunner;
+import dev.keelson.protocol.SourceRanges;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.VersionRange;
 import dev.keelson.spi.ConnectorRegistry;
@@ -80,7 +81,7 @@ final class DeltaStreamFollower {
       try (VersionedReader reader = openReader(0, 1, Map.of())) {
         range = range.toBuilder().setEnd(reader.pollNextVersion().orElseThrow()).build();
       }
-    } while (!VersionedStream.isEmpty(range));
+    } while (!SourceRanges.isEmpty(range));
     return changeCount;
   }
 

@@ -4,9 +4,9 @@ import com.google.common.base.Preconditions;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.protocol.SourceRanges;
 import dev.keelson.protocol.plan.SourceVersion;
 import dev.keelson.protocol.plan.VersionRange;
-import dev.keelson.spi.VersionedStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -103,7 +103,7 @@ public abstract class VersionedReader implements StreamReader {
   }
 
   public final boolean isRangeFinished() {
-    return VersionedStream.isEmpty(range) || (units != null && units.isEmpty() && steps.isEmpty());
+    return SourceRanges.isEmpty(range) || (units != null && units.isEmpty() && steps.isEmpty());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.master.stream.resume;
 
 import com.google.common.collect.Maps;
 import dev.keelson.execution.stream.schema.StoreNames;
+import dev.keelson.protocol.SourceRanges;
 import dev.keelson.protocol.control.OperatorSnapshot;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.FiniteSplit;
@@ -9,7 +10,6 @@ import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.StreamPlan;
-import dev.keelson.spi.VersionedStream;
 import java.util.List;
 import java.util.Map;
 
@@ -67,7 +67,7 @@ final class ResumedRanges {
             .getTableBuilder()
             .clearFiniteSplits()
             .addAllFiniteSplits(
-                VersionedStream.isEmpty(positions.getRange())
+                SourceRanges.isEmpty(positions.getRange())
                     ? List.of()
                     : findSplits(source, plan, predecessor));
       }

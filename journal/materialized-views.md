@@ -1,0 +1,16 @@
+# Materialized views
+
+**Problem.** A view must follow Kafka and Delta inputs, continuously or on demand, at a cost that follows the change.
+
+| Maintenance | Problem |
+|---|---|
+| Batch jobs with derived delta queries | A second incremental implementation of each operator. `MIN`, `DISTINCT` and outer joins need rescans or auxiliary tables. |
+| **A chain of stream jobs** | The state is stored beside the table, and each refresh restores it. |
+
+`CREATE` and `REFRESH` are stream jobs that succeed at the first checkpoint that has all earlier input. Like a batch job's, their catalog transaction applies with that success, which gives the atomic switch of `OR REPLACE` without another protocol. A freshness adds a successor that never ends.
+
+`ViewMaintainer` derives every action from the replicated jobs and catalog, with request ids that name the previous job. It has no replicated state of its own, so a failover repeats at most a request.
+
+## Rows without a key
+
+A query need not have a unique key, but an upsert needs one. A hash of the row could collide and would scatter over all files. `RowIdOperator` instead stores an id and a count for each distinct row, and the table has the id and the copy's index as hidden columns. This costs one more copy of the view in state. A view that only appends has neither.
