@@ -31,8 +31,8 @@ public final class SchemaUnion {
    * whose types have no common one keeps its type, so that only a query that reads it fails.
    */
   public static List<Field> mergeColumns(List<Field> columns, List<Field> otherColumns) {
-    if (columns.equals(otherColumns)) {
-      return columns;
+    if (columns.isEmpty() || columns.equals(otherColumns)) {
+      return otherColumns;
     }
     List<Field> merged = new ArrayList<>(columns);
     List<String> names = Lists.transform(columns, Field::name);

@@ -8,19 +8,19 @@ import java.util.function.ToDoubleFunction;
 /**
  * The parts of a query's time in which none of its stages runs.
  *
- * @param outerSeconds before the job's start and after its last stage, until the client has all
- *     rows
+ * @param outerSeconds before the first stage and after the last, until the client has all rows
  */
 record FixedCost(double stageGapSeconds, double outerSeconds) {
   static FixedCost computeCost(double totalSeconds, List<StageStatus> stages) {
     double gapSeconds = 0;
-    double endSeconds = 0;
+    double startSeconds = stages.stream().mapToDouble(StageStatus::startSeconds).min().orElse(0);
+    double endSeconds = startSeconds;
     for (StageStatus stage :
         stages.stream().sorted(Comparator.comparing(StageStatus::startSeconds)).toList()) {
       gapSeconds += Math.max(0, stage.startSeconds() - endSeconds);
       endSeconds = Math.max(endSeconds, stage.endSeconds());
     }
-    return new FixedCost(gapSeconds, totalSeconds - endSeconds);
+    return new FixedCost(gapSeconds, totalSeconds - (endSeconds - startSeconds));
   }
 
   static String formatMeans(List<FixedCost> costs) {

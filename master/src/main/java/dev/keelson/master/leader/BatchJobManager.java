@@ -155,6 +155,7 @@ final class BatchJobManager {
     admittedJobs.put(
         jobId, new AdmittedJob(job.plan().getBatchPlannerState(), plannerState, planBytes));
     admittedPlanBytes += planBytes;
+    scheduler.setTime(loop.getNowMillis());
     scheduler.startJob(jobId, job.plan().getSettings(), job.steps(), job.decisions());
   }
 

@@ -136,6 +136,7 @@ public final class WorkerManager {
           .getFailuresList()
           .forEach(failure -> failureListener.accept(connection.getPeerId(), failure));
       readerWarnings.logBatchReport(message.getBatchReport());
+      scheduler.setTime(loop.getNowMillis());
       scheduler.applyReport(session.workerIndex, message.getBatchReport());
     } else if (message.hasStreamReport()) {
       handleStreamReport(connection, message.getStreamReport());

@@ -119,6 +119,13 @@ public final class BatchScheduler {
     return inheritedJobs.hasApplicableReports();
   }
 
+  /**
+   * Sets the time of the following events, which is otherwise that of the last {@link #schedule}.
+   */
+  public void setTime(long nowMillis) {
+    this.nowMillis = nowMillis;
+  }
+
   /** Starts a job with its logged steps and decisions, each in log order. */
   public void startJob(
       String jobId, JobSettings settings, List<PlanStep> steps, List<SchedulerDecision> decisions) {

@@ -37,6 +37,7 @@ public final class ScriptAnalysis {
   private final ScriptRequest request;
   private final ConnectorContext context;
   private final ConnectorRegistry connectors;
+  private final SchemaPrefetcher prefetcher;
   private final CatalogRelations catalog;
   private final TableDescriber describer;
   private final InformationScans informationScans;
@@ -57,6 +58,7 @@ public final class ScriptAnalysis {
     this.request = request;
     this.context = context;
     this.connectors = connectors;
+    this.prefetcher = new SchemaPrefetcher(request.script(), context);
     this.scope = new ScriptScope(scans::readsUnboundedTable, request.getRules());
     this.writes = new WritePlanner(connectors, scope);
     Warehouse warehouse = new Warehouse(context.storageUri());
@@ -68,6 +70,10 @@ public final class ScriptAnalysis {
 
   ConnectorContext getContext() {
     return context;
+  }
+
+  SchemaPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   CatalogRelations getCatalog() {
@@ -147,6 +153,7 @@ public final class ScriptAnalysis {
   }
 
   void addTable(Table table) {
+    table.prefetchColumns(prefetcher);
     table.compileComputedColumns(DeclaredColumns.createCompiler(this, true));
     tables.add(table);
     scope.putRelation(table.getName().value(), table);

@@ -117,6 +117,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
 
   @Override
   public void close() {
+    analysis.getPrefetcher().close();
     handlerContext.jars().close();
   }
 }

@@ -28,7 +28,9 @@ import dev.keelson.spi.TableSource;
 import dev.keelson.spi.VersionedStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Table implements Relation {
 
   private final ConnectorRegistry connectors;
   private final TableScans scans;
+  private Optional<Future<?>> prefetch = Optional.empty();
   private @Nullable TableSource source;
   private @Nullable List<Field> scannedColumns;
   private @Nullable DeclaredColumns columns;
@@ -99,8 +102,15 @@ public final class Table implements Relation {
     return columns;
   }
 
+  void prefetchColumns(SchemaPrefetcher prefetcher) {
+    if (!isReplaced) {
+      prefetch = name.reportErrors(() -> prefetcher.startPrefetch(definition));
+    }
+  }
+
   private List<Field> getScannedColumns() {
     if (scannedColumns == null) {
+      name.runAction(() -> prefetch.ifPresent(SchemaPrefetcher::waitForPrefetch));
       scannedColumns = name.reportErrors(() -> getSource().getColumns());
     }
     return scannedColumns;

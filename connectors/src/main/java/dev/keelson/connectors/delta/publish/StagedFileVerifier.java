@@ -60,7 +60,7 @@ final class StagedFileVerifier {
         // One request lists 1,000 files, whatever their partitions.
         context
             .objectStore()
-            .visitObjects(
+            .visitObjectsInParallel(
                 stagingUri, object -> listedFiles.addKey(hashFile(object.uri(), object.length())));
       }
       StagedFiles.verifyFiles(
