@@ -30,7 +30,6 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.spi.ConnectorContext;
-import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
@@ -93,7 +92,9 @@ public final class LocalStreamRunner implements AutoCloseable {
       fragment =
           new StreamFragment(
               plan.getStream(), stage.getStageId(), context, environment, this::createOutput);
-      scans = new BoundedScans(stage, taskIndex, environment, connectors::createSource);
+      scans =
+          new BoundedScans(
+              stage, taskIndex, environment, new ConnectorContext(objectStore, "", Map.of()));
       fragment.readBoundedInputs(scans);
       source = SourceFilter.createIfSource(stage.getFragment(), fragment);
       if (checkpoint.hasEffectiveWatermarkMicros()) {
@@ -132,8 +133,6 @@ public final class LocalStreamRunner implements AutoCloseable {
   private final Random random;
   private final Resources resources;
   private final ObjectStores objectStore = new ObjectStores();
-  private final ConnectorRegistry connectors =
-      new ConnectorRegistry(new ConnectorContext(objectStore, "", Map.of()));
 
   /** Producers precede their consumers. */
   private final List<RunningTask> tasks = new ArrayList<>();
@@ -223,7 +222,9 @@ public final class LocalStreamRunner implements AutoCloseable {
    */
   public void takeCheckpoint() {
     Barrier.Builder barrier =
-        Barrier.newBuilder().putAllVersionWatermarks(checkpoint.getVersionWatermarksMap());
+        Barrier.newBuilder()
+            .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())
+            .addAllScanCopies(BoundedScans.listBarrierCopies(checkpoint));
     StreamCheckpoint.Builder next =
         checkpoint.toBuilder().clearOperators().clearTableChecksums().clearScanCopies();
     if (checkpoint.hasEffectiveWatermarkMicros()) {
@@ -255,7 +256,7 @@ public final class LocalStreamRunner implements AutoCloseable {
       }
       deliverBatches(channel -> channel.consumer() == task);
       task.fragment.flushOutput(barrier.build());
-      task.fragment.verifyUnmatchedRows(new ConnectorContext(objectStore, "", Map.of()));
+      task.fragment.updateBoundedInputs();
       next.addAllOperators(task.fragment.takeSnapshot().join())
           .addAllTableChecksums(task.fragment.getTableChecksums())
           .addAllScanCopies(task.scans.listCopies());

@@ -22,6 +22,7 @@ import dev.keelson.spi.StoredTable;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
@@ -162,6 +163,7 @@ public final class DeltaConnector implements Connector {
                     options.findString(TablePropertyCheck.IGNORED_PROPERTIES_OPTION).orElse("")),
             options.findPositiveDuration(MONITOR_INTERVAL_OPTION));
 
+    var _ = TableRefresh.parseInterval(options);
     options.rejectUnknownOptions();
     return parsed;
   }

@@ -17,6 +17,7 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
 import dev.keelson.spi.TableOptions;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.TableSink;
 import dev.keelson.spi.TableSource;
 import java.util.ArrayList;
@@ -152,6 +153,7 @@ public final class JdbcConnector implements Connector {
             options.getString("table-name"),
             PostgresSinkOptions.parseOptions(options));
     options.getChoice("driver", "org.postgresql.Driver");
+    var _ = TableRefresh.parseInterval(options);
     options.rejectUnknownOptions();
     if (table.getPartitionColumnsCount() > 0) {
       throw new KeelsonException(

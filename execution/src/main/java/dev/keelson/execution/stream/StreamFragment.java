@@ -1,7 +1,6 @@
 package dev.keelson.execution.stream;
 
 import dev.keelson.columnar.RowBatch;
-import dev.keelson.execution.LeafReader;
 import dev.keelson.execution.Operator;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.OperatorFactory;
@@ -12,6 +11,7 @@ import dev.keelson.execution.fragment.FragmentRunner;
 import dev.keelson.execution.join.JoinOperator;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.bounded.BoundedJoinInput;
+import dev.keelson.execution.stream.bounded.RefreshedJoin;
 import dev.keelson.execution.stream.change.ChangeEvaluator;
 import dev.keelson.execution.stream.change.UpsertOperator;
 import dev.keelson.execution.stream.state.Futures;
@@ -25,13 +25,14 @@ import dev.keelson.protocol.plan.ProjectNode;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
-import dev.keelson.spi.ConnectorContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The operators of one stream task with their state. One thread calls it. */
 public final class StreamFragment implements AutoCloseable {
@@ -40,6 +41,7 @@ public final class StreamFragment implements AutoCloseable {
   private final List<OperatorState> states = new ArrayList<>();
   private final List<BoundedJoinInput> boundedInputs = new ArrayList<>();
   private final Map<Integer, BoundedJoinInput> boundedInputsByJoinIndex = new HashMap<>();
+  private final List<RefreshedJoin> refreshedJoins = new ArrayList<>();
   private final OperatorContext context;
   private final StreamSettings settings;
   private final RelationKinds kinds;
@@ -48,6 +50,7 @@ public final class StreamFragment implements AutoCloseable {
   private final DeadLetterWriter deadLetters;
   private long effectiveWatermarkMicros = Long.MIN_VALUE;
   private Barrier lastBarrier = Barrier.getDefaultInstance();
+  private @Nullable BoundedScans boundedScans;
 
   /**
    * Creates the operators and restores their state.
@@ -128,6 +131,16 @@ public final class StreamFragment implements AutoCloseable {
     if (node.hasJoin()) {
       BoundedJoinInput input =
           Objects.requireNonNull(boundedInputsByJoinIndex.get(marked.nodeIndex()));
+      if (input.hasRefreshedTable()) {
+        refreshedJoins.add(
+            new RefreshedJoin(
+                specification,
+                input,
+                () -> Objects.requireNonNull(boundedScans),
+                !settings.getIgnoresTableChanges()));
+        return refreshedJoins.getLast();
+      }
+
       Operator join = new JoinOperator(specification, null, input::recordUnmatchedRow);
       return inputKinds.contains(Kind.CHANGING) && NetChangeJoin.canFail(node)
           ? new NetChangeJoin(specification, inputKinds, join)
@@ -196,7 +209,8 @@ public final class StreamFragment implements AutoCloseable {
   }
 
   /** Reads the bounded tables that the stream is joined with. Precedes the first batch. */
-  public void readBoundedInputs(LeafReader scans) {
+  public void readBoundedInputs(BoundedScans scans) {
+    boundedScans = scans;
     for (int nodeIndex = 0; nodeIndex < fragment.getNodesCount(); nodeIndex++) {
       PlanNode node = fragment.getNodes(nodeIndex);
       int leafIndex = nodeIndex;
@@ -255,14 +269,18 @@ public final class StreamFragment implements AutoCloseable {
   }
 
   /**
-   * Throws if a row had no match in a bounded table that has changed. It follows {@link
-   * #flushOutput}, and must succeed before the snapshot is reported.
+   * Throws if a row had no match in a pinned table that has changed, and advances the refreshed
+   * tables. It follows {@link #flushOutput}, and must succeed before the snapshot is reported.
    */
-  public void verifyUnmatchedRows(ConnectorContext connectors) {
+  public void updateBoundedInputs() {
+    BoundedScans scans = Objects.requireNonNull(boundedScans);
     boundedInputs.forEach(
         input ->
             input.verifyUnmatchedRows(
-                this::countExclusions, runner::getOutputRowCount, connectors, context));
+                this::countExclusions, runner::getOutputRowCount, scans, context));
+    Set<Integer> changedScans = scans.adoptCopies(lastBarrier);
+    refreshedJoins.forEach(join -> join.refreshTables(changedScans));
+    scans.copyNewVersions();
   }
 
   /** Returns a number that grows if a filter or a join drops a row, or a row has no match. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -172,7 +173,7 @@ final class AvroReaders {
 
   /** Returns {@code schema} or its first branch that has {@code type}. */
   private static @Nullable Schema findBranch(@Nullable Schema schema, Schema.Type type) {
-    return Stream.ofNullable(schema)
+    return Optional.ofNullable(schema).stream()
         .flatMap(union -> union.isUnion() ? union.getTypes().stream() : Stream.of(union))
         .filter(branch -> branch.getType() == type)
         .findFirst()

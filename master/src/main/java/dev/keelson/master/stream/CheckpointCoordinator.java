@@ -1,5 +1,6 @@
 package dev.keelson.master.stream;
 
+import dev.keelson.execution.stream.BoundedScans;
 import dev.keelson.master.stream.StreamAction.DecideCheckpoint;
 import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ExecutionId;
@@ -142,6 +143,7 @@ final class CheckpointCoordinator {
             .setCheckpointId(getNextCheckpointId())
             .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())
             .putAllRanges(VersionRanges.indexRanges(checkpoint))
+            .addAllScanCopies(BoundedScans.listBarrierCopies(checkpoint))
             .setRecordLimit(RecordLimitPolicy.getRecordLimit(checkpoint));
     if (checkpoint.hasEffectiveWatermarkMicros()) {
       barrier.setEffectiveWatermarkMicros(checkpoint.getEffectiveWatermarkMicros());

@@ -24,6 +24,7 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableColumns;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.VersionedStream;
 import java.util.ArrayList;
@@ -231,6 +232,7 @@ public final class Table implements Relation {
   public boolean isReadAsSnapshot(Set<TableSource> scannedSources) {
     return source instanceof TableSource.Bounded
         && scannedSources.contains(source)
+        && !TableRefresh.isRefreshed(definition)
         && !hasCapability(TableCapability.IS_IMMUTABLE);
   }
 

@@ -22,9 +22,11 @@ import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.SortNode;
 import dev.keelson.protocol.plan.SourceNode;
 import dev.keelson.protocol.plan.StreamNode;
+import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.TemporalJoinNode;
 import dev.keelson.protocol.plan.TimeBound;
 import dev.keelson.protocol.plan.TypeDescriptor;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -455,6 +457,16 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
     JoinNode.Builder weighted = join.toBuilder().setIsBuildShared(false);
     if (probe.isChanging()) {
       requireDeterminism(node);
+      for (LogicalNode boundedNode : new LogicalPlan(List.of(node.getInput(1))).listNodes()) {
+        TableDefinition table = boundedNode.getOperator().getScan().getTable();
+        if (TableRefresh.isRefreshed(table)) {
+          throw createUnsupportedError(
+              node,
+              "'%s' on table %s, which is joined with rows that can be updated"
+                  .formatted(TableRefresh.CACHE, table.getName()));
+        }
+      }
+
       int weightColumn = node.getInput(0).getColumnCount();
       IntUnaryOperator mapping = column -> column < weightColumn ? column : column + 1;
       weighted

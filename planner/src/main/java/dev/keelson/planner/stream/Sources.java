@@ -28,6 +28,7 @@ import dev.keelson.protocol.planner.PinnedSplit;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.FiniteStream;
 import dev.keelson.spi.TableCapability;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.VersionedStream;
 import java.time.Duration;
@@ -73,6 +74,13 @@ final class Sources {
         versionedTableNames.add(node.getOperator().getStream().getTemporalJoin().getTableName());
       }
       if (node.getKind() == PlanNode.KindCase.SCAN && isUnbounded(node)) {
+        if (TableRefresh.isRefreshed(getTable(node))) {
+          throw RelationPlanner.createUnsupportedError(
+              node,
+              "'%s' on table %s, which it reads as a stream"
+                  .formatted(TableRefresh.CACHE, getTable(node).getName()));
+        }
+
         scansByTable.computeIfAbsent(getTable(node).getName(), _ -> new ArrayList<>()).add(node);
       }
     }

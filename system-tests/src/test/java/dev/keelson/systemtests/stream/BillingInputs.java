@@ -85,8 +85,8 @@ CREATE TABLE scans (depot int, kilograms int, scan_time timestamptz)
   }
 
   /**
-   * Declares {@code scans}, {@code tariffs} and {@code bare_tariffs}, whose records have no
-   * schemas.
+   * Declares {@code scans}, {@code versions}, {@code tariffs} and {@code bare_tariffs}, whose
+   * records have no schemas.
    */
   String declareTables(boolean isBounded) {
     return
@@ -98,6 +98,8 @@ WITH (%1$s, 'topic' = 'scans', 'format' = 'avro', 'properties.group.id' = 'billi
 CREATE TABLE tariffs (%2$s) WITH (%1$s, 'topic' = 'typed.public.tariffs', 'format' = 'debezium-json');
 CREATE TABLE bare_tariffs (%2$s) WITH (%1$s, 'topic' = 'bare.public.tariffs', 'format' = 'debezium-json',
   'debezium-json.decimal-handling-mode' = 'precise', 'debezium-json.timestamp-unit' = 'ms');
+        CREATE TABLE versions WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s',
+          'table-name' = 'versions', 'lookup.cache' = 'FULL', 'lookup.full-cache.periodic-reload.interval' = '500 ms');
 """
         .formatted(
             "'connector' = 'kafka', 'properties.bootstrap.servers' = '%s', 'scan.bounded.mode' = '%s'"
@@ -106,7 +108,10 @@ CREATE TABLE bare_tariffs (%2$s) WITH (%1$s, 'topic' = 'bare.public.tariffs', 'f
 depot INT PRIMARY KEY NOT ENFORCED, rate DECIMAL(10, 2), valid_from TIMESTAMP_LTZ(3), terms STRING,
 signed DATE, edited TIMESTAMP(3), zones ARRAY<INT>, rebate DECIMAL(6, 3),
 WATERMARK FOR valid_from AS valid_from - INTERVAL '1' HOUR
-""");
+""",
+            postgres.getJdbcUrl(),
+            PostgresServer.USERNAME,
+            PostgresServer.PASSWORD);
   }
 
   /** Advances the time by {@code hourCount} hours, with scans and new rates. */
@@ -141,6 +146,10 @@ UPDATE tariffs SET depot = %2$d WHERE depot = %1$d
   void endDay() throws Exception {
     time = time.plus(Duration.ofDays(2));
     updateRates("depot <= " + DEPOT_COUNT);
+    sendUnbilledScans();
+  }
+
+  void sendUnbilledScans() throws Exception {
     sendScan(0, 0, time);
     sendScan(1, 0, time);
     producer.flush();

@@ -1,6 +1,7 @@
 package dev.keelson.systemtests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keelson.api.client.PartitionStatus;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -53,6 +54,8 @@ SET 'execution.checkpointing.interval' = '200 ms';
 SET 'table.exec.source.idle-timeout' = '1 h';
 EXECUTE STATEMENT SET BEGIN
 INSERT INTO totals %s; INSERT INTO days %s; INSERT INTO summary %s; INSERT INTO bare_summary %s;
+                        INSERT INTO coverage SELECT 1, COUNT(v.depot), MAX(n) FROM scans s CROSS JOIN (SELECT COUNT(*) AS n FROM versions)
+                        LEFT JOIN versions v ON v.valid_from = s.scan_time AND s.depot > 0 GROUP BY 1;
 END
 """
                             .formatted(
@@ -85,6 +88,19 @@ END
     assertThat(cluster.runQuery(declareTables(true) + TARIFF_QUERY.formatted("tariffs")))
         .isEqualTo(inputs.runQuery(TARIFF_QUERY.formatted("tariffs")));
 
+    // Only a refresh shows the last count of versions, but each scan finds the version of its time
+    // at once.
+    List<String> expectedCoverage =
+        inputs.runQuery(
+            "SELECT 1, COUNT(*), (SELECT COUNT(*) FROM versions) FROM scans s JOIN versions ON valid_from = scan_time WHERE s.depot > 0");
+    cluster.waitUntil(
+        jobId,
+        "table coverage has the rows " + expectedCoverage,
+        _ -> {
+          assertThatNoException().isThrownBy(inputs::sendUnbilledScans);
+          return cluster.runQuery(declareTables(true) + "TABLE coverage").equals(expectedCoverage);
+        });
+
     long scanCount = inputs.runQuery("TABLE scans").size();
     cluster.waitUntil(
         jobId,
@@ -108,6 +124,7 @@ END
     return inputs.declareTables(isBounded)
         + declareOutput("totals", "depot INT PRIMARY KEY, amount DECIMAL(20, 2)")
         + declareOutput("days", "start TIMESTAMP, amount DECIMAL(20, 2)")
+        + declareOutput("coverage", "id INT PRIMARY KEY, match_count BIGINT, version_count BIGINT")
         + declareOutput("summary", summaryColumns)
         + declareOutput("bare_summary", summaryColumns)
         +

@@ -119,7 +119,7 @@ final class StreamTask {
                 stage,
                 id.getTaskIndex(),
                 createStateEnvironment(),
-                services.connectors()::createSource);
+                services.connectorContext().withPlannedJob(execution.id().getJobId()));
         fragment.readBoundedInputs(scans);
         runningInput = input;
         listener.handleStart(this);
@@ -180,6 +180,7 @@ final class StreamTask {
     outputs.forwardBarrier(barrier);
     barrierCheckpointId = barrier.getCheckpointId();
     var durableState = fragment.takeSnapshot();
+    fragment.updateBoundedInputs();
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder().setTask(id).setCheckpointId(barrier.getCheckpointId());
     snapshot
@@ -188,8 +189,7 @@ final class StreamTask {
         .addAllWarnings(readerWarnings.listMessages())
         .addAllWarnings(execution.sourceControl().getPositionWarnings())
         .addAllScanCopies(scans.listCopies());
-    fragment.verifyUnmatchedRows(
-        execution.services().connectorContext().withPlannedJob(execution.id().getJobId()));
+
     outputs.prepareCommits(snapshot);
     input.addToSnapshot(snapshot);
     snapshot

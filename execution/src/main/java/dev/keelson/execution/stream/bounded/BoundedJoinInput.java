@@ -11,12 +11,12 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.StreamPlan;
 import dev.keelson.protocol.plan.StreamSettings;
-import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -72,6 +72,23 @@ public final class BoundedJoinInput implements Operator {
     conditions.forEach(condition -> condition.checksum += sumHashes(batch, condition.columns));
   }
 
+  BoundedRelation getRelation() {
+    return relation;
+  }
+
+  public boolean hasRefreshedTable() {
+    return relation.hasRefreshedTable();
+  }
+
+  /** Precedes the rows of another version of a refreshed table. */
+  void clearRows() {
+    checksum = 0;
+    for (Condition condition : conditions) {
+      condition.checksum = 0;
+      condition.verifiedVersions = List.of();
+    }
+  }
+
   private static long sumHashes(RowBatch batch, int[] columns) {
     long[] hashes = new long[batch.getRowCount()];
     RowHasher.hashRows(batch, columns, hashes);
@@ -114,7 +131,7 @@ public final class BoundedJoinInput implements Operator {
   public void verifyUnmatchedRows(
       IntToLongFunction exclusionCounts,
       IntToLongFunction outputRowCounts,
-      ConnectorContext connectors,
+      TableAccess tables,
       OperatorContext context) {
     List<Condition> unverifiedConditions =
         conditions.stream()
@@ -128,7 +145,7 @@ public final class BoundedJoinInput implements Operator {
     }
     boolean isCurrent;
     try {
-      isCurrent = hasCurrentColumns(unverifiedConditions, connectors, context);
+      isCurrent = hasCurrentColumns(unverifiedConditions, tables, context);
     } catch (KeelsonException e) {
       throw new KeelsonException(
           e.getErrorCode(),
@@ -149,9 +166,9 @@ public final class BoundedJoinInput implements Operator {
   }
 
   private boolean hasCurrentColumns(
-      List<Condition> unverifiedConditions, ConnectorContext connectors, OperatorContext context) {
-    List<CurrentScan> scans = relation.openScans(connectors);
-    List<String> versions = scans.stream().map(CurrentScan::readVersion).toList();
+      List<Condition> unverifiedConditions, TableAccess tables, OperatorContext context) {
+    Map<Integer, CurrentScan> scans = relation.openScans(tables, false);
+    List<String> versions = scans.values().stream().map(CurrentScan::readVersion).toList();
     Predicate<Condition> isCurrent = condition -> condition.verifiedVersions.equals(versions);
     if (unverifiedConditions.stream().allMatch(isCurrent)) {
       return true;
@@ -159,6 +176,7 @@ public final class BoundedJoinInput implements Operator {
     long[] checksums = new long[conditions.size()];
     relation.emitRows(
         scans,
+        tables,
         context,
         batch ->
             Arrays.setAll(

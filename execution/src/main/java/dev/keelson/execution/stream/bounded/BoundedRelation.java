@@ -1,5 +1,6 @@
 package dev.keelson.execution.stream.bounded;
 
+import com.google.common.collect.Maps;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.execution.OperatorContext;
 import dev.keelson.execution.fragment.FragmentRunner;
@@ -8,16 +9,21 @@ import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.ScanNode;
 import dev.keelson.protocol.plan.StreamNode;
-import dev.keelson.spi.ConnectorContext;
+import dev.keelson.spi.TableRefresh;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The nodes of a stream fragment that compute one relation from bounded tables. */
 final class BoundedRelation {
   private final List<PlanNode> nodes = new ArrayList<>();
   private final List<Integer> scanIndexes = new ArrayList<>();
+
+  /** For each of {@link #scanIndexes}, the scan's index in the stream fragment. */
+  private final List<Integer> fragmentScanIndexes = new ArrayList<>();
 
   /** Extracts the node {@code rootIndex} of {@code fragment}, with its inputs. */
   BoundedRelation(Fragment fragment, int rootIndex) {
@@ -43,6 +49,7 @@ final class BoundedRelation {
     newIndexes.put(nodeIndex, newIndex);
     if (node.hasScan()) {
       scanIndexes.add(newIndex);
+      fragmentScanIndexes.add(nodeIndex);
     }
     return newIndex;
   }
@@ -55,21 +62,47 @@ final class BoundedRelation {
         .toList();
   }
 
-  /** Opens the current version of each scanned table. */
-  List<CurrentScan> openScans(ConnectorContext connectors) {
-    return scanIndexes.stream()
-        .map(
-            index -> new CurrentScan(connectors, nodes.get(index).getScan(), listConditions(index)))
-        .toList();
+  boolean hasAnyScan(Set<Integer> fragmentIndexes) {
+    return !Collections.disjoint(fragmentScanIndexes, fragmentIndexes);
   }
 
-  /** Computes the relation from the result of {@link #openScans}. */
-  void emitRows(List<CurrentScan> scans, OperatorContext context, BatchConsumer output) {
+  boolean hasRefreshedTable() {
+    return scanIndexes.stream().anyMatch(this::isRefreshed);
+  }
+
+  private boolean isRefreshed(int scanIndex) {
+    return TableRefresh.isRefreshed(nodes.get(scanIndex).getScan().getTable());
+  }
+
+  /** Opens the current versions of either the refreshed tables or the others. */
+  Map<Integer, CurrentScan> openScans(TableAccess tables, boolean selectsRefreshed) {
+    return Maps.toMap(
+        scanIndexes.stream().filter(index -> isRefreshed(index) == selectsRefreshed).toList(),
+        index ->
+            new CurrentScan(
+                tables.getConnectors(), nodes.get(index).getScan(), listConditions(index)));
+  }
+
+  /**
+   * Computes the relation from {@code scans}, a result of {@link #openScans}, and the task's
+   * versions of the other tables.
+   */
+  void emitRows(
+      Map<Integer, CurrentScan> scans,
+      TableAccess tables,
+      OperatorContext context,
+      BatchConsumer output) {
     Fragment fragment = Fragment.newBuilder().addAllNodes(nodes).build();
     try (FragmentRunner runner =
         new FragmentRunner(fragment, 0, context, _ -> (_, batch) -> output.addBatch(batch), null)) {
       runner.runToCompletion(
-          (nodeIndex, leaf) -> scans.get(scanIndexes.indexOf(nodeIndex)).emitRows(leaf));
+          (nodeIndex, leaf) -> {
+            if (scans.get(nodeIndex) instanceof CurrentScan scan) {
+              scan.emitRows(leaf);
+            } else {
+              tables.readLeaf(fragmentScanIndexes.get(scanIndexes.indexOf(nodeIndex)), leaf);
+            }
+          });
     }
   }
 

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** A scan of a bounded table's current version, instead of the one that the job has pinned. */
-final class CurrentScan {
+public final class CurrentScan {
   private final ConnectorContext context;
   private final ScanNode scan;
   private final int[] columns;
@@ -28,7 +28,7 @@ final class CurrentScan {
   private final Supplier<List<Split>> splits;
 
   /** {@code context} names the job in whose directory a temporary copy may be stored. */
-  CurrentScan(ConnectorContext context, ScanNode scan, List<Expression> conditions) {
+  public CurrentScan(ConnectorContext context, ScanNode scan, List<Expression> conditions) {
     this.context = context;
     this.scan = scan;
     columns = Ints.toArray(scan.getColumnsList());
@@ -37,7 +37,7 @@ final class CurrentScan {
   }
 
   /** Returns a text that changes whenever the rows do. */
-  String readVersion() {
+  public String readVersion() {
     if (source instanceof VersionedSource versioned) {
       return versioned.readVersion();
     }
@@ -46,7 +46,14 @@ final class CurrentScan {
     return hasher.hash().toString();
   }
 
-  void emitRows(BatchConsumer output) {
+  /**
+   * Returns whether {@link #emitRows} emits exactly the version that {@link #readVersion} names.
+   */
+  public boolean hasFixedRows() {
+    return !(source instanceof TableSource.Copied);
+  }
+
+  public void emitRows(BatchConsumer output) {
     List<Split> currentSplits = splits.get();
     Runnable read =
         () -> currentSplits.forEach(split -> source.readSplit(split.descriptor(), columns, output));

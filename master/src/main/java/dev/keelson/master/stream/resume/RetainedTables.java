@@ -16,6 +16,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.Task;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
+import dev.keelson.spi.TableRefresh;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.ResumeOptions.ReloadMode;
 import java.util.HashSet;
@@ -66,7 +67,10 @@ final class RetainedTables {
               .filter(match -> match.getIsRetained() && !predecessor.hasLostCopy(name))
               .map(Scan::getSplitsList);
       boolean filtersSink = !mustKeepRows && current.getFilteringTableNamesList().contains(name);
-      if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode == ReloadMode.FALSE) {
+      if (TableRefresh.isRefreshed(getTable(plan, scan))) {
+        reloadedDigests.add(
+            BoundedScans.computeScanDigest(plan.getStages(scan.getStageId()), scan.getNodeIndex()));
+      } else if (scan.getIsRetained() && oldSplits.isPresent() && reloadMode == ReloadMode.FALSE) {
         if (filtersSink
             && predecessor.plan().isPresent()
             && !oldSplits.get().equals(scan.getSplitsList())
