@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.formats.io.BufferPool;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Records that are ascending, disjoint ranges of one array, with the error of each. Reusable. */
@@ -18,6 +19,7 @@ public final class RecordGroup {
   private final int[] ends = new int[MAX_RECORD_COUNT];
   private final @Nullable String[] errors = new String[MAX_RECORD_COUNT];
   private final int[] errorOffsets = new int[MAX_RECORD_COUNT];
+  private final BitSet tombstoneKeys = new BitSet();
   private byte[] bytes = BufferPool.EMPTY_BUFFER;
   private int recordCount;
   private boolean hasErrors;
@@ -32,6 +34,16 @@ public final class RecordGroup {
     recordCount = 0;
     hasErrors = false;
     hasAdjacentRecords = false;
+    tombstoneKeys.clear();
+  }
+
+  /** Tells that the last record is no value, but the key of a record without one. */
+  public void markTombstoneKey() {
+    tombstoneKeys.set(recordCount - 1);
+  }
+
+  public boolean isTombstoneKey(int recordIndex) {
+    return tombstoneKeys.get(recordIndex);
   }
 
   public void addRecord(int start, int end) {

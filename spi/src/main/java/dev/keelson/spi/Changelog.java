@@ -32,7 +32,8 @@ public final class Changelog {
 
   /**
    * Orders a key's changes in the database that made them, by its unsigned bytes. NULL: the offset
-   * does.
+   * does. Empty: a tombstone, which repeats the deletion before it, unless compaction has removed
+   * that.
    */
   public static final int POSITION = 3;
 

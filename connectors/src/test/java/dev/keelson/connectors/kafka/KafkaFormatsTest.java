@@ -12,6 +12,7 @@ import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.metadata.RecordMetadata;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.Changelog;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.StreamReader;
@@ -238,6 +239,30 @@ class KafkaFormatsTest {
                             "partition:0,offset:3"))
                     .build()))
         .isEqualTo(rows.subList(1, 3));
+  }
+
+  @Test
+  void emitsDebeziumTombstonesWhoseKeysAreJson() {
+    for (String key :
+        List.of(
+            "{\"id\":1}",
+            "Struct{id=2}",
+            "{\"other\":3}",
+            "{\"schema\":{},\"payload\":{\"id\":4}}")) {
+      var _ = producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), null));
+    }
+    producer.flush();
+    assertThat(
+            tables.readRows(
+                Changelog.addColumns(
+                    defineTable("format", "debezium-json", "scan.bounded.mode", "latest-offset")
+                        .toBuilder()
+                        .addPrimaryKey("id")
+                        .build())))
+        .allSatisfy(
+            row -> assertThat((byte[]) row.get(COLUMNS.size() + Changelog.POSITION)).isEmpty())
+        .map(List::getFirst)
+        .containsExactly(1L, 4L);
   }
 
   @Test

@@ -16,6 +16,8 @@ public final class ChangeOrder {
     APPLY(""),
     /** The change has been applied, or a later one has. */
     SKIP(""),
+    COMPACTED(
+        "compaction has removed the deletion before this tombstone, so its time is unknown; expected a topic with all versions"),
     UNORDERED(
         "its primary key also has a record in another partition, and records of different partitions have no order; expected all changes of a key in one partition"),
     REWOUND(
@@ -83,6 +85,10 @@ public final class ChangeOrder {
   private final Position snapshotPosition = new Position();
 
   private boolean hasChange;
+
+  /** Whether the key's last record in its partition was a deletion, even a skipped one. */
+  private boolean followsDeletion;
+
   private int partitionHash;
   private long logTimeMicros;
 
@@ -102,6 +108,7 @@ public final class ChangeOrder {
   public void readState(ByteReader input) {
     hasChange = true;
     partitionHash = input.readInt();
+    followsDeletion = input.readUnsignedByte() != 0;
     logPosition.readValue(input);
     snapshotPosition.readValue(input);
     logTimeMicros = logPosition.isEmpty() ? 0 : input.readLong();
@@ -109,6 +116,7 @@ public final class ChangeOrder {
 
   public void writeState(ByteWriter output) {
     output.writeInt(partitionHash);
+    output.writeByte(followsDeletion ? 1 : 0);
     logPosition.writeValue(output);
     snapshotPosition.writeValue(output);
     if (!logPosition.isEmpty()) {
@@ -125,13 +133,32 @@ public final class ChangeOrder {
     boolean changesPartition = hasChange && partitionHash != Long.hashCode(rowPartitionHash);
     Verdict verdict = changesPartition ? Verdict.UNORDERED : Verdict.APPLY;
     if (!changes.positions().isNull(rowIndex)) {
-      verdict = advancePosition(changes, rowIndex, changesPartition);
+      verdict =
+          changes.positions().getLength(rowIndex) == 0
+              ? addTombstone(changesPartition)
+              : advancePosition(changes, rowIndex, changesPartition);
+    }
+    if (verdict == Verdict.APPLY || !changesPartition) {
+      followsDeletion = changes.isDeletion(rowIndex);
     }
     if (verdict == Verdict.APPLY) {
       hasChange = true;
       partitionHash = Long.hashCode(rowPartitionHash);
     }
     return verdict;
+  }
+
+  private Verdict addTombstone(boolean changesPartition) {
+    if (!hasChange || followsDeletion || changesPartition) {
+      return Verdict.SKIP;
+    }
+    if (needsAllVersions) {
+      return Verdict.COMPACTED;
+    }
+    // The removed deletion may have been a repetition, so the repetitions after it must apply
+    // again.
+    clearState();
+    return Verdict.APPLY;
   }
 
   private Verdict advancePosition(ChangeRows changes, int rowIndex, boolean changesPartition) {

@@ -53,6 +53,7 @@ final class DebeziumDecoder extends SequentialDecoder {
   private final DebeziumFormat format;
   private final MemberLocator record = new MemberLocator(ENVELOPE_FIELDS);
   private final MemberLocator payload = new MemberLocator(ENVELOPE_FIELDS.subList(0, SCHEMA));
+  private final MemberLocator keyEnvelope = new MemberLocator(ENVELOPE_FIELDS);
   private final MemberLocator before;
   private final MemberLocator after;
   private final List<String> sourceFields;
@@ -70,6 +71,7 @@ final class DebeziumDecoder extends SequentialDecoder {
   private boolean hasKnownSchema;
   private MemberLocator envelope = record;
   private int kind;
+  private boolean isTombstone;
 
   DebeziumDecoder(DebeziumFormat format, TableDefinition table, List<Field> columns) {
     super(columns);
@@ -151,19 +153,54 @@ final class DebeziumDecoder extends SequentialDecoder {
 
   @Override
   protected void decodeRecord(byte[] bytes, int start, int end) {
+    isTombstone = false;
+    decodeChange(bytes, start, end);
+  }
+
+  @Override
+  protected void decodeTombstoneKey(byte[] bytes, int start, int end) {
+    isTombstone = true;
+    decodeChange(bytes, start, end);
+  }
+
+  private void scanEvent(byte[] bytes, int start, int end) {
+    hasKnownSchema = false;
+    int offset = JsonScanner.skipWhitespace(bytes, record.scanObject(bytes, start));
+    if (offset != end) {
+      throw JsonScanner.createSyntaxError(bytes, offset, "nothing after the object");
+    }
+
+    updateEncodings(bytes);
+    envelope = record.hasObject(bytes, PAYLOAD) ? payload : record;
+    kind = parseKind(bytes);
+    checkEnvelope(bytes);
+  }
+
+  /** The key's fields have the encodings of the last event. */
+  private void scanKey(byte[] bytes, int start) {
+    keyEnvelope.scanObject(bytes, start);
+    before.scanObject(
+        bytes, keyEnvelope.hasObject(bytes, PAYLOAD) ? keyEnvelope.getStart(PAYLOAD) : start);
+    for (int index : keyIndexes) {
+      if (!before.hasValue(bytes, index)) {
+        throw TextValues.createRecordError("the key lacks a column of the PRIMARY KEY");
+      }
+    }
+    envelope.clearFields();
+    source.clearFields();
+    kind = Changelog.DELETION;
+  }
+
+  private void decodeChange(byte[] bytes, int start, int end) {
     byte followingByte = bytes[end];
     // No token contains a zero byte, so every scan stops there.
     bytes[end] = 0;
     try {
-      hasKnownSchema = false;
-      int offset = JsonScanner.skipWhitespace(bytes, record.scanObject(bytes, start));
-      if (offset != end) {
-        throw JsonScanner.createSyntaxError(bytes, offset, "nothing after the object");
+      if (isTombstone) {
+        scanKey(bytes, start);
+      } else {
+        scanEvent(bytes, start, end);
       }
-      updateEncodings(bytes);
-      envelope = record.hasObject(bytes, PAYLOAD) ? payload : record;
-      kind = parseKind(bytes);
-      checkEnvelope(bytes);
       for (ColumnWriter writer : writers) {
         writer.writeValue(bytes);
       }
@@ -263,6 +300,11 @@ final class DebeziumDecoder extends SequentialDecoder {
   }
 
   private void writePosition(byte[] bytes, ValueSink sink) {
+    if (isTombstone) {
+      sink.writeStoredBytes(bytes, 0, 0);
+      return;
+    }
+
     position.setSize(0);
     for (int index : positionIndexes) {
       if (source.hasValue(bytes, index)) {

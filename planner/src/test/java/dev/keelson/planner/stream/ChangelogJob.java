@@ -46,7 +46,7 @@ final class ChangelogJob implements AutoCloseable {
 
   /**
    * Times are in seconds from {@code START_TIME}. {@code position} is null for a change that has
-   * only an offset.
+   * only an offset, and negative for a tombstone.
    */
   record Change(
       int kind,
@@ -122,7 +122,9 @@ final class ChangelogJob implements AutoCloseable {
               (byte) change.kind(),
               change.partition(),
               (long) changeRows.size(),
-              change.position() == null ? null : Longs.toByteArray(change.position()),
+              change.position() == null
+                  ? null
+                  : change.position() < 0 ? new byte[0] : Longs.toByteArray(change.position()),
               toTime(change.changeSecond()).toInstant(ZoneOffset.UTC)));
     }
     runner.addRows(

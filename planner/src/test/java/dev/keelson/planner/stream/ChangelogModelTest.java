@@ -309,6 +309,10 @@ final class ChangelogModelTest {
       0 p0 1 1 1; 1 p0 2 2 -; 0 p0 1 1 1               |   |
       0 p0 1 1 1; 2 p0 - 2 2; 0 p0 1 1 1               | 2 |
       0 p0 7 2 1; 0 p1 3 1 2                           | 1 |
+          0 p0 1 1 1; 1 p0 -1 0 -                          |   |
+          0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -              | 1 |
+          0 p0 3 3 1; 1 p0 -1 0 -; 0 p0 3 3 1              | 1 |
+          0 p0 3 3 1; 1 p1 2 2 -; 1 p1 -1 0 -              | 1 |
       0 p0 7 1 1; 0 p0 3 2 2                           | 1 | log has been reset
       0 p0 - 1 1; 0 p1 - 2 2                           | 1 | another partition
       1 p0 - 2 -; 0 p1 - 1 1                           |   | another partition

@@ -36,7 +36,7 @@ final class BillingInputs implements AutoCloseable {
   private static final int DEPOT_COUNT = 12;
 
   /** Clocks in Berlin are set back on the second day. */
-  private static final Instant START_TIME = Instant.parse("2026-10-24T00:00:00Z");
+  private static final Instant START_TIME = Instant.parse("2020-10-24T00:00:00Z");
 
   private static final Schema SCAN =
       SchemaBuilder.record("Scan")
@@ -63,11 +63,12 @@ final class BillingInputs implements AutoCloseable {
     execute(
 """
 CREATE TABLE tariffs (depot int PRIMARY KEY, rate numeric(10, 2), valid_from timestamptz, terms text,
-  signed date DEFAULT '2026-01-02', edited timestamp(3) DEFAULT '2026-01-02 03:04:05.678',
+  signed date DEFAULT '2020-01-02', edited timestamp(3) DEFAULT '2020-01-02 03:04:05.678',
   zones int[] DEFAULT '{1, 2}', rebate numeric DEFAULT 0.125);
 ALTER TABLE tariffs ALTER terms SET STORAGE EXTERNAL;
-INSERT INTO tariffs SELECT i, i, '2026-01-01Z', repeat('x', 9000) FROM generate_series(1, %d) i;
-CREATE TABLE versions AS SELECT depot, rate, valid_from FROM tariffs;
+INSERT INTO tariffs SELECT i, i, '2020-01-01Z', repeat('x', 9000) FROM generate_series(1, %d) i;
+CREATE TABLE history AS SELECT depot, (100 * rate)::numeric(20, 2) AS amount FROM tariffs;
+        CREATE TABLE versions AS SELECT depot, rate, valid_from FROM tariffs;
 CREATE TABLE scans (depot int, kilograms int, scan_time timestamptz)
 """
             .formatted(DEPOT_COUNT));
@@ -85,8 +86,8 @@ CREATE TABLE scans (depot int, kilograms int, scan_time timestamptz)
   }
 
   /**
-   * Declares {@code scans}, {@code versions}, {@code tariffs} and {@code bare_tariffs}, whose
-   * records have no schemas.
+   * Declares {@code scans}, {@code history}, {@code versions}, {@code tariffs} and {@code
+   * bare_tariffs}, whose records have no schemas.
    */
   String declareTables(boolean isBounded) {
     return
@@ -98,7 +99,8 @@ WITH (%1$s, 'topic' = 'scans', 'format' = 'avro', 'properties.group.id' = 'billi
 CREATE TABLE tariffs (%2$s) WITH (%1$s, 'topic' = 'typed.public.tariffs', 'format' = 'debezium-json');
 CREATE TABLE bare_tariffs (%2$s) WITH (%1$s, 'topic' = 'bare.public.tariffs', 'format' = 'debezium-json',
   'debezium-json.decimal-handling-mode' = 'precise', 'debezium-json.timestamp-unit' = 'ms');
-        CREATE TABLE versions WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s',
+        CREATE TABLE history WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s', 'table-name' = 'history');
+    CREATE TABLE versions WITH ('connector' = 'jdbc', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s',
           'table-name' = 'versions', 'lookup.cache' = 'FULL', 'lookup.full-cache.periodic-reload.interval' = '500 ms');
 """
         .formatted(
@@ -136,7 +138,7 @@ WATERMARK FOR valid_from AS valid_from - INTERVAL '1' HOUR
 """
 INSERT INTO tariffs VALUES (%1$d, -0.01 * %1$d, '%3$s', repeat('y', %1$d)) ON CONFLICT DO NOTHING;
 DELETE FROM tariffs WHERE depot = %2$d;
-UPDATE tariffs SET depot = %2$d WHERE depot = %1$d
+UPDATE tariffs SET depot = %2$d, valid_from = '%3$s' WHERE depot = %1$d
 """
               .formatted(random.nextInt(100, 110), random.nextInt(100, 110), time));
     }

@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 
-/** Bills Avro scans at tariffs from Debezium, while nodes and Debezium are killed. */
+/**
+ * Bills a history and Avro scans at tariffs from Debezium, edits that job and maintains views,
+ * while nodes and Debezium are killed.
+ */
 final class BillingScenario {
   private static final String TARIFF_QUERY =
       "SELECT LENGTH(terms), COUNT(*), SUM(rate), MAX(signed), MAX(edited), SUM(zones[2] * rebate) FROM %s GROUP BY 1";
@@ -27,42 +30,104 @@ WITH charges AS (SELECT s.*, kilograms * rate AS amount FROM scans s, LATERAL (
   SELECT rate FROM versions WHERE depot = s.depot AND valid_from <= scan_time ORDER BY valid_from DESC LIMIT 1) v)
 """;
   private static final String TOTAL_QUERY =
-      "SELECT depot, SUM(amount) AS amount FROM charges GROUP BY depot";
+      "SELECT depot, SUM(amount) AS amount FROM (SELECT depot, amount FROM charges UNION ALL SELECT depot, amount FROM history) c GROUP BY depot";
 
   private final TestCluster cluster;
   private final BillingInputs inputs;
   private final Random random;
   private final Path directory;
+  private final String schema;
 
   BillingScenario(TestCluster cluster, BillingInputs inputs, Random random) throws IOException {
     this.cluster = cluster;
     this.inputs = inputs;
     this.random = random;
     directory = Files.createTempDirectory(cluster.getDirectory(), "billing");
+    schema = directory.getFileName().toString();
   }
 
   void runJobs() throws Exception {
     String jobId =
-        cluster
-            .getClient()
-            .submitJob(
-                SubmitJobRequest.forScript(
-                    declareTables(false)
-                        +
+        cluster.getClient().submitJob(SubmitJobRequest.forScript(formatScript(TOTAL_QUERY)));
+    verifyBilling(jobId);
+    createViews();
+    verifyEdit(jobId);
+  }
+
+  private String formatScript(String totalQuery) {
+    return declareTables(false)
+        +
 """
 SET 'execution.checkpointing.interval' = '200 ms';
+SET 'parallelism.default' = '2';
 SET 'table.exec.source.idle-timeout' = '1 h';
 EXECUTE STATEMENT SET BEGIN
 INSERT INTO totals %s; INSERT INTO days %s; INSERT INTO summary %s; INSERT INTO bare_summary %s;
-                        INSERT INTO coverage SELECT 1, COUNT(v.depot), MAX(n) FROM scans s CROSS JOIN (SELECT COUNT(*) AS n FROM versions)
-                        LEFT JOIN versions v ON v.valid_from = s.scan_time AND s.depot > 0 GROUP BY 1;
+INSERT INTO coverage SELECT 1, COUNT(v.depot), MAX(n) FROM scans s CROSS JOIN (SELECT COUNT(*) AS n FROM versions)
+LEFT JOIN versions v ON v.valid_from = s.scan_time AND s.depot > 0 GROUP BY 1;
 END
 """
-                            .formatted(
-                                TOTAL_QUERY,
-                                DAY_QUERY,
-                                TARIFF_QUERY.formatted("tariffs"),
-                                TARIFF_QUERY.formatted("bare_tariffs"))));
+            .formatted(
+                totalQuery,
+                DAY_QUERY,
+                TARIFF_QUERY.formatted("tariffs"),
+                TARIFF_QUERY.formatted("bare_tariffs"));
+  }
+
+  /** One view follows the job's Delta sink, and the other reads the changelog at each refresh. */
+  private void createViews() {
+    cluster.runJob(
+        "CREATE SCHEMA %s;".formatted(schema)
+            + declareTables(false)
+                .replaceAll(
+                    "CREATE TABLE (totals|bare_tariffs) ",
+                    "CREATE TABLE %s.$1 ".formatted(schema)));
+    cluster.runJob(
+        "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW %1$s.revenue WITH ('freshness' = '1 s') AS SELECT SUM(amount) AS amount FROM %1$s.totals"
+            .formatted(schema));
+    cluster.runJob(
+        "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW %1$s.rates AS SELECT depot, rate FROM %1$s.bare_tariffs"
+            .formatted(schema));
+  }
+
+  /** Adds a surcharge for later scans. */
+  private void verifyEdit(String oldJobId) throws Exception {
+    String surcharge =
+        "amount + (scan_time > '%s')::int"
+            .formatted(
+                inputs.runQuery("SELECT MAX(scan_time) FROM scans WHERE depot > 0").getFirst());
+    String script =
+        formatScript(TOTAL_QUERY.replace("SUM(amount)", "SUM(CAST(amount + 1 AS DECIMAL(20, 2)))"));
+    assertThat(cluster.runCommand(script, "--replace", oldJobId, "--dry-run").exitStatus())
+        .isEqualTo(2);
+    String jobId =
+        cluster
+            .runCommand(script, "--replace", oldJobId, "--allow-changed-input", "--detach")
+            .getOutput();
+    cluster.callWithFault(
+        random,
+        () -> {
+          inputs.addHours(5);
+          return true;
+        });
+    inputs.endDay();
+    String expectedTotals =
+        EXPECTED_CHARGES
+            + TOTAL_QUERY.replace(
+                "depot, amount FROM charges",
+                "depot, %s AS amount FROM charges".formatted(surcharge));
+    waitForRows(jobId, "totals", expectedTotals);
+    waitForRows(
+        jobId, schema + ".revenue", "SELECT SUM(amount) FROM (%s) t".formatted(expectedTotals));
+    waitForSummaries(jobId);
+    cluster.runJob("REFRESH MATERIALIZED VIEW %s.rates".formatted(schema));
+    assertThat(cluster.runQuery("TABLE %s.rates".formatted(schema)))
+        .isEqualTo(inputs.runQuery("SELECT depot, rate FROM tariffs"));
+    cluster.runJob("DROP MATERIALIZED VIEW %s.revenue".formatted(schema));
+    cluster.getClient().cancelJob(jobId);
+  }
+
+  private void verifyBilling(String jobId) throws Exception {
     waitForSummaries(jobId);
     inputs.addHours(30);
     inputs.changeUnusedDepots();
@@ -115,7 +180,6 @@ END
                         .mapToLong(PartitionStatus::offset)
                         .sum()
                     == scanCount);
-    cluster.getClient().cancelJob(jobId);
   }
 
   private String declareTables(boolean isBounded) {

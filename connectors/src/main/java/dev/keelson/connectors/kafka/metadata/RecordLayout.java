@@ -49,7 +49,9 @@ public final class RecordLayout {
     ROWS,
     /** A value replaces the row of the record's key, and a tombstone deletes it. */
     UPSERTS,
-    /** Each value describes a change, and a tombstone only lets compaction drop a deleted key. */
+    /**
+     * Each value describes a change, and a tombstone repeats a deletion that compaction may remove.
+     */
     CHANGE_EVENTS
   }
 

@@ -59,6 +59,10 @@ final class PartDecoder {
     }
   }
 
+  void markTombstoneKey() {
+    group.markTombstoneKey();
+  }
+
   boolean isGroupFull() {
     return group.isFull();
   }

@@ -103,7 +103,7 @@ final class RowAssembler implements RowDecoder {
   }
 
   private boolean yieldsRow(RawRecord record) {
-    return record.hasValue() || mode == RecordLayout.Mode.UPSERTS;
+    return record.hasValue() || record.hasKey() || mode == RecordLayout.Mode.UPSERTS;
   }
 
   @Override
@@ -123,7 +123,12 @@ final class RowAssembler implements RowDecoder {
     if (keys != null) {
       keys.addPart(groupCount, record.bytes, record.keyStart, record.keyLength);
     }
-    values.addPart(groupCount, record.bytes, record.valueStart, record.valueLength);
+    if (record.hasValue() || mode == RecordLayout.Mode.UPSERTS) {
+      values.addPart(groupCount, record.bytes, record.valueStart, record.valueLength);
+    } else {
+      values.addPart(groupCount, record.bytes, record.keyStart, record.keyLength);
+      values.markTombstoneKey();
+    }
     group[groupCount++].setFields(record);
     if (groupCount == group.length
         || batchRecordCount + groupCount == RowBatch.TARGET_ROW_COUNT
@@ -147,7 +152,10 @@ final class RowAssembler implements RowDecoder {
       if (keys != null && keys.findError(recordIndex) instanceof String reason) {
         handler.handleRecord(name, record.offset, record.copyValue(), "in the key, " + reason);
       } else if (values.findError(recordIndex) instanceof String reason) {
-        handler.handleRecord(name, record.offset, record.copyValue(), reason);
+        // The keys of change events may have any format.
+        if (record.hasValue()) {
+          handler.handleRecord(name, record.offset, record.copyValue(), reason);
+        }
       } else {
         addRow(record, recordIndex, name);
       }
