@@ -11,6 +11,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -60,7 +61,7 @@ final class PositionReporter {
     Report report;
     do {
       report = requireNonNull(latestReports.get(key));
-      if (!report.positions().equals(recentPositions.getIfPresent(key))) {
+      if (!Objects.equals(report.positions(), recentPositions.getIfPresent(key))) {
         sendReport(key, report);
         LockSupport.parkNanos(MIN_REPORT_INTERVAL.toNanos());
       }
