@@ -53,14 +53,38 @@ final class BytesExtremumAccumulator implements SingleValueAccumulator {
     if (data.length > CACHED_DATA_BYTES) {
       prefetchValues(groupIndexes, column.getRowCount());
     }
-    byte[] source = column.getData();
     for (int row = 0; row < column.getRowCount(); row++) {
-      long location = locations[groupIndexes[row]];
-      int start = column.getStart(row);
-      int end = column.getEnd(row);
-      if (!column.isNull(row) && (location == 0 || isBetter(source, start, end, location))) {
-        storeValue(groupIndexes[row], source, start, end - start);
+      addValue(groupIndexes[row], column, row);
+    }
+  }
+
+  /** With a small dictionary, compares each entry only once per group. */
+  @Override
+  public void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    int[] groupIndexes = totals.getGroupIndexes();
+    BytesColumn column = arguments.getBytesColumn(0);
+    int[] entryIndexes = column.getEntryIndexes();
+    if (entryIndexes == null || column.getEntryCount() > Long.SIZE) {
+      addRows(groupIndexes, arguments);
+      return;
+    }
+    long[] seenEntries = new long[totals.getGroupCount()];
+    for (int row = 0; row < column.getRowCount(); row++) {
+      long entryBit = 1L << entryIndexes[row];
+      if ((seenEntries[groupIndexes[row]] & entryBit) == 0 && !column.isNull(row)) {
+        seenEntries[groupIndexes[row]] |= entryBit;
+        addValue(groupIndexes[row], column, row);
       }
+    }
+  }
+
+  private void addValue(int groupIndex, BytesColumn column, int row) {
+    long location = locations[groupIndex];
+    int start = column.getStart(row);
+    int end = column.getEnd(row);
+    if (!column.isNull(row)
+        && (location == 0 || isBetter(column.getData(), start, end, location))) {
+      storeValue(groupIndex, column.getData(), start, end - start);
     }
   }
 

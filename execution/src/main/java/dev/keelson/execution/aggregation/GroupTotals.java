@@ -43,6 +43,10 @@ public final class GroupTotals {
     sumsByValues.clear();
   }
 
+  int getGroupCount() {
+    return groupCount;
+  }
+
   int[] getGroupIndexes() {
     return groupIndexes;
   }

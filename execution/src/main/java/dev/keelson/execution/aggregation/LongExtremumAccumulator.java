@@ -3,6 +3,7 @@ package dev.keelson.execution.aggregation;
 import dev.keelson.columnar.ArrayArena;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.LongColumn;
+import dev.keelson.columnar.LongRanges;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.hash.ArrayGrowth;
 import java.util.Arrays;
@@ -59,6 +60,20 @@ final class LongExtremumAccumulator implements SingleValueAccumulator {
     if (containsValue(values, column.getRowCount(), orderBits(Long.MIN_VALUE ^ directionMask))) {
       valueFlags.markValues(groupIndexes, column);
     }
+  }
+
+  @Override
+  public void addRowsOfFewGroups(GroupTotals totals, RowBatch arguments) {
+    LongColumn column = arguments.getLongColumn(0);
+    if (totals.getGroupCount() > 1 || column.getNulls() != null || negativeMask != 0) {
+      addRows(totals.getGroupIndexes(), arguments);
+      return;
+    }
+    long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
+    LongRanges.extendRange(column.getValues(), 0, column.getRowCount(), range);
+    addRows(
+        totals.getGroupIndexes(),
+        new RowBatch(range.length, new LongColumn(range.length, range, null)));
   }
 
   private static boolean containsValue(long[] values, int count, long value) {

@@ -5,6 +5,7 @@ import dev.keelson.columnar.Column;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.LongColumn;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Three-valued AND or OR. The right operand cannot fail for rows that the left one decides. */
 final class LogicalEvaluator extends Evaluator {
@@ -93,22 +94,31 @@ final class LogicalEvaluator extends Evaluator {
 
   private LongColumn combineOperands(LongColumn left, LongColumn right, ArrayArena arena) {
     int rowCount = left.getRowCount();
-    long[] leftValues = left.getValues();
-    long[] rightValues = right.getValues();
     long[] values = combineValues(left, right, arena);
     if (left.getNulls() == null && right.getNulls() == null) {
       return new LongColumn(rowCount, values, null);
     }
-    long decidingValue = isAnd ? 0 : 1;
     boolean[] nulls = new boolean[rowCount];
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      boolean isLeftNull = left.isNull(rowIndex);
-      boolean isRightNull = right.isNull(rowIndex);
-      boolean isDecided =
-          (!isLeftNull && leftValues[rowIndex] == decidingValue)
-              || (!isRightNull && rightValues[rowIndex] == decidingValue);
-      nulls[rowIndex] = (isLeftNull || isRightNull) && !isDecided;
-    }
+    markUnknownRows(left.getNulls(), right, nulls);
+    markUnknownRows(right.getNulls(), left, nulls);
     return new LongColumn(rowCount, values, nulls);
+  }
+
+  /** Flags the rows in which one operand is NULL, and {@code other} does not decide the result. */
+  @SuppressWarnings("ShortCircuitBoolean") // A branch would be mispredicted.
+  private void markUnknownRows(
+      boolean @Nullable [] operandNulls, LongColumn other, boolean[] nulls) {
+    if (operandNulls == null) {
+      return;
+    }
+    boolean[] isUndecided = {!isAnd, isAnd};
+    long[] otherValues = other.getValues();
+    for (int rowIndex = 0; rowIndex < nulls.length; rowIndex++) {
+      nulls[rowIndex] |= operandNulls[rowIndex] & isUndecided[(int) otherValues[rowIndex] & 1];
+    }
+    boolean[] otherNulls = other.getNulls();
+    for (int rowIndex = 0; otherNulls != null && rowIndex < nulls.length; rowIndex++) {
+      nulls[rowIndex] |= operandNulls[rowIndex] & otherNulls[rowIndex];
+    }
   }
 }

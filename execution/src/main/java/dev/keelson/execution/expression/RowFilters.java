@@ -12,14 +12,14 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Derives from a condition the filters that a table's reader may apply. */
-final class RowFilters {
+public final class RowFilters {
   private RowFilters() {}
 
   /**
    * Returns one filter per set of columns, for the conjuncts before the first one that can fail. A
    * later conjunct must not drop a row for which the query has to fail.
    */
-  static List<RowFilter> createFilters(Expression condition, OperatorContext context) {
+  public static List<RowFilter> createFilters(Expression condition, OperatorContext context) {
     Map<List<Integer>, List<Expression>> conjunctsByColumns = new LinkedHashMap<>();
     for (Expression conjunct : ExpressionCompiler.listConjuncts(condition)) {
       if (!isInfallible(conjunct)) {
@@ -41,7 +41,7 @@ final class RowFilters {
     return filters;
   }
 
-  private static boolean isInfallible(Expression expression) {
+  public static boolean isInfallible(Expression expression) {
     boolean isInfallible = !expression.hasCall() || BuiltInScalar.isInfallibleCall(expression);
     for (Expression argument : expression.getCall().getArgumentsList()) {
       isInfallible &= isInfallible(argument);

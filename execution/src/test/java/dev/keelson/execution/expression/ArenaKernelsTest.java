@@ -71,6 +71,36 @@ class ArenaKernelsTest {
     }
   }
 
+  @Property(tries = 200, seed = "4", shrinking = ShrinkingMode.OFF)
+  void quotientsWithManyFractionalDigitsMatchBigDecimal(@ForAll long seed) {
+    Random random = new Random(seed);
+    int scale = random.nextInt(10, 20);
+    RandomTable table =
+        RandomTable.generate(
+            List.of(WIDE, WIDE),
+            List.of(
+                createDecimals(random, random.nextInt(1, 64)),
+                createDecimals(random, random.nextInt(1, 36))),
+            100);
+    verifyRows(
+        table,
+        createCall("divide", DataType.ofDecimal(38, scale), LEFT, RIGHT),
+        (BigDecimal left, BigDecimal right) -> left.divide(right, scale, RoundingMode.HALF_UP));
+  }
+
+  /** Returns a source of NULL and of values other than zero. Powers of two give ties. */
+  private static Supplier<Object> createDecimals(Random random, int bitCount) {
+    return () -> {
+      long magnitude =
+          random.nextBoolean()
+              ? 1L << random.nextInt(bitCount)
+              : Math.max(1, random.nextLong() >>> -bitCount);
+      return random.nextInt(9) == 0
+          ? null
+          : BigDecimal.valueOf(random.nextBoolean() ? magnitude : -magnitude, 2);
+    };
+  }
+
   @Property(tries = 10, seed = "2", shrinking = ShrinkingMode.OFF)
   void timestampKernelsMatchLocalDateTime(@ForAll long seed) {
     Random random = new Random(seed);

@@ -11,6 +11,11 @@ import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.protocol.plan.Expression;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -53,6 +58,29 @@ class BatchKernelsTest {
         random,
         createCall("in", DataType.BOOLEAN, arguments),
         text -> candidates.contains(text) ? (Boolean) true : missResult);
+  }
+
+  @Property(tries = 10, seed = "3", shrinking = ShrinkingMode.OFF)
+  void md5OfEveryLengthEqualsThatOfTheJdk(@ForAll long seed) throws NoSuchAlgorithmException {
+    Random random = new Random(seed);
+    MessageDigest model = MessageDigest.getInstance("MD5");
+    List<byte[]> values = new ArrayList<>();
+    List<String> expectedDigests = new ArrayList<>();
+    for (int row = 0; row < 1300; row++) {
+      byte[] value = new byte[row % 513];
+      random.nextBytes(value);
+      boolean isNull = random.nextInt(10) == 0;
+      values.add(isNull ? null : value);
+      expectedDigests.add(isNull ? null : HexFormat.of().formatHex(model.digest(value)));
+    }
+    RowBatch batch =
+        new RowBatch(values.size(), ColumnValues.createColumn(DataType.VARBINARY, values));
+    int[] rows = random.ints(600, 0, values.size()).toArray();
+    Expression digest = createCall("md5", DataType.VARCHAR, createColumn(0, DataType.VARBINARY));
+
+    assertThat(TestExpressions.evaluateRows(digest, batch)).isEqualTo(expectedDigests);
+    assertThat(TestExpressions.evaluateRows(digest, batch.gather(rows, 0, rows.length)))
+        .isEqualTo(Arrays.stream(rows).mapToObj(expectedDigests::get).toList());
   }
 
   private static void assertSameResults(

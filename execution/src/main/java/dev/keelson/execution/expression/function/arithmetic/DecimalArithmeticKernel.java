@@ -98,7 +98,8 @@ final class DecimalArithmeticKernel implements ArenaKernel {
     long[] dividends = Decimals.rescaleValues(left, rowCount, Math.max(scaleChange, 0), arena);
     long[] divisors = Decimals.rescaleValues(right, rowCount, Math.max(-scaleChange, 0), arena);
     if (dividends == null || divisors == null) {
-      return null;
+      return DecimalLongDivision.divideColumns(
+          left, right, rowCount, nulls, scaleChange, type, arena);
     }
     long[] values = arena.allocateLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

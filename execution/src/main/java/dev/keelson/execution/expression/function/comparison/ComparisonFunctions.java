@@ -13,6 +13,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.ShortBytes;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.columnar.ValueOrder;
+import dev.keelson.execution.NullMasks;
 import dev.keelson.execution.expression.function.kernel.ArenaKernel;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Decimals;
@@ -353,15 +354,11 @@ public final class ComparisonFunctions {
               layout == ColumnLayout.LONG
                   ? compareLongs(arguments, rowCount, Comparison.EQUAL, 0, arena)
                   : compareRows(arguments, rowCount, Comparison.EQUAL, arena);
-          ColumnBuilder output = ColumnBuilder.create(layout, rowCount);
+          long[] isKept = ((LongColumn) equalities).getValues();
           for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (RowKernels.getLong(equalities, rowIndex) == 0) {
-              output.appendRow(arguments[0], rowIndex);
-            } else {
-              output.appendNull();
-            }
+            isKept[rowIndex] ^= 1;
           }
-          return output.build();
+          return NullMasks.maskRows(arguments[0], isKept, arena);
         };
   }
 

@@ -70,7 +70,9 @@ public final class Decimals {
     long quotient = dividend / divisor;
     long remainder = Math.abs(dividend - quotient * divisor);
     long sign = ((dividend ^ divisor) >> 63) | 1;
-    return remainder >= Math.abs(divisor) - remainder ? quotient + sign : quotient;
+    // A branch would be mispredicted for every other value.
+    long roundsDownMask = (remainder - (Math.abs(divisor) - remainder)) >> 63;
+    return quotient + (sign & ~roundsDownMask);
   }
 
   /**

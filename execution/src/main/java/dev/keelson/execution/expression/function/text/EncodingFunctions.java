@@ -37,7 +37,7 @@ public final class EncodingFunctions {
   public static @Nullable Kernel bindFunction(CallSignature call) {
     return switch (call.function()) {
       case HASH64 -> EncodingFunctions::hashArguments;
-      case MD5 -> bindDigest(call, "MD5");
+      case MD5 -> new Md5Kernel(bindDigest(call, "MD5"));
       case SHA1 -> bindDigest(call, "SHA-1");
       case SHA256 -> bindDigest(call, "SHA-256");
       case SHA224 -> bindDigest(call, "SHA-224");
