@@ -13,23 +13,29 @@ import dev.keelson.spi.read.RowFilter;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * A runtime filter: a row matters only if its value in {@code column} is one of a join's build
- * keys.
+ * A runtime filter: a row matters only if its value in {@code column} can match a join's build
+ * rows.
  *
- * @param values the keys, or if {@code isRange} the least and the greatest of them
- * @param selector tests single rows, if the join's table has a bitmap of these keys
+ * @param conditionFactory returns that condition for a given reference to the column
+ * @param selector tests single rows, if that is fast
  */
 public record KeyFilter(
-    int column, List<Expression> values, boolean isRange, Optional<RowFilter.Selector> selector) {
+    int column, UnaryOperator<Expression> conditionFactory, Optional<RowFilter.Selector> selector) {
+  /** Accepts {@code values}, or if {@code isRange} all values from the first to the last. */
+  public static KeyFilter ofValues(int column, List<Expression> values, boolean isRange) {
+    return new KeyFilter(column, key -> createKeyCondition(key, values, isRange), Optional.empty());
+  }
+
   KeyFilter withColumn(int newColumn) {
-    return new KeyFilter(newColumn, values, isRange, selector);
+    return new KeyFilter(newColumn, conditionFactory, selector);
   }
 
   public KeyFilter withSelector(RowFilter.Selector newSelector) {
-    return new KeyFilter(column, values, isRange, Optional.of(newSelector));
+    return new KeyFilter(column, conditionFactory, Optional.of(newSelector));
   }
 
   public Optional<RowFilter> createRowFilter() {
@@ -44,6 +50,11 @@ public record KeyFilter(
             .setType(scan.getTable().getColumns(tableColumn).getType())
             .setColumnIndex(tableColumn)
             .build();
+    return conditionFactory.apply(key);
+  }
+
+  private static Expression createKeyCondition(
+      Expression key, List<Expression> values, boolean isRange) {
     return isRange
         ? createCall(
             BuiltInScalar.AND,

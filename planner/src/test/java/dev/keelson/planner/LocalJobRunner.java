@@ -44,6 +44,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.TaskSplits;
 import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
 import dev.keelson.storage.ObjectUris;
@@ -383,10 +384,7 @@ public final class LocalJobRunner {
                   nodeIndex,
                   subPartition[0],
                   orderSeed,
-                  batch -> {
-                    onBatch.run();
-                    output.addBatch(batch);
-                  });
+                  addListener(output, onBatch));
       runner.runPasses(
           Math.max(1, range.getPartitionEnd() - range.getPartitionStart()),
           passIndex -> {
@@ -395,6 +393,19 @@ public final class LocalJobRunner {
           });
     }
     return outputs;
+  }
+
+  /**
+   * Returns a consumer that runs {@code listener} before each batch, and keeps a scan's filters.
+   */
+  private static BatchConsumer addListener(BatchConsumer output, Runnable listener) {
+    ScanConsumer scan = ScanConsumer.fromConsumer(output);
+    BatchConsumer consumer =
+        batch -> {
+          listener.run();
+          output.addBatch(batch);
+        };
+    return new ScanConsumer(consumer, true, scan.filters(), scan.droppedRowListener(), Set.of());
   }
 
   /** Returns a slice with the sub-partitions of {@code task}, or an empty one. */

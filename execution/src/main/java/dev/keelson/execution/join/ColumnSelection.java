@@ -50,6 +50,11 @@ final class ColumnSelection {
     return sources.get(column).origin() == Origin.PROBE;
   }
 
+  /** Returns the index in the reduced probe batch of a {@code column} that comes from it. */
+  int getProbeColumn(int column) {
+    return sources.get(column).index();
+  }
+
   /**
    * Returns {@code count} pairs of rows.
    *

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A conjunct of a join's residual condition that compares a fixed-width value of the build row with
- * one of the probe row. Both expressions read {@link JoinSchema#residualColumns}.
+ * A conjunct of a join's residual condition that compares a value of the build row with one of the
+ * probe row. Both expressions read {@link JoinSchema#residualColumns}.
  *
  * @param isLowerBound whether the build value is at most the probe value, instead of at least
  */
@@ -50,11 +50,20 @@ record IntervalCondition(Expression buildValue, Expression probeValue, boolean i
     for (int buildIndex = 0; buildIndex < operands.size(); buildIndex++) {
       Expression buildValue = operands.get(buildIndex);
       Expression probeValue = operands.get(1 - buildIndex);
-      if (isValueOfSide(buildValue, columns, false) && isValueOfSide(probeValue, columns, true)) {
+      if (isOperandOfSide(buildValue, columns, false)
+          && isOperandOfSide(probeValue, columns, true)) {
         return Optional.of(new IntervalCondition(buildValue, probeValue, buildIndex == 0));
       }
     }
     return Optional.empty();
+  }
+
+  /** A string must be a column, because computing one needs a task's memory. */
+  private static boolean isOperandOfSide(
+      Expression value, ColumnSelection columns, boolean isProbe) {
+    return value.hasColumnIndex()
+        ? columns.isProbeColumn(value.getColumnIndex()) == isProbe
+        : isValueOfSide(value, columns, isProbe);
   }
 
   private static boolean isValueOfSide(Expression value, ColumnSelection columns, boolean isProbe) {

@@ -147,7 +147,7 @@ final class IntervalIndex {
     return values;
   }
 
-  /** The values have no strings and call no user code, so they need no task context. */
+  /** The values compute no strings and call no user code, so they need no task context. */
   private static List<Projection> compileValues(
       List<IntervalCondition> conditions, Function<IntervalCondition, Expression> getValue) {
     ExpressionCompiler compiler = new ExpressionCompiler(IntervalIndex.class.getClassLoader());

@@ -1,6 +1,8 @@
 package dev.keelson.execution.join;
 
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.ColumnLayout;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.execution.BatchSource;
@@ -14,8 +16,11 @@ import dev.keelson.execution.expression.Filter;
 import dev.keelson.execution.join.page.PageFormat;
 import dev.keelson.execution.join.page.PageTable;
 import dev.keelson.execution.memory.SpillableBuffer;
+import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +33,14 @@ public final class JoinOperator implements Operator {
 
   private final int nodeIndex;
   private final JoinSchema schema;
+  private final List<DataType> probeInputTypes;
   private final CopiedColumns copiedColumns;
   private final OperatorContext context;
   private final BatchConsumer output;
   private final @Nullable Filter residualFilter;
   private final MemoryReservation reservation;
   private final BuildBuffer buildBuffer;
+  private final boolean isBuildShared;
   private final boolean hasSharedTable;
 
   /** Set while this operator has claimed the shared table, for which other tasks may wait. */
@@ -72,7 +79,8 @@ public final class JoinOperator implements Operator {
             specification.inputTypes().get(0),
             specification.inputTypes().get(1),
             unmatchedRowListener);
-    copiedColumns = CopiedColumns.ofJoin(node, specification.inputTypes().getFirst().size());
+    probeInputTypes = specification.inputTypes().getFirst();
+    copiedColumns = CopiedColumns.ofJoin(node, probeInputTypes.size());
     context = specification.context();
     output = specification.output();
     residualFilter =
@@ -81,10 +89,11 @@ public final class JoinOperator implements Operator {
             : new ExpressionCompiler(context).compileFilter(schema.residualCondition);
     reservation = context.createReservation("Join");
     buildBuffer = new BuildBuffer(schema, context, reservation);
-    if (node.getIsBuildShared()) {
+    isBuildShared = node.getIsBuildShared();
+    if (isBuildShared) {
       keySummaries = KeySummary.createSummaries(node, specification.inputTypes().get(BUILD_INPUT));
     }
-    if (sharedBuilds != null && node.getIsBuildShared()) {
+    if (sharedBuilds != null && isBuildShared) {
       switch (sharedBuilds.claimTable(nodeIndex, context)) {
         case SharedJoinBuilds.Available(JoinTable table, List<KeyFilter> filters) -> {
           keyFilters = filters;
@@ -160,7 +169,28 @@ public final class JoinOperator implements Operator {
 
   @Override
   public List<KeyFilter> getKeyFilters() {
-    return keyFilters;
+    if (prober == null || !isBuildShared) {
+      return keyFilters;
+    }
+    return Stream.concat(
+            keyFilters.stream().map(this::addStringSelector),
+            SingleRowFilters.createFilters(schema, prober.getTable(), context).stream())
+        .toList();
+  }
+
+  /**
+   * Strings have no bitmap, but a reader can test their list once per entry of its dictionaries.
+   */
+  private KeyFilter addStringSelector(KeyFilter filter) {
+    DataType type = probeInputTypes.get(filter.column());
+    if (type.getLayout() != ColumnLayout.BYTES) {
+      return filter;
+    }
+    Expression key =
+        Expression.newBuilder().setType(TypeCodec.encodeType(type)).setColumnIndex(0).build();
+    return filter.withSelector(
+        new ExpressionCompiler(context).compileFilter(filter.conditionFactory().apply(key))
+            ::selectRows);
   }
 
   @Override

@@ -69,6 +69,10 @@ final class JoinProber {
         new boolean[schema.keepsUnmatchedBuildRows() ? table.getRowCount() : 0];
   }
 
+  JoinTable getTable() {
+    return table;
+  }
+
   /** Emits every output row of {@code probe}, when the table has all its potential matches. */
   void probeBatch(RowBatch probe) {
     RowBatch candidates = selectCandidates(probe);

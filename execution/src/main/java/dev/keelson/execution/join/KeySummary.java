@@ -114,10 +114,7 @@ final class KeySummary {
 
   private KeyFilter createFilter(Stream<Literal> literals, boolean isRange) {
     Expression.Builder value = Expression.newBuilder().setType(TypeCodec.encodeType(type));
-    return new KeyFilter(
-        probeColumn,
-        literals.map(literal -> value.setLiteral(literal).build()).toList(),
-        isRange,
-        Optional.empty());
+    return KeyFilter.ofValues(
+        probeColumn, literals.map(literal -> value.setLiteral(literal).build()).toList(), isRange);
   }
 }

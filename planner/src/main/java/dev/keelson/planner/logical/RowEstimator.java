@@ -137,6 +137,9 @@ public final class RowEstimator {
     JoinNode join = node.getOperator().getJoin();
     double probeRows = estimateRows(node.getInput(0));
     double buildRows = estimateRows(node.getInput(1));
+    if (isSemiJoin(node) && join.getResidualCondition().getCall().hasSelectivity()) {
+      return probeRows * estimateSelectivity(join.getResidualCondition());
+    }
     if (!Joins.canSwapInputs(join.getType())) {
       return isSemiJoin(node) ? probeRows * DEFAULT_SELECTIVITY : probeRows;
     }

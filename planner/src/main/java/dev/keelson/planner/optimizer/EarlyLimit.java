@@ -58,11 +58,8 @@ final class EarlyLimit {
 
   /** A chain ends with a HEAD once {@link #numberScan} has rewritten its source. */
   private boolean isDeterministicChain(LogicalNode node) {
-    List<LogicalNode> chain = listProjectChain(node);
-    return chain.getLast().getOperator().hasScan()
-        && statistics.getSplits(chain.getLast()).stream()
-            .noneMatch(split -> split.getSplit().getIsNondeterministic())
-        && chain.stream().allMatch(part -> Nodes.isDeterministic(part.getOperator()));
+    return listProjectChain(node).getLast().getOperator().hasScan()
+        && statistics.isRepeatable(node);
   }
 
   private void sortByPosition(LogicalNode node, LogicalPlan.Consumers consumers) {
@@ -91,7 +88,7 @@ final class EarlyLimit {
    */
   private LogicalNode numberSharedRows(LogicalNode node, long rowCount) {
     if (isDeterministicChain(node)) {
-      return addHead(copyChain(node), rowCount);
+      return addHead(statistics.copyScanChain(node), rowCount);
     }
     if (node.getOperator().hasScan()) {
       return numberScan(node);
@@ -126,15 +123,6 @@ final class EarlyLimit {
     }
     numberedViews.put(view, rows);
     return rows;
-  }
-
-  private LogicalNode copyChain(LogicalNode node) {
-    if (node.getOperator().hasScan()) {
-      return statistics.copyScan(node);
-    }
-    LogicalNode copy = node.copyNode();
-    copy.setInput(0, copyChain(node.getInput(0)));
-    return copy;
   }
 
   private static LogicalNode addHead(LogicalNode input, long rowCount) {

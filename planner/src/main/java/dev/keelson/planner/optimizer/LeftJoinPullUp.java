@@ -16,6 +16,9 @@ import java.util.function.IntUnaryOperator;
  * Rewrites {@code (a LEFT JOIN b) JOIN c} to {@code (a JOIN c) LEFT JOIN b}, if the inner join does
  * not read {@code b}, and it or a following one drops many rows. A filter between the two moves
  * above both. If a key of the inner join comes from {@code b}, the left join becomes inner.
+ *
+ * <p>An inner or left join with a large {@code c} also moves first if {@code b} is small and has
+ * strings, so that they are not shuffled with each row of {@code a}.
  */
 final class LeftJoinPullUp {
   private static final double MAX_RETAINED_FRACTION = 0.5;
@@ -30,7 +33,14 @@ final class LeftJoinPullUp {
 
   static void pullUpJoins(LogicalPlan plan, JoinCardinality cardinality) {
     LeftJoinPullUp pullUp = new LeftJoinPullUp(plan.findConsumers(), cardinality);
-    plan.listNodes().stream().filter(JoinGraph::isReorderable).forEach(pullUp::pullUpJoin);
+    plan.listNodes().stream()
+        .filter(node -> JoinGraph.isReorderable(node) || isDeterministicLeftJoin(node))
+        .forEach(pullUp::pullUpJoin);
+  }
+
+  private static boolean isDeterministicLeftJoin(LogicalNode node) {
+    return node.getOperator().getJoin().getType() == JoinNode.Type.LEFT
+        && Nodes.isDeterministic(node.getOperator());
   }
 
   private void pullUpJoin(LogicalNode node) {
@@ -38,10 +48,9 @@ final class LeftJoinPullUp {
     ProjectNode project = input.getOperator().getProject();
     LogicalNode leftJoin = input.getOperator().hasProject() ? input.getInput(0) : input;
     JoinNode join = leftJoin.getOperator().getJoin();
-    if (join.getType() != JoinNode.Type.LEFT
+    if (!isDeterministicLeftJoin(leftJoin)
         || consumers.isShared(input)
         || consumers.isShared(leftJoin)
-        || !Nodes.isDeterministic(leftJoin.getOperator())
         || !Nodes.isDeterministic(input.getOperator())
         || !project.getProjectionsList().stream().allMatch(Expression::hasColumnIndex)) {
       return;
@@ -63,7 +72,8 @@ final class LeftJoinPullUp {
     int innerCount = preservedCount + lookup.getColumnCount();
     JoinNode innerJoin = node.getOperator().getJoin();
     for (int key = 0; key < innerJoin.getProbeKeyColumnsCount(); key++) {
-      if (!Joins.matchesNulls(innerJoin, key)
+      if (innerJoin.getType() == JoinNode.Type.INNER
+          && !Joins.matchesNulls(innerJoin, key)
           && innerMapping.applyAsInt(innerJoin.getProbeKeyColumns(key)) >= innerCount) {
         leftJoin.setOperator(
             leftJoin.getOperator().toBuilder()
@@ -74,11 +84,13 @@ final class LeftJoinPullUp {
     // The filter between the joins may be what keeps the residual condition from failing.
     if (Expressions.findColumns(conjuncts).length() > innerCount
         || (project.hasCondition() && innerJoin.hasResidualCondition())
-        || !startsSelectiveLookups(node)) {
+        || !(startsSelectiveLookups(node)
+            || (!project.hasCondition() && shufflesLookedUpStrings(leftJoin, node)))) {
       return;
     }
-    LogicalNode inner = Joins.createJoin(JoinNode.Type.INNER, preserved, lookup, conjuncts);
+    LogicalNode inner = Joins.createJoin(innerJoin.getType(), preserved, lookup, conjuncts);
     JoinKeys.extractKeys(inner.setName(node.getName()));
+    pullUpJoin(inner);
     LogicalNode outer =
         Joins.createJoin(
             JoinNode.Type.LEFT, inner, leftJoin.getInput(1), remapConjuncts(leftJoin, leftMapping));
@@ -91,6 +103,18 @@ final class LeftJoinPullUp {
             node.getOperator().getJoin().getOutputColumnsList().stream()
                 .map(column -> outer.getColumn(innerMapping.applyAsInt(column)))
                 .toList()));
+  }
+
+  /**
+   * Returns whether {@code node} would shuffle strings that {@code leftJoin} gets by a broadcast.
+   */
+  private boolean shufflesLookedUpStrings(LogicalNode leftJoin, LogicalNode node) {
+    LogicalNode lookup = leftJoin.getInput(1);
+    return lookup.getTypes().contains(Expressions.VARCHAR)
+        && cardinality.estimateRows(lookup) <= JoinGraph.MAX_BROADCAST_ROWS
+        && node.getOperator().getJoin().getProbeKeyColumnsCount() > 0
+        && cardinality.estimateRows(node.getInput(1)) > JoinGraph.MAX_BROADCAST_ROWS
+        && cardinality.estimateRows(node.getInput(1)) <= cardinality.estimateRows(leftJoin);
   }
 
   /** A join with a smaller input is assumed to find at most one match per row. */

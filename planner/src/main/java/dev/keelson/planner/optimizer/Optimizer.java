@@ -23,6 +23,9 @@ public final class Optimizer {
     FilterPushdown.pushFilters(plan, !isStream);
     narrowPlan(plan);
     NestingLimits.checkPlanDepth(plan);
+    if (!isStream) {
+      plan.listNodes().forEach(ScanConditions::rewriteFilter);
+    }
   }
 
   /**
@@ -48,7 +51,9 @@ public final class Optimizer {
       LeftJoinBypass.bypassJoins(plan);
       WindowPushdown.pushWindows(plan, new JoinCardinality(statistics.get()));
       plan.listNodes().forEach(WindowDistances::annotateWindow);
+      DisjunctiveJoins.splitJoins(plan, statistics.get());
       plan.listNodes().forEach(NestedLoopOperands::precomputeOperands);
+      TopRowThreshold.addThresholds(plan, statistics.get());
       ProjectMerging.mergeProjects(plan);
       ExpressionPushdown.pushExpressions(plan, new JoinCardinality(statistics.get()));
       narrowPlan(plan);
@@ -57,6 +62,7 @@ public final class Optimizer {
       ProjectMerging.mergeProjects(plan);
       NodeSharing.mergeEqualNodes(plan, statistics.get());
       AggregateInputSharing.shareInputs(plan, statistics.get());
+      SemiJoinReduction.addSemiJoins(plan, statistics.get());
       GroupingSetsAggregation.addPartialSteps(plan);
       PartialAggregatePushdown.pushAggregates(plan, new JoinCardinality(statistics.get()));
       EarlyLimit.addHeads(plan, statistics.get());

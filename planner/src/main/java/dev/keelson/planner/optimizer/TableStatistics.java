@@ -1,6 +1,8 @@
 package dev.keelson.planner.optimizer;
 
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.LogicalPlan;
+import dev.keelson.planner.logical.Nodes;
 import dev.keelson.protocol.planner.PinnedSplit;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -13,6 +15,27 @@ public interface TableStatistics {
 
   /** Returns a new node that reads the same splits as {@code scan}. */
   LogicalNode copyScan(LogicalNode scan);
+
+  /** Returns a copy of {@code node}, which is a scan or a chain of projections above one. */
+  default LogicalNode copyScanChain(LogicalNode node) {
+    if (node.getOperator().hasScan()) {
+      return copyScan(node);
+    }
+    LogicalNode copy = node.copyNode();
+    copy.setInput(0, copyScanChain(node.getInput(0)));
+    return copy;
+  }
+
+  /** Returns whether each computation of {@code root} from its tables gives the same rows. */
+  default boolean isRepeatable(LogicalNode root) {
+    return new LogicalPlan(List.of(root))
+        .listNodes().stream()
+            .allMatch(
+                node ->
+                    Nodes.isDeterministic(node.getOperator())
+                        && getSplits(node).stream()
+                            .noneMatch(split -> split.getSplit().getIsNondeterministic()));
+  }
 
   default double getRowCount(LogicalNode scan) {
     return getSplits(scan).stream().mapToDouble(PinnedSplit::getRowCount).sum();

@@ -36,6 +36,9 @@ final class JoinPlacer {
     if (inputs.getJoin().getIsBuildShared()) {
       return placer.placeNode(node.getInput(0)).map(_ -> inputs.placeWithInput(0));
     }
+    if (inputs.getJoin().getIsRedundant()) {
+      return placeRedundantJoin();
+    }
     if (node.getInputs().stream().anyMatch(input -> placer.placeNode(input).isEmpty())) {
       broadcaster.storeSmallInput();
       shuffler.shuffleTableEarly();
@@ -77,6 +80,23 @@ final class JoinPlacer {
       shuffler.shuffleInputs();
     }
     return Optional.empty();
+  }
+
+  /** Measures the keys, and then broadcasts them if they are selective, or removes the join. */
+  private Optional<Placement> placeRedundantJoin() {
+    LogicalNode probe = node.getInput(0);
+    if (!inputs.isMeasured(1)) {
+      placer.placeNode(node.getInput(1)).ifPresent(_ -> placer.requestStorage(node.getInput(1)));
+      return Optional.empty();
+    }
+    if (placer.placeNode(probe).isEmpty()) {
+      return Optional.empty();
+    }
+    if (inputs.isKeyFilterUseful(0)) {
+      return Optional.of(broadcaster.broadcastInput(1));
+    }
+    node.replaceWith(probe.addProject(List.of(), probe.getColumns()));
+    return Optional.of(inputs.placeWithInput(0));
   }
 
   private boolean isColocated() {
