@@ -10,13 +10,17 @@
   </parent>
 
   <artifactId>keelson-distribution</artifactId>
-  <description>The installable archive</description>
+  <description>The installable archive, the container image and the Helm chart</description>
 
   <properties>
     <!-- ./keelson runs the same files from an unpacked directory. -->
     <distribution.format>tar.gz</distribution.format>
     <distribution.name>keelson-${project.version}</distribution.name>
     <distribution.hasBaseDirectory>true</distribution.hasBaseDirectory>
+    <!-- The tests use an image without a base, which needs no registry. -->
+    <image.base>scratch</image.base>
+    <image.goal>buildTar</image.goal>
+    <image.phase>pre-integration-test</image.phase>
   </properties>
 
   <dependencies>
@@ -28,6 +32,18 @@
     <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-examples</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.keelson</groupId>
+      <artifactId>keelson-test-services</artifactId>
+      <scope>test</scope>
+      <!-- Its servers must not select the versions of the archive's libraries. -->
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 
@@ -65,8 +81,97 @@
               <goal>single</goal>
             </goals>
           </execution>
+          <execution>
+            <id>image-files</id>
+            <phase>${image.phase}</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <formats>dir</formats>
+              <finalName>keelson</finalName>
+              <outputDirectory>${project.build.directory}/image/opt</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>com.google.cloud.tools</groupId>
+        <artifactId>jib-maven-plugin</artifactId>
+        <version>3.5.2</version>
+        <dependencies>
+          <dependency>
+            <groupId>com.google.cloud.tools</groupId>
+            <artifactId>jib-layer-filter-extension-maven</artifactId>
+            <version>0.3.0</version>
+          </dependency>
+        </dependencies>
+        <configuration>
+          <from>
+            <image>${image.base}</image>
+          </from>
+          <containerizingMode>packaged</containerizingMode>
+          <container>
+            <entrypoint>/opt/keelson/bin/keelson</entrypoint>
+            <user>10001</user>
+          </container>
+          <extraDirectories>
+            <paths>${project.build.directory}/image</paths>
+            <permissions>
+              <permission>
+                <file>/opt/keelson/bin/keelson</file>
+                <mode>755</mode>
+              </permission>
+            </permissions>
+          </extraDirectories>
+          <!-- The image has the archive's layout, so Jib's own copies of the libraries are left out. -->
+          <pluginExtensions>
+            <pluginExtension>
+              <implementation>com.google.cloud.tools.jib.maven.extension.layerfilter.JibLayerFilterExtension</implementation>
+              <configuration implementation="com.google.cloud.tools.jib.maven.extension.layerfilter.Configuration">
+                <filters>
+                  <filter>
+                    <glob>/app/**</glob>
+                  </filter>
+                </filters>
+              </configuration>
+            </pluginExtension>
+          </pluginExtensions>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>${image.phase}</phase>
+            <goals>
+              <goal>${image.goal}</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>image</id>
+      <activation>
+        <property>
+          <name>image</name>
+        </property>
+      </activation>
+      <properties>
+        <image.base>eclipse-temurin:25-jdk</image.base>
+        <image.goal>build</image.goal>
+        <image.phase>package</image.phase>
+      </properties>
+    </profile>
+  </profiles>
 </project>
