@@ -1,78 +1,64 @@
 // Signs in, polls the REST API and renders the page that the URL's fragment names.
 
+import { canSubmitJobs, deleteToken, fetchJson, hasToken, refreshSession, storeToken } from "./api.js";
 import { renderClusterPage } from "./cluster.js";
-import { createElement, recordServerTime } from "./dom.js";
+import { createAlert } from "./components.js";
+import { findHandler, updateChildren } from "./dom.js";
+import { renderEditorPage } from "./editor.js";
 import { renderJobPage } from "./job.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 5000;
-const TOKEN_KEY = "keelson-token";
-const [page, notice, signInForm, tokenInput, signOutButton, clusterName] = [
-  "page", "notice", "sign-in", "token", "sign-out", "cluster-name",
-].map((id) => document.getElementById(id));
+const [page, notice, signInForm, signOutButton, clusterName, editorLink] = ["page", "notice", "sign-in", "sign-out", "cluster-name", "editor-link"].map(
+  (id) => /** @type {HTMLElement} */ (document.getElementById(id)),
+);
+const tokenInput = /** @type {HTMLInputElement} */ (document.getElementById("token"));
 let refreshCount = 0;
+let commandError = "";
 
-async function fetchJson(path) {
-  const response = await fetch(`/api/v1${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  recordServerTime(response);
-  const body = await response.json();
-  if (!response.ok) {
-    throw Object.assign(new Error(body.message), { status: response.status, leaderUrl: body.leaderUrl });
-  }
-  return body;
+/** @param {unknown} error */
+function getMessage(error) {
+  return error instanceof Error ? error.message : String(error);
 }
 
-function showError(error) {
-  if (error.status === 401) {
-    sessionStorage.removeItem(TOKEN_KEY);
-  }
-  notice.replaceChildren(error.status ? error.message : `This master does not answer (${error.message}). If it is down, open another master's address.`);
-  if (/^https?:\/\//.test(error.leaderUrl ?? "")) {
-    notice.append(". ", createElement("a", { href: `${error.leaderUrl}/${location.hash}` }, "Open the leader"));
-  }
-  notice.hidden = false;
-  page.classList.add("stale");
+/** @param {ClusterStatus} cluster */
+function renderPage(cluster) {
+  const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
+  if (jobId) return renderJobPage(jobId);
+  return location.hash === "#/sql" && canSubmitJobs() ? renderEditorPage() : renderClusterPage(cluster);
+}
+
+function updateSignIn() {
+  signInForm.hidden = hasToken();
+  signOutButton.hidden = !hasToken();
+  editorLink.hidden = !hasToken() || !canSubmitJobs();
+  if (!hasToken()) page.replaceChildren();
+}
+
+/** A page with an error shows its last figures dimmed. @param {string} errorMessage */
+function updateNotice(errorMessage) {
+  updateChildren(notice, errorMessage);
+  notice.hidden = errorMessage === "";
+  page.classList.toggle("stale", errorMessage !== "");
+  updateSignIn();
 }
 
 async function refreshPage() {
+  updateSignIn();
+  if (!hasToken()) return;
   const refreshNumber = ++refreshCount;
-  const isSignedIn = sessionStorage.getItem(TOKEN_KEY) !== null;
-  signInForm.hidden = isSignedIn;
-  signOutButton.hidden = !isSignedIn;
-  if (!isSignedIn) {
-    page.replaceChildren();
-    return;
-  }
   try {
+    await refreshSession();
+    /** @type {ClusterStatus} */
     const cluster = await fetchJson("/cluster");
-    const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
-    const sections = await (jobId ? renderJobPage(fetchJson, jobId) : renderClusterPage(fetchJson, cluster));
-    if (refreshNumber !== refreshCount) {
-      return;
-    }
-    // Replacing the page would drop the text that the operator is selecting.
-    if (getSelection().isCollapsed) {
-      const leader = cluster.nodes.find((node) => node.leader);
-      clusterName.textContent = `cluster ${cluster.clusterId} · leader ${leader?.id} · epoch ${cluster.epoch}`;
-      replaceSections(sections);
-    } else {
-      notice.replaceChildren("Updates are paused while text is selected.");
-      notice.hidden = false;
+    const content = await renderPage(cluster);
+    if (refreshNumber === refreshCount) {
+      updateChildren(clusterName, `cluster ${cluster.clusterId} · leader ${cluster.nodes.find((node) => node.leader)?.id} · epoch ${cluster.epoch}`);
+      updateChildren(page, [commandError !== "" && createAlert("ERROR", commandError), content]);
+      updateNotice("");
     }
   } catch (error) {
-    if (refreshNumber === refreshCount) {
-      showError(error);
-    }
+    if (refreshNumber === refreshCount) updateNotice(getMessage(error));
   }
-}
-
-function replaceSections(sections) {
-  page.replaceChildren(...sections.filter(Boolean));
-  page.classList.remove("stale");
-  notice.hidden = true;
 }
 
 async function pollForever() {
@@ -80,18 +66,40 @@ async function pollForever() {
   setTimeout(pollForever, REFRESH_INTERVAL_MILLIS);
 }
 
+/** @param {Event} event */
+async function handleEvent(event) {
+  const handler = findHandler(event);
+  if (!handler) return;
+  commandError = "";
+  try {
+    await handler(event);
+  } catch (error) {
+    commandError = getMessage(error);
+  }
+  await refreshPage();
+}
+
+for (const type of ["click", "input", "change", "submit"]) {
+  page.addEventListener(type, handleEvent);
+}
+page.addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && event.target instanceof HTMLTextAreaElement) {
+    event.target.form?.requestSubmit();
+  }
+});
 signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, tokenInput.value.trim());
-  signInForm.reset();
+  storeToken(tokenInput.value.trim());
+  tokenInput.value = "";
   refreshPage();
 });
 signOutButton.addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN_KEY);
-  refreshPage();
+  deleteToken();
+  // The editor's script and result must not reach the next user.
+  location.reload();
 });
 addEventListener("hashchange", () => {
-  getSelection().removeAllRanges();
+  commandError = "";
   page.replaceChildren();
   refreshPage();
 });

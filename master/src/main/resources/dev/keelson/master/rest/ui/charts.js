@@ -1,42 +1,28 @@
-// SVG drawings: the stage graph and line charts.
+// Line charts of a job's samples.
 
-import { createSection, createSvgElement, formatTime } from "./dom.js";
+import { createSection } from "./components.js";
+import { createElement, createSvgElement } from "./dom.js";
+import { formatTime } from "./format.js";
 
-// rowHeight equals that of `.stages tr` in style.css.
-const GRAPH = { width: 130, rowHeight: 24 };
+/** @typedef {{ title: string, getValue: (sample: Sample) => number | null, formatValue: (value: number) => string }} Series */
+
 const CHART = { width: 420, height: 130, left: 52, top: 8, bottom: 20 };
 
-/**
- * Draws the stage graph beside a table with one row per stage: a dot for each stage, and an arc from
- * each of its inputs. A job is mostly a long chain, which fits no page when drawn from left to right.
- */
-export function createStageGraph(stages) {
-  const getY = (index) => (index + 1.5) * GRAPH.rowHeight;
-  const indexes = new Map(stages.map((stage, index) => [stage.id, index]));
-  const x = GRAPH.width - 10;
-  const createArc = (sourceIndex, targetIndex) => {
-    const controlX = x - 1.3 * x * Math.sqrt((targetIndex - sourceIndex - 1) / stages.length);
-    const [startY, endY] = [getY(sourceIndex), getY(targetIndex)];
-    return createSvgElement("path", { class: "edge", d: `M${x},${startY} C${controlX},${startY} ${controlX},${endY} ${x},${endY}` });
-  };
-  const getState = (stage) =>
-    stage.runningTaskCount > 0 ? "RUNNING" : stage.finishedTaskCount === stage.taskCount ? "SUCCEEDED" : "INFO";
-  return createSvgElement(
-    "svg",
-    { width: GRAPH.width, height: (stages.length + 1) * GRAPH.rowHeight, role: "img", "aria-label": "Stage graph" },
-    stages.map((stage, index) => stage.inputStageIds.filter((id) => indexes.has(id)).map((id) => createArc(indexes.get(id), index))),
-    stages.map((stage, index) => createSvgElement("circle", { class: `stage ${getState(stage)}`, cx: x, cy: getY(index), r: 5 })),
-  );
-}
-
-/** Plots at least two `samples` over time, with a vertical line at each of `faultEntries`. */
-export function createLineChart(title, samples, getValue, formatValue, faultEntries) {
+/** @param {Series} series @param {Sample[]} samples @param {LogEntry[]} faultEntries */
+function createLineChart({ title, getValue, formatValue }, samples, faultEntries) {
+  const points = samples.flatMap((sample) => {
+    const value = getValue(sample);
+    return value === null ? [] : [{ timeMillis: sample.timeMillis, value }];
+  });
   const times = [...samples, ...faultEntries].map((item) => item.timeMillis);
   const [startMillis, endMillis] = [Math.min(...times), Math.max(...times)];
-  const maxValue = Math.max(...samples.map(getValue)) || 1;
+  const maxValue = Math.max(0, ...points.map((point) => point.value)) || 1;
   const baseY = CHART.height - CHART.bottom;
+  /** @param {number} timeMillis */
   const getX = (timeMillis) => CHART.left + ((CHART.width - CHART.left - 2) * (timeMillis - startMillis)) / (endMillis - startMillis || 1);
+  /** @param {number} value */
   const getY = (value) => baseY - ((baseY - CHART.top) * value) / maxValue;
+  /** @param {number} x @param {number} y @param {string} anchor @param {string} text */
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { class: "muted", x, y, "text-anchor": anchor }, text);
   return createSection(
     title,
@@ -45,11 +31,19 @@ export function createLineChart(title, samples, getValue, formatValue, faultEntr
       { class: "chart", viewBox: `0 0 ${CHART.width} ${CHART.height}`, role: "img", "aria-label": title },
       createSvgElement("path", { class: "edge", d: `M${CHART.left},${CHART.top} V${baseY} H${CHART.width}` }),
       faultEntries.map((entry) => createSvgElement("path", { class: "fault", d: `M${getX(entry.timeMillis)},${CHART.top} V${baseY}` })),
-      createSvgElement("polyline", { class: "series", points: samples.map((sample) => `${getX(sample.timeMillis)},${getY(getValue(sample))}`).join(" ") }),
+      createSvgElement("polyline", { class: "series", points: points.map((point) => `${getX(point.timeMillis)},${getY(point.value)}`).join(" ") }),
       createLabel(CHART.left - 5, CHART.top + 6, "end", formatValue(maxValue)),
       createLabel(CHART.left - 5, baseY, "end", "0"),
       createLabel(CHART.left, CHART.height - 4, "start", formatTime(startMillis)),
       createLabel(CHART.width, CHART.height - 4, "end", formatTime(endMillis)),
     ),
   );
+}
+
+/**
+ * Plots each of `seriesList` over time, with a vertical line at each of `faultEntries`. It omits unknown values.
+ * @param {Series[]} seriesList @param {Sample[]} samples @param {LogEntry[]} faultEntries
+ */
+export function createCharts(seriesList, samples, faultEntries) {
+  return samples.length > 1 && createElement("div", { class: "charts" }, seriesList.map((series) => createLineChart(series, samples, faultEntries)));
 }

@@ -1,86 +1,84 @@
-// The overview: nodes by rack, jobs, and the cluster's events.
+// The overview: nodes by rack, jobs, resource groups, and the cluster's events.
 
-import {
-  createBadge, createElement, createEventTable, createFigures, createSection, createTable,
-  formatCount, formatJobDuration, formatLag, formatStreamField, formatTime,
-} from "./dom.js";
+import { fetchJson } from "./api.js";
+import { createEventTable, createFigures, createJobLink, createMessage, createSection, createTable } from "./components.js";
+import { createElement } from "./dom.js";
+import { createJobSection, fetchJobList } from "./job-list.js";
 
-const MAX_FINISHED_JOB_COUNT = 15;
 // Above this many workers, each is a square whose tooltip has its name.
 const MAX_NAMED_WORKER_COUNT = 60;
+// Above this many racks, all workers share one row.
+const MAX_RACK_ROW_COUNT = 30;
+const MAX_LINKED_JOB_COUNT = 5;
+const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
+/** @param {NodeStatus} node @param {boolean} showsName */
 function createNodeTile(node, showsName) {
-  const load = node.role === "worker" ? `tasks ${node.runningTaskCount}, slots ${node.slotCount}` : node.leader ? "leader" : "follower";
+  const masterRole = node.leader ? "leader" : "follower";
+  const load = node.role === "worker" ? `tasks ${node.runningTaskCount}, slots ${node.slotCount}` : masterRole;
   const detail = node.state === "ALIVE" ? load : node.state;
   return createElement(
     "span",
-    { class: `node ${node.state} ${showsName ? "" : "compact"}`, title: `${node.id} at ${node.address}: ${detail}` },
+    { class: `node ${node.state} ${showsName ? "" : "compact"}`, "data-key": node.id, title: `${node.id} at ${node.address}: ${detail}` },
     showsName && [createElement("b", {}, node.id), createElement("small", {}, detail)],
   );
 }
 
+/** @param {string} label @param {NodeStatus[]} nodes @param {boolean} showsNames */
 function createNodeRow(label, nodes, showsNames) {
-  const sortedNodes = nodes.toSorted((left, right) => left.id.localeCompare(right.id, "en", { numeric: true }));
+  const sortedNodes = nodes.toSorted((left, right) => NAME_ORDER.compare(left.id, right.id));
   return createElement(
     "div",
-    { class: "rack" },
+    { class: "rack", "data-key": label },
     createElement("span", { class: "muted" }, label),
     createElement("div", {}, sortedNodes.map((node) => createNodeTile(node, showsNames))),
   );
 }
 
-function createProgress(job) {
-  if (job.stream) {
-    const checkpoint = `checkpoint ${job.stream.checkpointId}`;
-    return job.endTimeMillis
-      ? checkpoint
-      : `${checkpoint}, ${formatStreamField(job.stream, "eventsPerSecond", formatCount)} events/s, lag ${formatLag(job.stream)}`;
-  }
-  return [createElement("progress", { value: job.progress }), ` ${Math.floor(100 * job.progress)}%`];
+/** @param {NodeStatus[]} workers */
+function createWorkerRows(workers) {
+  const racks = [...Map.groupBy(workers, (worker) => worker.rack ?? "")].sort(([left], [right]) => NAME_ORDER.compare(left, right));
+  const showsNames = workers.length <= MAX_NAMED_WORKER_COUNT;
+  return racks.length > MAX_RACK_ROW_COUNT
+    ? createNodeRow("workers", workers, showsNames)
+    : racks.map(([rack, rackWorkers]) => createNodeRow(rack, rackWorkers, showsNames));
 }
 
-function createJobTable(jobs) {
-  const unfinishedJobs = jobs.filter((job) => job.endTimeMillis == null);
-  const finishedJobs = jobs.filter((job) => job.endTimeMillis != null).sort((left, right) => right.endTimeMillis - left.endTimeMillis);
-  const listedJobs = finishedJobs.filter((job, index) => index < MAX_FINISHED_JOB_COUNT || ["FAILED", "ABANDONED"].includes(job.state));
+/** @param {GroupStatus[]} groups */
+function createGroupTable(groups) {
   return createTable(
     {
-      Job: (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.id),
-      Output: (job) => createElement("span", { class: "name", title: job.name }, job.name),
-      State: (job) => createBadge(job.state),
-      Progress: createProgress,
-      Submitted: (job) => formatTime(job.submitTimeMillis),
-      Duration: formatJobDuration,
-      "Wait cause or error": (job) => createElement("span", { class: "message" }, job.error?.message ?? [...job.waitCauses, ...job.warnings].join("\n")),
+      Group: (group) => group.name,
+      "Guaranteed share": (group) => `${group.guaranteedPercent}%`,
+      "Maximum share": (group) => `${group.maxPercent}%`,
+      Tasks: (group) => group.runningTaskCount,
+      "Running batch jobs": (group) => `${group.runningJobCount} of ${group.maxRunningJobCount}`,
+      Queued: (group) => group.queuedJobIds.length,
+      "Oldest in the queue": (group) => createMessage(group.queuedJobIds.slice(0, MAX_LINKED_JOB_COUNT).map((jobId) => [createJobLink(jobId), " "])),
     },
-    [...unfinishedJobs, ...listedJobs],
-    "No job has been submitted.",
+    groups,
+    (group) => group.name,
   );
 }
 
-export async function renderClusterPage(fetchJson, cluster) {
-  const [{ jobs }, { entries }] = await Promise.all([fetchJson("/jobs"), fetchJson("/cluster/events")]);
+/** @param {ClusterStatus} cluster @returns {Promise<Content>} */
+export async function renderClusterPage(cluster) {
+  const [jobList, { entries }, { groups }] = await Promise.all([fetchJobList(), fetchJson("/cluster/events"), fetchJson("/groups")]);
   const { master: masters = [], worker: workers = [] } = Object.groupBy(cluster.nodes, (node) => node.role);
-  const racks = [...Map.groupBy(workers, (worker) => worker.rack)].sort(([left], [right]) =>
-    left.localeCompare(right, "en", { numeric: true }),
-  );
   const aliveWorkers = workers.filter((worker) => worker.state === "ALIVE");
-  const countJobs = (state) => jobs.filter((job) => job.state === state).length;
+  const counts = jobList.countsByState;
   return [
     createFigures({
       "Workers alive": `${aliveWorkers.length} of ${workers.length}`,
       Slots: aliveWorkers.reduce((sum, worker) => sum + worker.slotCount, 0),
-      "Running jobs": countJobs("RUNNING") + countJobs("COMMITTING"),
-      "Queued jobs": countJobs("QUEUED"),
-      "Failed jobs": countJobs("FAILED"),
-      "Abandoned jobs": countJobs("ABANDONED"),
+      "Running jobs": counts.RUNNING + counts.COMMITTING,
+      "Queued jobs": counts.QUEUED,
+      "Failed jobs": counts.FAILED,
+      "Abandoned jobs": counts.ABANDONED,
     }),
-    createSection(
-      "Nodes",
-      createNodeRow("masters", masters, true),
-      racks.map(([rack, rackWorkers]) => createNodeRow(rack, rackWorkers, workers.length <= MAX_NAMED_WORKER_COUNT)),
-    ),
-    createSection("Jobs", createJobTable(jobs)),
-    createSection("Worker events in this epoch", createEventTable(entries)),
+    createSection("Nodes", createNodeRow("masters", masters, true), createWorkerRows(workers)),
+    createJobSection(jobList),
+    createSection("Resource groups", createGroupTable(groups)),
+    createSection("Worker events", createEventTable(entries)),
   ];
 }
