@@ -90,7 +90,7 @@
             <configuration>
               <formats>dir</formats>
               <finalName>keelson</finalName>
-              <outputDirectory>${project.build.directory}/image/opt</outputDirectory>
+              <outputDirectory>${project.build.directory}/image</outputDirectory>
             </configuration>
           </execution>
         </executions>
@@ -116,7 +116,12 @@
             <user>10001</user>
           </container>
           <extraDirectories>
-            <paths>${project.build.directory}/image</paths>
+            <paths>
+              <path>
+                <from>${project.build.directory}/image/keelson</from>
+                <into>/opt</into>
+              </path>
+            </paths>
             <permissions>
               <permission>
                 <file>/opt/keelson/bin/keelson</file>

@@ -24,7 +24,7 @@ masters:
   storageClassName: ""
   # No two masters run on nodes with the same value of this label.
   topologyKey: kubernetes.io/hostname
-  # Master options of docs/configuration.md, as strings.
+  # Master options of docs/configuration.md.
   options: {}
   nodeSelector: {}
   tolerations: []

@@ -56,7 +56,7 @@ spec:
             - --rest-listen=0.0.0.0:7400
             - --memory={{ int .Values.masters.memoryMib }}m
             {{- range $key, $value := .Values.masters.options }}
-            - {{ printf "-D%s=%s" $key $value | quote }}
+            - {{ printf "-D%s=%s" $key (kindIs "string" $value | ternary $value (toJson $value)) | quote }}
             {{- end }}
           ports:
             - { name: https, containerPort: 7400 }

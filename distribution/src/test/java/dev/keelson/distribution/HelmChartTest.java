@@ -116,7 +116,7 @@ class HelmChartTest {
     installChart("other", "masters.count=5");
     installChart(
         "other",
-        "masters.count=5,image=next,workers.maxCount=600,allowEnv={PASSWORD},masters.options.jobs\\.retention=1 h,"
+        "masters.count=5,image=next,workers.maxCount=600,allowEnv={PASSWORD},masters.options.jobs\\.max-history=5000,"
             + "envFrom[0].secretRef.name=passwords,volumes[0].name=shared,volumes[0].persistentVolumeClaim.claimName=shared,volumeMounts[0].name=shared,volumeMounts[0].mountPath=/shared");
 
     assertThat(
@@ -126,7 +126,7 @@ class HelmChartTest {
             "maxReplicas: 600",
             "image: next",
             "--allow-env=PASSWORD",
-            "-Djobs.retention=1 h",
+            "-Djobs.max-history=5000",
             "claimName: shared",
             "keelson-master-4.other.svc");
     assertThatThrownBy(() -> installChart("other", "masters.count=3"))

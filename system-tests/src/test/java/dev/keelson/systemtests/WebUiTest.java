@@ -13,7 +13,6 @@ import dev.keelson.examples.galvor.GalvorJobs;
 import dev.keelson.systemtests.harness.ProcessCluster;
 import dev.keelson.systemtests.harness.ProxyNetwork;
 import dev.keelson.systemtests.outcomes.BlockedCommit;
-import dev.keelson.testservices.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,14 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.WebElement;
 
-/** Uses the web UI in headless Chromium, and leaves screenshots in {@code target/screenshots}. */
+/** Uses the web UI in headless Chromium. */
 @Timeout(180)
 class WebUiTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
@@ -42,7 +37,7 @@ class WebUiTest {
 
   private static ProcessCluster cluster;
   private static KeelsonClient client;
-  private static ChromeDriver browser;
+  private static WebUiBrowser browser;
 
   @BeforeAll
   static void startClusterAndBrowser() throws IOException {
@@ -52,43 +47,20 @@ class WebUiTest {
         new ProcessCluster(
             directory.resolve("cluster"), settings, ProxyNetwork.Scope.NO_LINKS, Map.of());
     client = cluster.getClient();
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(Programs.findProgram("chromium").toFile())
-            .addArguments(
-                "--headless",
-                "--window-size=1400,1100",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    // With both programs given, Selenium downloads nothing.
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
-                .build(),
-            options);
+    browser = new WebUiBrowser(cluster, directory);
   }
 
   @AfterAll
   static void stopClusterAndBrowser() throws IOException {
     try (ProcessCluster _ = cluster) {
       if (browser != null) {
-        browser.quit();
+        browser.close();
       }
     }
   }
 
   @Test
-  void followerRefusesAWrongTokenAndLinksToTheLeader() throws Exception {
+  void followerRefusesAWrongTokenAndShowsTheLeadersView() throws Exception {
     String leaderId = cluster.getLeaderId();
     NodeDefinition follower =
         cluster.getLocalCluster().getDefinition().listMasters().stream()
@@ -96,13 +68,89 @@ class WebUiTest {
             .findFirst()
             .orElseThrow();
 
-    signIn(follower.id(), "wrong");
-    waitForText("The token is missing or is not one of this cluster's");
-    signIn(follower.id(), readViewerToken());
-    waitForText("is not the leader");
+    browser.signIn(follower.id(), "wrong");
+    browser.waitForText("The token is missing or is not one of this cluster's");
+    browser.signIn(follower.id(), browser.readViewerToken());
+    browser.waitForText("leader " + leaderId);
+    assertThat(browser.listTexts("header a:not([hidden])")).containsExactly("Keelson");
 
-    assertThat(browser.executeScript("return document.querySelector('#notice a').href"))
-        .isEqualTo(getUrl(leaderId));
+    browser.signIn(follower.id(), "“" + browser.readViewerToken() + "”");
+    browser.waitForText("Wrong token. It has spaces or characters outside ASCII");
+  }
+
+  @Test
+  void findsFailedJobAmongManyWhileThePageUpdates() throws Exception {
+    String name = "paged " + "long".repeat(45);
+    String failedId =
+        client.submitJob(
+            SubmitJobRequest.forScript(
+                    "CREATE TABLE ids WITH ('connector' = 'range', 'end' = '1'); SELECT 1 / id FROM ids")
+                .withOptions(Map.of("pipeline.name", name)));
+    assertThat(client.waitForJob(failedId, _ -> {}).state()).isEqualTo(JobState.FAILED);
+    for (int index = 0; index < 30; index++) {
+      runNamedQuery("paged " + index);
+    }
+    browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
+    browser.waitForText("paged 29");
+
+    WebElement search = browser.findElement("#search");
+    search.sendKeys("PAGED");
+    browser.waitForText("1 to 25 of 31");
+    WebElement link = browser.findElement("[data-key=Jobs] a");
+    browser.driver.executeScript("scrollTo(0, 80)");
+    runNamedQuery("paged 30");
+    browser.waitForText("1 to 25 of 32");
+
+    assertThat(browser.driver.switchTo().activeElement()).isEqualTo(search);
+    assertThat(link.isDisplayed()).isTrue();
+    assertThat(browser.driver.executeScript("return scrollY >= 80")).isEqualTo(true);
+    browser.clickButton("Next");
+    browser.waitForText("26 to 32 of 32");
+    browser.findElement("option[value=FAILED]").click();
+    browser.waitForText("1 to 1 of 1");
+    assertThat(browser.listTexts("[data-key=Jobs] td"))
+        .contains(failedId, name)
+        .anyMatch(text -> text.matches("\\d{4}-\\d\\d-\\d\\d [\\d:]{8} \\S+"));
+    assertThat(
+            browser.driver.executeScript(
+                "return arguments[0].scrollWidth <= arguments[0].clientWidth",
+                browser.findElement(".name")))
+        .isEqualTo(true);
+  }
+
+  private static void runNamedQuery(String name) {
+    cluster
+        .getRunner()
+        .runJob(SubmitJobRequest.forScript("SELECT 1").withOptions(Map.of("pipeline.name", name)));
+  }
+
+  @Test
+  void editorRunsScriptsAndListsTheCatalog() throws Exception {
+    cluster
+        .getRunner()
+        .runJob(
+            SubmitJobRequest.forScript(
+                "CREATE SCHEMA billing; CREATE TABLE billing.notes AS SELECT '%s' AS note"
+                    .formatted(MARKUP)));
+    browser.signIn(
+        cluster.getLeaderId().equals("master-1") ? "master-2" : "master-1",
+        browser.readSubmitterToken());
+    browser.waitForText("Resource groups");
+    browser.findElement("#editor-link").click();
+    browser.waitForText("1 tables and views");
+
+    browser.clickButton("billing.notes");
+    waitUntil("the columns are shown", () -> browser.listTexts("#result td").contains("note"));
+    browser.findElement("#script").sendKeys("SELECT note, CAST(NULL AS INT) FROM billing.note");
+    browser.clickButton("Run");
+    waitUntil("the error is shown", () -> browser.countElements(".alert.ERROR") == 1);
+    browser.findElement("#script").sendKeys("s", Keys.chord(Keys.CONTROL, Keys.ENTER));
+
+    waitUntil(
+        "the row is shown", () -> browser.listTexts("#result td").equals(List.of(MARKUP, "NULL")));
+    browser.saveScreenshot("editor");
+    browser.findElement("[name=search]").sendKeys("${x}' OR TRUE --", Keys.ENTER);
+    browser.waitForText("0 tables and views");
   }
 
   @Test
@@ -119,14 +167,14 @@ class WebUiTest {
                 .withOptions(Map.of("input", input.toString())));
     assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.FAILED);
 
-    signIn(cluster.getLeaderId(), readViewerToken());
-    waitForText(MARKUP);
-    openJob(jobId);
-    waitForText("INVALID_CAST");
-    waitForText("Task 0 of stage 0 failed on worker-");
+    browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
+    browser.waitForText(MARKUP);
+    browser.openJob(jobId);
+    browser.waitForText("INVALID_CAST");
+    browser.waitForText("Task 0 of stage 0 failed on worker-");
 
-    assertThat(countElements("img")).isZero();
-    saveScreenshot("failed-job");
+    assertThat(browser.countElements("img")).isZero();
+    browser.saveScreenshot("failed-job");
   }
 
   @Test
@@ -135,13 +183,13 @@ class WebUiTest {
       String jobId = commit.submitJob(client, directory.resolve("export"));
       client.resolveJob(jobId);
 
-      signIn(cluster.getLeaderId(), readViewerToken());
-      openJob(jobId);
-      waitForText("UNPUBLISHED");
+      browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
+      browser.openJob(jobId);
+      browser.waitForText("UNPUBLISHED");
 
-      assertThat(countElements(".badge.ABANDONED, .badge.PUBLISHED, .badge.UNPUBLISHED"))
+      assertThat(browser.countElements(".badge.ABANDONED, .badge.PUBLISHED, .badge.UNPUBLISHED"))
           .isEqualTo(3);
-      saveScreenshot("abandoned-job");
+      browser.saveScreenshot("abandoned-job");
     }
   }
 
@@ -172,62 +220,29 @@ class WebUiTest {
     waitUntil("the batch job is under way", () -> client.getJob(batchJobId).progress() > 0.3);
     cluster.destroyNodes(List.of("worker-4"));
 
-    signIn(cluster.getLeaderId(), readViewerToken());
-    waitForText("Worker worker-4 in rack rack-2 is SUSPECT: its process has ended");
-    assertThat(countElements(".node.ALIVE")).isEqualTo(6);
-    saveScreenshot("cluster");
+    browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
+    browser.waitForText("Worker worker-4 in rack rack-2 is SUSPECT: its process has ended");
+    assertThat(browser.countElements(".node.ALIVE")).isEqualTo(6);
+    browser.saveScreenshot("cluster");
 
-    openJob(batchJobId);
-    waitUntil("the job has charts", () -> countElements(".chart") > 0);
+    browser.openJob(batchJobId);
+    waitUntil("the job has charts", () -> browser.countElements(".chart") > 0);
     Files.createFile(barrier.resolve("open"));
     int stageCount = client.waitForJob(batchJobId, _ -> {}).stages().size();
-    waitForText("SUCCEEDED");
-    assertThat(countElements(".stage")).isEqualTo(stageCount);
-    assertThat(countElements(".fault")).isPositive();
-    waitForText("Recomputed until the next");
-    saveScreenshot("batch-job");
+    browser.waitForText("SUCCEEDED");
+    assertThat(browser.countElements(".stage")).isEqualTo(stageCount);
+    assertThat(browser.countElements(".fault")).isPositive();
+    browser.waitForText("Recomputed until the next");
+    assertThat(browser.listTexts(".lines")).anyMatch(lines -> lines.matches("\\d+-\\d+.*"));
+    assertThat(browser.countElements(".stage.critical"))
+        .isEqualTo(browser.countElements(".edge.critical") + 1)
+        .isGreaterThan(1);
+    browser.saveScreenshot("batch-job");
 
-    openJob(streamJobId);
-    waitForText("Lag of the committed view");
-    assertThat(countElements(".chart .series")).isEqualTo(3);
-    saveScreenshot("stream-job");
-  }
-
-  private static String readViewerToken() throws IOException {
-    return cluster.getLocalCluster().getCredentials().findViewerToken().orElseThrow();
-  }
-
-  private static String getUrl(String masterId) {
-    return "http://127.0.0.1:%d/".formatted(cluster.getLocalCluster().getNode(masterId).restPort());
-  }
-
-  private static void signIn(String masterId, String token) {
-    browser.get(getUrl(masterId));
-    browser.executeScript("sessionStorage.clear()");
-    browser.navigate().refresh();
-    browser.findElement(By.id("token")).sendKeys(token, Keys.ENTER);
-  }
-
-  private static void openJob(String jobId) throws InterruptedException {
-    browser.executeScript("location.hash = arguments[0]", "#/jobs/" + jobId);
-    waitForText("Job " + jobId);
-  }
-
-  // The page replaces its elements every second, so each query is one script.
-
-  private static void waitForText(String text) throws InterruptedException {
-    waitUntil(
-        "the page shows " + text,
-        () -> browser.executeScript("return document.body.innerText").toString().contains(text));
-  }
-
-  private static long countElements(String selector) {
-    return (Long)
-        browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
-  }
-
-  private static void saveScreenshot(String name) throws IOException {
-    Path outputDirectory = Files.createDirectories(Path.of("target/screenshots"));
-    Files.write(outputDirectory.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+    browser.openJob(streamJobId);
+    browser.waitForText("Lag of the committed view");
+    assertThat(browser.countElements(".chart .series")).isEqualTo(3);
+    assertThat(browser.countElements("#page button")).isZero();
+    browser.saveScreenshot("stream-job");
   }
 }

@@ -1,6 +1,12 @@
 package dev.keelson.api.client;
 
 import java.util.List;
+import java.util.Map;
 
-/** The response to {@code GET /api/v1/jobs}, oldest job first. */
-public record JobList(List<JobStatus> jobs) {}
+/**
+ * The response to {@code GET /api/v1/jobs}.
+ *
+ * @param matchCount the jobs that match the request's filters, on all pages
+ * @param countsByState of all jobs in the history
+ */
+public record JobList(List<JobStatus> jobs, int matchCount, Map<JobState, Integer> countsByState) {}

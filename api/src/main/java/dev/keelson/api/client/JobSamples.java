@@ -1,18 +1,22 @@
 package dev.keelson.api.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The response to {@code GET /api/v1/jobs/{id}/samples}: the job's recent figures, oldest first, as
- * far as the current leader has observed them.
+ * The response to {@code GET /api/v1/jobs/{id}/samples}: the job's recent figures, oldest first.
  */
 public record JobSamples(List<Sample> samples) {
-  /** The figures at one time. Those of the other kind of job are 0. */
+  /**
+   * The figures at one time. Those of a stream are null for a batch job, and while they are
+   * unknown.
+   */
   public record Sample(
       long timeMillis,
       double progress,
       double recomputedTaskSeconds,
-      double eventsPerSecond,
-      long lagMillis,
-      long checkpointDurationMillis) {}
+      double lostTaskSeconds,
+      @Nullable Double eventsPerSecond,
+      @Nullable Long lagMillis,
+      @Nullable Long checkpointDurationMillis) {}
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response to {@code GET /api/v1/jobs/{id}}. Times are milliseconds since the Unix epoch.
  *
- * @param name the tables that the job writes, or {@code query}
+ * @param name the {@code pipeline.name}, or else the tables that the job writes, or {@code query}
  * @param progress the estimated completed fraction of a batch job, from 0 to 1; null for a stream
  *     job
  * @param endTimeMillis null until {@code state} is terminal

@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,21 @@ public final class KeelsonClient implements AutoCloseable {
     return connection.send("/jobs", null, RESPONSE_TIMEOUT, JobList.class).jobs();
   }
 
+  /**
+   * Returns the jobs whose id, name, tables, group or error contain {@code searchText}, oldest
+   * first.
+   *
+   * @param state null for all states
+   */
+  public JobList searchJobs(String searchText, @Nullable JobState state) {
+    return connection.send(
+        "/jobs?search=%s&state=%s"
+            .formatted(URLEncoder.encode(searchText, UTF_8), Objects.toString(state, "")),
+        null,
+        RESPONSE_TIMEOUT,
+        JobList.class);
+  }
+
   public JobStatus getJob(String jobId) {
     return pollJob(jobId, Duration.ZERO);
   }
@@ -132,6 +148,14 @@ public final class KeelsonClient implements AutoCloseable {
   /** Ends a stream job, which keeps its last checkpoint. */
   public JobStatus stopJob(String jobId) {
     return postJobAction(jobId, "stop");
+  }
+
+  /**
+   * Deletes the checkpoint of an ended stream job, which then cannot be resumed and leaves the
+   * history.
+   */
+  public JobStatus deleteJob(String jobId) {
+    return postJobAction(jobId, "delete");
   }
 
   /** Ends the retries of a {@code COMMITTING} job whose sink refuses the commit. */

@@ -3,9 +3,10 @@ package dev.keelson.api.client;
 /**
  * Totals over the task attempts of a job.
  *
- * @param taskSeconds the run time of all attempts
+ * @param taskSeconds the run time of all attempts, with an estimate for those that are running
  * @param recomputedTaskCount attempts that reran a task whose finished output was lost
  * @param recomputedTaskSeconds the run time of those attempts
+ * @param lostTaskSeconds how long attempts had run when their workers failed
  * @param failedAttemptCount attempts that ended with an error or with the loss of their worker
  * @param partial whether the totals are only lower bounds, as after a failover
  */
@@ -14,8 +15,9 @@ public record TaskTotals(
     double taskSeconds,
     long recomputedTaskCount,
     double recomputedTaskSeconds,
+    double lostTaskSeconds,
     long failedAttemptCount,
     long spilledBytes,
     boolean partial) {
-  public static final TaskTotals EMPTY = new TaskTotals(0, 0, 0, 0, 0, 0, false);
+  public static final TaskTotals EMPTY = new TaskTotals(0, 0, 0, 0, 0, 0, 0, false);
 }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,10 +40,23 @@ public final class JobCommand {
   }
 
   @Command(name = "list", description = "Lists the running jobs and the job history.")
-  void listJobs(@Mixin ListOptions options) throws IOException {
+  void listJobs(
+      @Option(
+              names = "--search",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Only jobs with this text in their id, name, tables, group or error.")
+          String searchText,
+      @Option(
+              names = "--state",
+              paramLabel = "STATE",
+              description = "Only jobs in this state: ${COMPLETION-CANDIDATES}.")
+          @Nullable JobState state,
+      @Mixin ListOptions options)
+      throws IOException {
     try (KeelsonClient client = options.connection.createClient()) {
-      List<JobStatus> jobs = client.listJobs();
-      print(options, new JobList(jobs), output -> JobReport.printList(jobs, output));
+      JobList list = client.searchJobs(searchText, state);
+      print(options, list, output -> JobReport.printList(list.jobs(), output));
     }
   }
 
@@ -126,6 +140,23 @@ public final class JobCommand {
       @Mixin ListOptions options)
       throws IOException {
     endJob(jobId, options, client -> client.stopJob(jobId), Set.of(JobState.STOPPED));
+  }
+
+  @Command(
+      name = "delete",
+      description = "Deletes the checkpoint of an ended stream job, which then cannot be resumed.")
+  void deleteJob(
+      @Parameters(paramLabel = "JOB_ID", description = JOB_ID_DESCRIPTION) String jobId,
+      @Mixin ListOptions options)
+      throws IOException {
+    try (KeelsonClient client = options.connection.createClient()) {
+      print(
+          options,
+          client.deleteJob(jobId),
+          output ->
+              output.printf(
+                  "Job %s is deleted. Its files are removed in the background.%n", jobId));
+    }
   }
 
   @Command(

@@ -126,14 +126,15 @@ public final class JobReport {
     TaskTotals tasks = job.tasks();
     output.printf(
         Locale.ROOT,
-        "Tasks%s: %,d finished (%.1f s), %,d recomputed (%.1f s), %,d failed attempts, %s spilled%n",
+        "Tasks%s: %,d finished (%.1f s), %,d recomputed (%.1f s), %,d failed attempts, %s spilled, %.1f s lost with workers%n",
         tasks.partial() ? ", at least" : "",
         tasks.finishedTaskCount(),
         tasks.taskSeconds(),
         tasks.recomputedTaskCount(),
         tasks.recomputedTaskSeconds(),
         tasks.failedAttemptCount(),
-        formatBytes(tasks.spilledBytes()));
+        formatBytes(tasks.spilledBytes()),
+        tasks.lostTaskSeconds());
     if (!job.stages().isEmpty()) {
       printStages(job.stages(), output);
     }
@@ -160,11 +161,9 @@ public final class JobReport {
             "stage", "tasks", "running", "rows", "output", "spilled", "task s", "max s", "name");
     IntStream.range(0, 8).forEach(table::alignRight);
     for (StageStatus stage : stages) {
-      // A running task reports its figures only when it finishes.
+      // A running task reports its sizes only when it finishes.
       boolean isUnknown =
-          stage.partial()
-              || (stage.taskSeconds() == 0
-                  && stage.runningTaskCount() + stage.finishedTaskCount() > 0);
+          stage.partial() || (stage.finishedTaskCount() == 0 && stage.runningTaskCount() > 0);
       table.addRow(
           Integer.toString(stage.id()),
           stage.finishedTaskCount() + "/" + stage.taskCount(),
@@ -172,8 +171,8 @@ public final class JobReport {
           isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%,d", stage.outputRowCount()),
           isUnknown ? UNKNOWN : formatBytes(stage.outputBytes()),
           isUnknown ? UNKNOWN : formatBytes(stage.spilledBytes()),
-          isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.taskSeconds()),
-          isUnknown ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.maxTaskSeconds()),
+          stage.partial() ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.taskSeconds()),
+          stage.partial() ? UNKNOWN : String.format(Locale.ROOT, "%.2f", stage.maxTaskSeconds()),
           stage.name() + (stage.checkpointed() ? " (checkpointed)" : ""));
     }
     table.print(output);

@@ -187,6 +187,9 @@ public final class GarbageCollector {
         logger.warn("Cannot scan the storage for orphans: {}", e.toString());
       }
     }
+    finishedJobs.stream()
+        .filter(job -> job.getIsDeleted() && job.getIsSwept() && !awaitsProbe(job, nowMillis))
+        .forEach(job -> sweep.addExpiredJobIds(job.getJobId()));
     // Separate limits, so that many small batch jobs cannot expire a stream's last checkpoint.
     addExpiredJobs(
         sweep,

@@ -6,6 +6,7 @@ import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.commit.Retrier;
 import dev.keelson.master.scheduler.BatchScheduler;
+import dev.keelson.master.scheduler.JobProgress;
 import dev.keelson.master.scheduler.SchedulerCommand;
 import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
@@ -21,6 +22,7 @@ import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.JobSample;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
@@ -64,6 +66,7 @@ final class BatchJobManager {
   }
 
   private final LeaderContext context;
+  private final Map<String, JobSample> inheritedSamples;
   private final EventLoop loop;
   private final BatchScheduler scheduler;
   private final StreamCoordinator coordinator;
@@ -83,6 +86,7 @@ final class BatchJobManager {
       CommitManager commits,
       ResourceGroups groups) {
     this.context = context;
+    inheritedSamples = context.state().getObservations().getLastSamples();
     this.loop = machines.loop();
     this.scheduler = machines.scheduler();
     this.coordinator = machines.coordinator();
@@ -200,7 +204,7 @@ final class BatchJobManager {
     AdmittedJob job = admittedJobs.get(jobId);
     return scheduler
         .getProgress(jobId)
-        .map(JobSummary::createForBatch)
+        .map(progress -> createSummary(jobId, progress))
         .orElse(
             job != null
                 ? job.finalSummary
@@ -331,9 +335,16 @@ final class BatchJobManager {
     return Retrier.createForOutages(context, jobId).call("Storing a scheduling decision", write);
   }
 
+  private JobSummary createSummary(String jobId, JobProgress progress) {
+    return JobSummary.createForBatch(
+        progress,
+        findJob(jobId).map(job -> job.getSubmission().getLinesByRelationMap()).orElse(Map.of()),
+        inheritedSamples.getOrDefault(jobId, JobSample.getDefaultInstance()));
+  }
+
   private void completeJob(SchedulerCommand.CompleteJob completion) {
     JobSummary summary =
-        retainSummary(completion.jobId(), JobSummary.createForBatch(completion.progress()));
+        retainSummary(completion.jobId(), createSummary(completion.jobId(), completion.progress()));
     findJob(completion.jobId())
         .filter(JobRecords::isLive)
         .ifPresent(job -> commits.startBatchCommit(job, completion, summary));
@@ -341,7 +352,7 @@ final class BatchJobManager {
 
   private void failJob(SchedulerCommand.FailJob failure) {
     JobSummary summary =
-        retainSummary(failure.jobId(), JobSummary.createForBatch(failure.progress()));
+        retainSummary(failure.jobId(), createSummary(failure.jobId(), failure.progress()));
     JobEnd.Builder end =
         JobEnd.newBuilder().setOutcome(JobOutcome.FAILED).setFailure(failure.failure());
     executor.executeConcurrently(

@@ -9,10 +9,12 @@ import dev.keelson.master.scheduler.JobProgress;
 import dev.keelson.master.scheduler.JobProgress.StageProgress;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.JobSample;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ public record JobSummary(
 
   /** For a job that has not been read yet, or that has ended without a summary. */
   static final JobSummary UNKNOWN =
-      new JobSummary(0, List.of(), new TaskTotals(0, 0, 0, 0, 0, 0, true), List.of(), null);
+      new JobSummary(0, List.of(), new TaskTotals(0, 0, 0, 0, 0, 0, 0, true), List.of(), null);
 
   private static final List<String> UNLOGGED_STREAM_FIELDS =
       Stream.of(StreamStatus.class.getRecordComponents())
@@ -38,42 +40,29 @@ public record JobSummary(
   // Bounds the job's last log record and the history.
   private static final int MAX_STORED_STAGE_COUNT = 500;
 
-  static JobSummary createForBatch(JobProgress progress) {
+  /**
+   * The progress and the costs of faults continue from {@code inherited}, the last sample of an
+   * earlier leader.
+   */
+  static JobSummary createForBatch(
+      JobProgress progress, Map<String, String> linesByRelation, JobSample inherited) {
     List<StageProgress> stages = progress.stages();
     TaskTotals totals =
         new TaskTotals(
             stages.stream().mapToLong(StageProgress::finishedTaskCount).sum(),
             progress.taskSeconds(),
             progress.recomputedTaskCount(),
-            progress.recomputedTaskSeconds(),
+            inherited.getRecomputedTaskSeconds() + progress.recomputedTaskSeconds(),
+            inherited.getLostTaskSeconds() + progress.lostTaskSeconds(),
             progress.failedAttemptCount(),
             stages.stream().mapToLong(StageProgress::spilledBytes).sum(),
             progress.isInherited());
     return new JobSummary(
-        progress.fraction(),
+        Math.max(inherited.getProgress(), progress.fraction()),
         progress.waitCauses(),
         totals,
-        stages.stream().map(JobSummary::createStageStatus).toList(),
+        StageStatuses.createStatuses(stages, linesByRelation),
         null);
-  }
-
-  private static StageStatus createStageStatus(StageProgress stage) {
-    return new StageStatus(
-        stage.stageId(),
-        stage.name(),
-        stage.inputStageIds(),
-        stage.taskCount(),
-        stage.activeAttemptCount(),
-        stage.finishedTaskCount(),
-        stage.outputRowCount(),
-        stage.outputBytes(),
-        stage.spilledBytes(),
-        stage.taskSeconds(),
-        stage.maxTaskSeconds(),
-        stage.startSeconds(),
-        stage.endSeconds(),
-        stage.isCheckpointed(),
-        stage.isPartial());
   }
 
   /**

@@ -138,7 +138,11 @@ public final class Leader {
                 loop.getNowMillis() - startMillis - recoveryMillis));
     // The registrations that have queued up precede the timeout for adopting stream tasks.
     loop.execute(streamThread::start);
-    loop.runEvents(core::advanceTime);
+    loop.runEvents(
+        () -> {
+          statusReporter.logObservations(loop.getNowMillis());
+          return core.advanceTime();
+        });
   }
 
   private void runStreamLoop() {

@@ -36,7 +36,7 @@ public final class LeaderCore {
         StateMachines.createForEpoch(
             context, environment.loop(), environment.streamLoop(), settings);
     scheduler = machines.scheduler();
-    ClusterTimeline timeline = new ClusterTimeline();
+    ClusterTimeline timeline = new ClusterTimeline(context);
     jobs = new JobManager(context, machines, executor, readIsolation, settings.groups());
     workers =
         new WorkerManager(
@@ -48,7 +48,8 @@ public final class LeaderCore {
             jobs::logTaskFailure,
             endedJobListener,
             environment.exitProbe());
-    statusReporter = new StatusReporter(context, environment.loop(), workers, jobs, timeline);
+    statusReporter =
+        new StatusReporter(context, environment.loop(), workers, jobs, timeline, settings.groups());
   }
 
   /** Makes every change of a job in the log an event. It precedes the epoch's first decision. */

@@ -74,6 +74,23 @@ public final class OperatorCommands {
     return statusReporter.awaitJobStatus(jobId, STOP_WAIT);
   }
 
+  public JobStatus deleteJob(String jobId) throws InterruptedException {
+    JobStatus status = statusReporter.awaitJobStatus(jobId, Duration.ZERO);
+    context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsDeletion(true));
+    JobRecord job = context.state().getJobs().findJob(jobId).orElse(null);
+    if (job != null && !job.getIsDeleted()) {
+      String reason =
+          StreamAdmission.findResumeRejectionReason(job)
+              .orElse(
+                  JobRecords.holdsViewState(job)
+                      ? "it holds the state of a materialized view; drop the view"
+                      : "it has unpublished checkpoints; resume it, or give them up with 'job resolve'");
+      throw new RequestRefusedException(
+          Reason.INVALID_STATE, "Job %s cannot be deleted: %s".formatted(jobId, reason));
+    }
+    return status;
+  }
+
   public JobStatus resolveJob(String jobId) throws InterruptedException {
     JobRecord job = statusReporter.getJob(jobId);
     JobState state = JobRecords.getState(job);

@@ -1,36 +1,58 @@
 package dev.keelson.master.leader;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.keelson.api.client.ApiError;
+import dev.keelson.api.client.GroupList;
+import dev.keelson.api.client.GroupStatus;
+import dev.keelson.api.client.JobList;
 import dev.keelson.api.client.JobLog;
 import dev.keelson.api.client.JobSamples;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.NodeStatus;
+import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.TableStatus;
+import dev.keelson.master.admission.ResourceGroup;
+import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.TableOutcomes;
+import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.TableOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Answers status requests from the replicated state and the state machines. Thread-safe; blocks.
  */
 public final class StatusReporter {
+  /**
+   * Not a divisor of the usual checkpoint intervals, so that samples show the whole range of the
+   * lag.
+   */
+  private static final long SAMPLE_INTERVAL_MILLIS = 730;
+
   private final LeaderContext context;
   private final EventLoop loop;
   private final WorkerManager workers;
   private final JobManager jobs;
   private final ClusterTimeline timeline;
-  private final JobSampler sampler = new JobSampler();
+  private final ResourceGroups groups;
   private long nextSampleMillis; // Only the event loop accesses it.
 
   StatusReporter(
@@ -38,7 +60,9 @@ public final class StatusReporter {
       EventLoop loop,
       WorkerManager workers,
       JobManager jobs,
-      ClusterTimeline timeline) {
+      ClusterTimeline timeline,
+      ResourceGroups groups) {
+    this.groups = groups;
     this.context = context;
     this.loop = loop;
     this.workers = workers;
@@ -71,15 +95,71 @@ public final class StatusReporter {
     return getStatus(getJob(jobId), true);
   }
 
-  public List<JobStatus> listJobs() {
+  public JobList listJobs(JobFilter filter) {
     context.log().confirmLeadership();
-    return context.state().getJobs().listJobs().stream().map(job -> getStatus(job, false)).toList();
+    Set<String> queuedIds =
+        loop.tryCall(
+                () ->
+                    context.state().getJobs().listUnfinishedJobs().stream()
+                        .map(JobRecord::getJobId)
+                        .filter(jobs::isQueued)
+                        .collect(Collectors.toSet()))
+            .orElse(Set.of());
+    Map<JobState, Integer> countsByState =
+        new EnumMap<>(Maps.toMap(EnumSet.allOf(JobState.class), _ -> 0));
+    List<JobRecord> matches = new ArrayList<>();
+    for (JobRecord job : context.state().getJobs().listJobs()) {
+      JobState state =
+          queuedIds.contains(job.getJobId()) ? JobState.QUEUED : JobRecords.getState(job);
+      countsByState.merge(state, 1, Integer::sum);
+      if (filter.matchesJob(job, state)) {
+        matches.add(job);
+      }
+    }
+    return new JobList(
+        filter.selectPage(matches).map(job -> getStatus(job, false)).toList(),
+        matches.size(),
+        countsByState);
+  }
+
+  public GroupList listGroups() {
+    ListMultimap<ResourceGroup, JobStatus> jobsByGroup = ArrayListMultimap.create();
+    context.state().getJobs().listUnfinishedJobs().stream()
+        .filter(job -> !JobRecords.isStream(job))
+        .forEach(
+            job ->
+                jobsByGroup.put(
+                    groups.getGroup(job.getSubmission().getGroupName()), getStatus(job, true)));
+    return new GroupList(
+        new TreeMap<>(groups.groupsByName())
+            .values().stream()
+                .map(group -> createGroupStatus(group, jobsByGroup.get(group)))
+                .toList());
+  }
+
+  private static GroupStatus createGroupStatus(ResourceGroup group, List<JobStatus> groupJobs) {
+    List<String> queuedIds =
+        groupJobs.stream()
+            .filter(job -> job.state() == JobState.QUEUED)
+            .map(JobStatus::id)
+            .toList();
+    return new GroupStatus(
+        group.name(),
+        group.guaranteedPercent(),
+        group.maxPercent(),
+        groupJobs.size() - queuedIds.size(),
+        group.maxRunningJobCount(),
+        groupJobs.stream()
+            .flatMap(job -> job.stages().stream())
+            .mapToInt(StageStatus::runningTaskCount)
+            .sum(),
+        queuedIds);
   }
 
   /** Returns the status of the jobs that are not finished, without confirming the leadership. */
   public List<JobStatus> listUnfinishedJobs() {
     return context.state().getJobs().listUnfinishedJobs().stream()
-        .map(job -> getStatus(job, false))
+        .map(job -> getStatus(job, true))
         .toList();
   }
 
@@ -176,44 +256,50 @@ public final class StatusReporter {
         cause);
   }
 
-  /**
-   * Returns the job's logged events, and the cluster's faults that this leader saw while it ran.
-   */
+  /** Returns the job's logged events, and the workers' events while it ran. */
   public JobLog getJobLog(String jobId) {
     JobRecord job = getJob(jobId);
     long endMillis = JobRecords.isFinished(job) ? job.getEndTimeMillis() : Long.MAX_VALUE;
-    return new JobLog(
+    return createLog(
         Stream.concat(
-                job.getEventsList().stream()
-                    .map(
-                        event ->
-                            new JobLog.Entry(
-                                event.getTimeMillis(), event.getLevel(), event.getMessage())),
-                timeline.listEntries().stream()
-                    .filter(
-                        entry ->
-                            entry.timeMillis() > job.getSubmitTimeMillis()
-                                && entry.timeMillis() <= endMillis))
-            .sorted(Comparator.comparingLong(JobLog.Entry::timeMillis))
+            job.getEventsList().stream(),
+            timeline.listEvents().stream()
+                .filter(
+                    event ->
+                        event.getTimeMillis() > job.getSubmitTimeMillis()
+                            && event.getTimeMillis() <= endMillis)));
+  }
+
+  private static JobLog createLog(Stream<JobEvent> events) {
+    return new JobLog(
+        events
+            .sorted(Comparator.comparingLong(JobEvent::getTimeMillis))
+            .map(
+                event ->
+                    new JobLog.Entry(event.getTimeMillis(), event.getLevel(), event.getMessage()))
             .toList());
+  }
+
+  void logObservations(long nowMillis) {
+    timeline.logDueBatch(nowMillis);
   }
 
   /** Runs on the event loop. */
   void sampleJobs(long nowMillis) {
     if (nowMillis >= nextSampleMillis) {
-      nextSampleMillis = nowMillis + JobSampler.INTERVAL_MILLIS;
+      nextSampleMillis = nowMillis + SAMPLE_INTERVAL_MILLIS;
       context.state().getJobs().listUnfinishedJobs().stream()
           .filter(job -> JobRecords.isLive(job) && !jobs.isQueued(job.getJobId()))
-          .forEach(job -> sampler.addSample(job.getJobId(), nowMillis, jobs.getSummary(job)));
+          .forEach(job -> timeline.addSample(job.getJobId(), nowMillis, jobs.getSummary(job)));
     }
   }
 
   public JobSamples getJobSamples(String jobId) {
-    return sampler.getSamples(getJob(jobId).getJobId());
+    return timeline.getSamples(getJob(jobId).getJobId());
   }
 
   public JobLog getTimeline() {
-    return new JobLog(timeline.listEntries());
+    return createLog(timeline.listEvents().stream());
   }
 
   public List<NodeStatus> listWorkers() {

@@ -337,13 +337,15 @@ final class StreamAdmission {
     return job;
   }
 
-  private static Optional<String> findResumeRejectionReason(JobRecord job) {
+  static Optional<String> findResumeRejectionReason(JobRecord job) {
     if (!JobRecords.isStream(job)) {
       return Optional.of("it is a batch job");
     } else if (!JobRecords.isFinished(job)) {
       return Optional.of("it is " + JobRecords.getState(job));
     } else if (!job.getSuccessorJobId().isEmpty()) {
       return Optional.of("job %s has resumed it".formatted(job.getSuccessorJobId()));
+    } else if (job.getIsDeleted()) {
+      return Optional.of("it is deleted");
     } else if (job.getIsResolved()) {
       return Optional.of("its last checkpoint was never published");
     }

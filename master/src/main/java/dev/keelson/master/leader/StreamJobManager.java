@@ -49,10 +49,15 @@ final class StreamJobManager {
   /**
    * The figures that the manager keeps beside the coordinator's, which end with its last action.
    */
+  private static final long MAX_UNKNOWN_LAG_MILLIS = 15_000;
+
   private static final class ManagedJob {
     // An earlier leader may have sent the barrier of the next checkpoint, and a rate needs two.
     long firstMeasuredCheckpointId;
     long publicationTimeMillis;
+    // The inherited lag is too high until that checkpoint, but a stalled job must not hide it for
+    // long.
+    long unknownLagEndMillis;
     int loggedRestartCount;
     JobSummary lastSummary = JobSummary.EMPTY;
     StreamPlan plan = StreamPlan.getDefaultInstance();
@@ -91,8 +96,9 @@ final class StreamJobManager {
     String directory = context.connectorContext().getJobDirectory(jobId);
     long publishedCheckpointId = checkpoint.getCheckpointId() - job.getPendingCommitsCount();
     ManagedJob managedJob = new ManagedJob();
-    managedJob.firstMeasuredCheckpointId =
-        checkpoint.getCheckpointId() == 0 ? 1 : checkpoint.getCheckpointId() + 2;
+    managedJob.firstMeasuredCheckpointId = checkpoint.getCheckpointId() + 2;
+    managedJob.unknownLagEndMillis =
+        checkpoint.getCheckpointId() == 0 ? 0 : loop.getNowMillis() + MAX_UNKNOWN_LAG_MILLIS;
     managedJob.plan = plan.getStream();
     jobs.put(jobId, managedJob);
     coordinator.addJob(
@@ -211,13 +217,16 @@ final class StreamJobManager {
             .orElse(job.lastSummary);
   }
 
-  private static JobSummary createSummary(ManagedJob job, StreamJobStatus status) {
+  private JobSummary createSummary(ManagedJob job, StreamJobStatus status) {
     List<String> unknownFields = new ArrayList<>();
     if (job.publicationTimeMillis == 0) {
       unknownFields.add("checkpointTimeMillis");
     }
     if (status.publishedCheckpointId() < job.firstMeasuredCheckpointId) {
       unknownFields.addAll(List.of("checkpointDurationMillis", "eventsPerSecond"));
+      if (loop.getNowMillis() < job.unknownLagEndMillis) {
+        unknownFields.add("lagMillis");
+      }
     }
     StreamStatus stream =
         new StreamStatus(

@@ -187,6 +187,17 @@ final class SubmissionPlanner {
         .getValue(plan.getSettings())
         .filter(name -> !name.equals(ResourceGroup.DEFAULT_NAME))
         .ifPresent(submission::setGroupName);
+    CommonOptions.NAME
+        .getValue(plan.getSettings())
+        .or(
+            () ->
+                context
+                    .state()
+                    .getJobs()
+                    .findJob(Objects.toString(request.resumeJobId(), ""))
+                    .map(job -> job.getSubmission().getName()))
+        .ifPresent(submission::setName);
+    submission.putAllLinesByRelation(plan.getLinesByRelationMap());
     SinkProfiles.addProfiles(plan.getSinksList(), context.sinkFactory(), submission);
 
     context

@@ -25,6 +25,7 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
   private final WorkerReachability reachability;
   private final Executor executor;
   private final Consumer<String> disconnectListener;
+  private volatile String restUrl = "";
 
   /** {@code disconnectListener} gets the id of each master whose connection closes. */
   RaftCallHandler(
@@ -38,6 +39,10 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
     this.reachability = reachability;
     this.executor = executor;
     this.disconnectListener = disconnectListener;
+  }
+
+  void setRestUrl(String url) {
+    restUrl = url;
   }
 
   @Override
@@ -68,6 +73,7 @@ final class RaftCallHandler implements FrameHandler<RaftCall> {
       case GET_POSITION ->
           member.createPositionReport().toBuilder()
               .setMaxProtocolVersion(ProtocolVersions.CURRENT.max())
+              .setRestUrl(restUrl)
               .setHearsWorkers(reachability.hasRecentWorkerHeartbeat())
               .build()
               .toByteArray();

@@ -6,9 +6,11 @@ import dev.keelson.protocol.transport.FrameHandler;
 import dev.keelson.protocol.transport.Transport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +46,7 @@ public final class ReplicatedLog implements AutoCloseable {
   private final RaftCallHandler callHandler;
   private final ExecutorService callExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-call-", 0).daemon().factory());
+  private final Map<String, String> restUrlsByNodeId = new ConcurrentHashMap<>();
   private final Semaphore roleChanges = new Semaphore(0);
   private volatile @Nullable Throwable failure;
   private volatile boolean closed;
@@ -176,6 +179,30 @@ public final class ReplicatedLog implements AutoCloseable {
                         (report, error) ->
                             error == null && report.getMaxProtocolVersion() >= version)
                     .join());
+  }
+
+  public void announceRestUrl(String url) {
+    callHandler.setRestUrl(url);
+    restUrlsByNodeId.put(nodeId, url);
+  }
+
+  /**
+   * Returns the URLs that the members have announced so far, and asks them again without blocking.
+   */
+  public List<String> listRestUrls() {
+    List<RaftMember> members = getMembers();
+    for (RaftMember other : members) {
+      if (!other.nodeId().equals(nodeId)) {
+        var _ =
+            peers
+                .requestPosition(other)
+                .thenAccept(report -> restUrlsByNodeId.put(other.nodeId(), report.getRestUrl()));
+      }
+    }
+    return members.stream()
+        .map(other -> restUrlsByNodeId.getOrDefault(other.nodeId(), ""))
+        .filter(url -> !url.isEmpty())
+        .toList();
   }
 
   public void recordWorkerHeartbeat() {

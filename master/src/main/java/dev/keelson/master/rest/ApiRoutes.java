@@ -7,11 +7,14 @@ import com.google.common.base.Enums;
 import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.JobList;
+import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.ReplaceMasterRequest;
 import dev.keelson.api.client.ResultPage;
+import dev.keelson.api.client.SessionStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
+import dev.keelson.master.leader.JobFilter;
 import dev.keelson.master.leader.JobSubmitter;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.request.RequestRefusedException;
@@ -22,9 +25,11 @@ import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -42,11 +47,7 @@ final class ApiRoutes {
     return List.of(
         new Route("POST", "/api/v1/jobs", Role.SUBMITTER, this::submitJob),
         new Route("POST", "/api/v1/edit-checks", Role.SUBMITTER, this::checkEdit),
-        new Route(
-            "GET",
-            "/api/v1/jobs",
-            Role.VIEWER,
-            _ -> new JobList(masters.getLeader().getStatusReporter().listJobs())),
+        new Route("GET", "/api/v1/jobs", Role.VIEWER, this::listJobs),
         new Route("GET", "/api/v1/jobs/{id}", Role.VIEWER, this::getJobStatus),
         new Route(
             "GET",
@@ -74,6 +75,21 @@ final class ApiRoutes {
             "/api/v1/jobs/{id}/resolve",
             Role.OPERATOR,
             request -> masters.getLeader().getCommands().resolveJob(request.id())),
+        new Route(
+            "POST",
+            "/api/v1/jobs/{id}/delete",
+            Role.SUBMITTER,
+            request -> masters.getLeader().getCommands().deleteJob(request.id())),
+        new Route(
+            "GET",
+            "/api/v1/session",
+            Role.VIEWER,
+            request -> new SessionStatus(request.role().name(), masters.log().listRestUrls())),
+        new Route(
+            "GET",
+            "/api/v1/groups",
+            Role.VIEWER,
+            _ -> masters.getLeader().getStatusReporter().listGroups()),
         new Route("GET", "/api/v1/cluster", Role.VIEWER, _ -> masters.getClusterStatus()),
         new Route(
             "GET",
@@ -140,12 +156,34 @@ final class ApiRoutes {
     return OptionalLong.of(Long.parseLong(header));
   }
 
-  private JobStatus getJobStatus(Request request) throws InterruptedException {
-    String waitMillis = request.http().findParameter("waitMillis").orElse("0");
+  private static Optional<Long> findNumber(Request request, String parameterName) {
+    Optional<String> text = request.http().findParameter(parameterName);
     checkRequest(
-        waitMillis.matches("\\d{1,18}"),
-        "waitMillis is malformed; expected a non-negative integer");
-    Duration maxWait = Duration.ofMillis(Math.min(Long.parseLong(waitMillis), MAX_WAIT_MILLIS));
+        text.orElse("0").matches("\\d{1,18}"),
+        parameterName + " is malformed; expected a non-negative integer");
+    return text.map(Long::valueOf);
+  }
+
+  private JobList listJobs(Request request) {
+    String stateName = request.http().findParameter("state").orElse("");
+    Optional<JobState> state = Enums.getIfPresent(JobState.class, stateName).toJavaUtil();
+    checkRequest(
+        stateName.isEmpty() || state.isPresent(),
+        "state is unknown; expected one of " + EnumSet.allOf(JobState.class));
+    long offset = findNumber(request, "offset").orElse(0L);
+    Optional<JobFilter.Page> page =
+        findNumber(request, "limit").map(limit -> new JobFilter.Page(offset, limit));
+    checkRequest(offset == 0 || page.isPresent(), "offset is set, but limit is missing");
+    return masters
+        .getLeader()
+        .getStatusReporter()
+        .listJobs(
+            new JobFilter(request.http().findParameter("search").orElse("").strip(), state, page));
+  }
+
+  private JobStatus getJobStatus(Request request) throws InterruptedException {
+    Duration maxWait =
+        Duration.ofMillis(Math.min(findNumber(request, "waitMillis").orElse(0L), MAX_WAIT_MILLIS));
     return masters.getLeader().getStatusReporter().awaitJobStatus(request.id(), maxWait);
   }
 

@@ -15,10 +15,12 @@ import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.transport.ProtocolVersions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Health checks and Prometheus metrics, which every master serves. */
@@ -82,9 +84,17 @@ final class MonitoringRoutes {
         "keelson_garbage_entries",
         "Logged garbage that awaits its last sweep",
         masters.state().getGarbage().listGarbage().size());
+    page.addGauge(
+        "keelson_masters", "The size of the master group", masters.log().getMembers().size());
     if (leader.isPresent()) {
-      addWorkerMetrics(page, leader.get().getStatusReporter().listWorkers());
-      addJobMetrics(page, leader.get().getStatusReporter().listUnfinishedJobs());
+      List<NodeStatus> workers = leader.get().getStatusReporter().listWorkers();
+      List<JobStatus> jobs = leader.get().getStatusReporter().listUnfinishedJobs();
+      addWorkerMetrics(page, workers);
+      addJobMetrics(page, jobs);
+      page.addGauge(
+          "keelson_desired_workers",
+          "Workers that the unfinished jobs could use at once",
+          WorkerDemand.countDesiredWorkers(jobs, workers));
     }
     return page.format();
   }
@@ -130,8 +140,24 @@ final class MonitoringRoutes {
           Map.of("state", state.name()),
           states.stream().filter(state::equals).count());
     }
+    Map<String, JobState> latestStatesByName = new TreeMap<>();
+    Map<String, Map<String, String>> labelsByJobId = new HashMap<>();
+    for (JobRecord job : history) {
+      String name = job.getSubmission().getName();
+      if (!name.isEmpty()) {
+        latestStatesByName.put(name, JobRecords.getState(job));
+        labelsByJobId.put(job.getJobId(), Map.of("job_id", job.getJobId(), "job_name", name));
+      }
+    }
+    latestStatesByName.forEach(
+        (name, state) ->
+            page.addGauge(
+                "keelson_named_job_failed",
+                "1 if the latest job of this name is FAILED or ABANDONED",
+                Map.of("job_name", name),
+                state == JobState.FAILED || state == JobState.ABANDONED ? 1 : 0));
     for (JobStatus job : unfinishedJobs) {
-      Map<String, String> labels = Map.of("job_id", job.id());
+      Map<String, String> labels = labelsByJobId.getOrDefault(job.id(), Map.of("job_id", job.id()));
       page.addGauge(
           "keelson_job_wait_causes",
           "Conditions that delay the job",

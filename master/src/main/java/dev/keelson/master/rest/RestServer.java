@@ -19,6 +19,7 @@ import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.trino.StatementService;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServer;
+import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.transport.NodeAddress;
@@ -127,10 +128,11 @@ public final class RestServer implements AutoCloseable {
     for (Route route : routes) {
       Optional<String> id = route.matchRequest(request.getMethod(), request.getPath());
       if (id.isPresent()) {
-        Authorizer.checkRole(tokens.getRole(request), route.requiredRole());
+        Role role = tokens.getRole(request);
+        Authorizer.checkRole(role, route.requiredRole());
         Object result;
         try (RequestMemory.Reservation memory = requestMemory.createReservation()) {
-          result = route.handler().handleRequest(new Request(request, id.get(), memory));
+          result = route.handler().handleRequest(new Request(request, role, id.get(), memory));
         }
         return result instanceof ServerResponse response
             ? response

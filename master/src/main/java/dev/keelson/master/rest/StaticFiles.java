@@ -18,7 +18,19 @@ import java.util.Objects;
  */
 final class StaticFiles {
   private static final List<String> UI_FILE_NAMES =
-      List.of("style.css", "app.js", "dom.js", "cluster.js", "job.js", "charts.js");
+      List.of(
+          "style.css",
+          "api.js",
+          "app.js",
+          "components.js",
+          "dom.js",
+          "editor.js",
+          "format.js",
+          "job-list.js",
+          "stages.js",
+          "cluster.js",
+          "job.js",
+          "charts.js");
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(
           "html",

@@ -69,6 +69,10 @@ final class Attempt {
             || assignmentMillis - worker.status.lastContactMillis() <= MAX_HEARTBEAT_GAP_MILLIS);
   }
 
+  boolean isComputing() {
+    return kind == Assignment.Kind.COMPUTE && startMillis != NEVER;
+  }
+
   /** Returns whether the scheduler counts on this attempt, so that the task needs no other. */
   boolean isReliable() {
     return isProducer() && worker.canServeOutputs() && !isSlow;

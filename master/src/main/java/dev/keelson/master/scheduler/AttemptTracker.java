@@ -129,6 +129,10 @@ final class AttemptTracker {
     ScheduledWorker worker = attempt.worker;
     task.attempts = ScheduledTask.removeElements(task.attempts, attempt::equals);
     task.stage.attemptCount--;
+    if (attempt.isComputing() && (worker.hasEnded || !worker.isAlive())) {
+      task.stage.job.lostTaskMillis +=
+          Math.max(0, worker.status.lastContactMillis() - attempt.startMillis);
+    }
     worker.attempts.remove(attempt.id);
     setBlocked(attempt, false);
     setNeedsSlot(attempt, false);

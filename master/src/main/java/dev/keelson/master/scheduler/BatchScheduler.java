@@ -242,7 +242,8 @@ public final class BatchScheduler {
   }
 
   public Optional<JobProgress> getProgress(String jobId) {
-    return Optional.ofNullable(jobs.get(jobId)).map(progressReporter::createProgress);
+    return Optional.ofNullable(jobs.get(jobId))
+        .map(job -> progressReporter.createProgress(job, nowMillis));
   }
 
   /** Returns whether workers of the previous epoch may still be about to register. */
@@ -345,7 +346,8 @@ public final class BatchScheduler {
     if (failure != null) {
       removeJob(job.id);
       outbox.addCommand(
-          new SchedulerCommand.FailJob(job.id, failure, progressReporter.createProgress(job)));
+          new SchedulerCommand.FailJob(
+              job.id, failure, progressReporter.createProgress(job, nowMillis)));
       return;
     }
     if (!job.proposedOutputs.isEmpty()) {
@@ -418,6 +420,6 @@ public final class BatchScheduler {
     removeJob(job.id);
     outbox.addCommand(
         new SchedulerCommand.CompleteJob(
-            job.id, sinkOutputs, resultOutputs, progressReporter.createProgress(job)));
+            job.id, sinkOutputs, resultOutputs, progressReporter.createProgress(job, nowMillis)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.master.scheduler;
 
+import dev.keelson.protocol.plan.Stage;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ public record JobProgress(
     double taskSeconds,
     double recomputedTaskSeconds,
     int recomputedTaskCount,
+    double lostTaskSeconds,
     int failedAttemptCount,
     int backupAttemptCount,
     List<String> waitCauses,
@@ -31,13 +33,14 @@ public record JobProgress(
    */
   public record StageProgress(
       int stageId,
-      String name,
+      Stage definition,
       List<Integer> inputStageIds,
       int taskCount,
       int finishedTaskCount,
       int activeAttemptCount,
       int recomputedTaskCount,
       double taskSeconds,
+      double meanTaskSeconds,
       double maxTaskSeconds,
       long outputRowCount,
       long outputBytes,

@@ -21,17 +21,29 @@ final class ProgressReporter {
     this.dispatcher = dispatcher;
   }
 
-  JobProgress createProgress(ScheduledJob job) {
+  JobProgress createProgress(ScheduledJob job, long nowMillis) {
     BitSet finishedStageIds = findFinishedStages(job);
-    List<JobProgress.StageProgress> stages =
-        job.stages.stream()
-            .map(stage -> stage.statistics.createProgress(stage, finishedStageIds.get(stage.id)))
-            .toList();
+    List<JobProgress.StageProgress> stages = new ArrayList<>();
+    double runningCost = 0;
+    for (ScheduledStage stage : job.stages) {
+      RunningTasks running = RunningTasks.measureStage(stage, nowMillis);
+      stages.add(
+          stage.statistics.createProgress(
+              stage, finishedStageIds.get(stage.id), running.seconds()));
+      runningCost +=
+          stage.definition.getEstimatedCost()
+              * running.finishedShare()
+              / Math.max(1, stage.tasks.length);
+    }
+    double taskSeconds = stages.stream().mapToDouble(JobProgress.StageProgress::taskSeconds).sum();
+    // A metric counter must not fall when a measured time replaces its estimate.
+    job.reportedTaskSeconds = Math.max(job.isRemoved ? 0 : job.reportedTaskSeconds, taskSeconds);
     return new JobProgress(
-        updateFraction(job),
-        stages.stream().mapToDouble(JobProgress.StageProgress::taskSeconds).sum(),
+        updateFraction(job, runningCost),
+        job.reportedTaskSeconds,
         job.stages.stream().mapToDouble(stage -> stage.statistics.getRecomputationSeconds()).sum(),
         stages.stream().mapToInt(JobProgress.StageProgress::recomputedTaskCount).sum(),
+        job.lostTaskMillis / 1e3,
         job.failedAttemptCount,
         job.backupAttemptCount,
         job.isRemoved ? List.of() : listWaitCauses(job),
@@ -57,8 +69,11 @@ final class ProgressReporter {
     return stageIds;
   }
 
-  private static double updateFraction(ScheduledJob job) {
-    job.reportedFraction = Math.max(job.reportedFraction, job.estimateFinishedFraction());
+  private static double updateFraction(ScheduledJob job, double runningCost) {
+    double runningFraction = runningCost > 0 ? runningCost / job.getEstimatedSeconds() : 0;
+    job.reportedFraction =
+        Math.max(
+            job.reportedFraction, Math.min(1, job.estimateFinishedFraction() + runningFraction));
     return job.reportedFraction;
   }
 

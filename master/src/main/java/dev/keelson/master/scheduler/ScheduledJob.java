@@ -61,6 +61,8 @@ final class ScheduledJob {
   int slotAttemptCount;
   int lostAttemptCount;
   int failedAttemptCount;
+  long lostTaskMillis;
+  double reportedTaskSeconds;
   int backupAttemptCount;
   double reportedFraction;
   @Nullable Failure failure;

@@ -11,6 +11,7 @@ import dev.keelson.protocol.plan.PlanNode;
 import dev.keelson.protocol.plan.Stage;
 import dev.keelson.protocol.plan.ValueBounds;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class StageStatistics {
   private long fetchBytes;
   private long minFetchMicros = Long.MAX_VALUE;
   private long spilledBytes;
+  private long sinkRowCount;
   private long startMillis = Attempt.NEVER;
   private long endMillis;
   private StageTotals loggedTotals = StageTotals.getDefaultInstance();
@@ -86,6 +88,7 @@ final class StageStatistics {
     firstRunMicros += result.getRunTimeMicros();
     maxRunMicros = Math.max(maxRunMicros, result.getRunTimeMicros());
     spilledBytes += result.getSpilledBytes();
+    result.getSinkOutputsList().forEach(output -> sinkRowCount += output.getChangedRowCount());
     // The result of a copy has no fetch time.
     if (result.getFetchTimeMicros() > 0) {
       fetchCount++;
@@ -209,24 +212,30 @@ final class StageStatistics {
         .setFirstRunMicros(firstRunMicros)
         .setMaxRunMicros(maxRunMicros)
         .setOutputRowCount(
-            exchangesByNodeIndex.values().stream().mapToLong(exchange -> exchange.rowCount).sum())
+            sinkRowCount
+                + exchangesByNodeIndex.values().stream()
+                    .mapToLong(exchange -> exchange.rowCount)
+                    .sum())
         .setOutputBytes(getByteCount())
         .setSpilledBytes(spilledBytes)
         .build();
   }
 
-  JobProgress.StageProgress createProgress(ScheduledStage stage, boolean hasFinished) {
+  JobProgress.StageProgress createProgress(
+      ScheduledStage stage, boolean hasFinished, DoubleSummaryStatistics runningSeconds) {
     StageTotals totals = getTotals();
+    double seconds = totals.getFirstRunMicros() / 1e6 + runningSeconds.getSum();
     return new JobProgress.StageProgress(
         stageId,
-        stage.definition.getName(),
+        stage.definition,
         stage.producerIds,
         stage.tasks.length,
         hasFinished ? stage.tasks.length : totals.getFinishedTaskCount(),
         stage.attemptCount,
         recomputedTaskCount,
-        totals.getFirstRunMicros() / 1e6 + getRecomputationSeconds(),
-        totals.getMaxRunMicros() / 1e6,
+        seconds + getRecomputationSeconds(),
+        seconds / Math.max(1, totals.getFinishedTaskCount() + runningSeconds.getCount()),
+        Math.max(totals.getMaxRunMicros() / 1e6, runningSeconds.getMax()),
         totals.getOutputRowCount(),
         totals.getOutputBytes(),
         totals.getSpilledBytes(),

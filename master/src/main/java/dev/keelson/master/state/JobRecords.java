@@ -31,6 +31,9 @@ public final class JobRecords {
   }
 
   public static String getName(JobRecord job) {
+    if (!job.getSubmission().getName().isEmpty()) {
+      return job.getSubmission().getName();
+    }
     return job.getSubmission().getSinksCount() == 0
         ? (job.getSubmission().getHasDdl() ? "catalog" : "query")
         : job.getSubmission().getSinksList().stream()
@@ -73,8 +76,16 @@ public final class JobRecords {
     return isStream(job)
         && (job.hasLastCommit() || job.getSubmission().hasPlan())
         && !job.getIsResolved()
-        && !job.getIsViewDropped()
+        && !job.getIsDeleted()
         && job.getSuccessorJobId().isEmpty();
+  }
+
+  /** Returns whether the job has a checkpoint whose deletion loses no decided commit unnoticed. */
+  public static boolean isDeletable(JobRecord job) {
+    return isFinished(job)
+        && isResumable(job)
+        && !holdsViewState(job)
+        && (job.getUnpublishedCommitsCount() == 0 || job.getIsPublicationResolved());
   }
 
   /**

@@ -147,6 +147,10 @@ public final class JobStore implements StateComponent {
   public synchronized void applyRecord(LogRecord record) {
     switch (record.getKindCase()) {
       case SUBMISSION -> addJob(record);
+      case IS_DELETION ->
+          findJob(record.getJobId())
+              .filter(JobRecords::isDeletable)
+              .ifPresent(job -> putJob(job.toBuilder().setIsDeleted(true).build()));
       case SWEEP -> applySweep(record.getSweep());
       case ARCHIVED_COMMIT ->
           findJob(record.getJobId())
@@ -174,9 +178,10 @@ public final class JobStore implements StateComponent {
     }
     JobRecord job = JobTransitions.createJob(record, sequence.getLastNumber());
     JobRecord predecessor = jobs.get(record.getSubmission().getResumedJobId());
-    if ((predecessor == null || predecessor.getIsViewDropped())
-        && record.getSubmission().hasResumedCommit()) {
-      return; // The resumed job has expired, so its state files are garbage.
+    if (predecessor == null
+        ? record.getSubmission().hasResumedCommit()
+        : predecessor.getIsDeleted()) {
+      return; // The resumed job has expired or is deleted, so its state files are garbage.
     }
     boolean isReplacement = record.getSubmission().hasReplacedJobEnd();
     if ((predecessor != null && isReplacement && !canReplaceJob(predecessor, job))

@@ -133,7 +133,7 @@ final class JobTransitions {
       }
       case JOB_END -> endJob(next, record);
       case IS_VIEW_DROPPED -> {
-        next.setIsViewDropped(true);
+        next.setIsDeleted(true);
         if (JobRecords.isLive(job)) {
           addEvent(next, record, "INFO", "The materialized view was dropped or replaced");
           endJob(
@@ -192,7 +192,7 @@ final class JobTransitions {
       case IS_CANCEL_REQUESTED ->
           !JobRecords.isLive(job) && !JobRecords.isFinished(job) && !job.hasEndRequestTimeMillis();
       case PUBLICATION_CRASH_COUNT -> job.getPendingCommitsCount() > 0;
-      case IS_VIEW_DROPPED -> !job.getIsViewDropped();
+      case IS_VIEW_DROPPED -> !job.getIsDeleted();
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
       case JOB_END ->
           record.getJobEnd().getAbandonsPublication()

@@ -27,12 +27,13 @@ public final class ReplicatedState implements LogApplication {
   private final WorkerStore workers = new WorkerStore();
   private final GarbageStore garbage = new GarbageStore(sequence);
   private final RequestStore requests = new RequestStore();
+  private final ObservationStore observations = new ObservationStore();
   private final CatalogStore catalog = new CatalogStore();
   private final JobStore jobs = new JobStore(sequence, garbage, requests, catalog);
   // The order is part of the log's format, because garbage ids derive from it. `cluster` precedes
   // `jobs`, so that a decision is counted before its garbage can be deleted.
   private final List<StateComponent> components =
-      List.of(sequence, cluster, workers, garbage, requests, catalog, jobs);
+      List.of(sequence, cluster, workers, garbage, requests, catalog, jobs, observations);
 
   public ClusterStore getCluster() {
     return cluster;
@@ -52,6 +53,10 @@ public final class ReplicatedState implements LogApplication {
 
   public CatalogStore getCatalog() {
     return catalog;
+  }
+
+  public ObservationStore getObservations() {
+    return observations;
   }
 
   public JobStore getJobs() {

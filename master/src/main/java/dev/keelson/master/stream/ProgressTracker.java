@@ -13,7 +13,9 @@ final class ProgressTracker {
   /** One checkpoint can be much shorter than the interval at which a source delivers records. */
   private static final long MIN_RATE_WINDOW_MILLIS = 5000;
 
-  /** The total record count at each recent barrier. */
+  /**
+   * The total record count at each recent barrier. It is unknown since when the first has counted.
+   */
   private final NavigableMap<Long, Long> recordCountsByTimeMillis = new TreeMap<>();
 
   /** Each unpublished checkpoint covers all events that were appended before its time. */
@@ -38,10 +40,6 @@ final class ProgressTracker {
     barrierTimeMillis = nowMillis;
     restartCount =
         checkpoint.getExecution().getJobId().equals(jobId) ? checkpoint.getRestartCount() : 0;
-    // It is unknown since when adopted snapshots have counted records.
-    if (!mayAdoptSnapshots) {
-      recordCountsByTimeMillis.put(nowMillis, 0L);
-    }
   }
 
   /** Adds the restarts that an earlier leader has logged after the last checkpoint. */

@@ -6,6 +6,7 @@ info:
     The leader serves the operations under /api/v1; every one is idempotent. `x-role` is the least
     token that an operation accepts, in the order ANONYMOUS, VIEWER, SUBMITTER, OPERATOR (the node
     token). Times are milliseconds since the Unix epoch. Clients ignore unknown properties.
+    A follower forwards a request that has the header Keelson-Forward to the leader, instead of answering 421.
 security: [{ token: [] }]
 paths:
   /api/v1/jobs:
@@ -31,6 +32,11 @@ paths:
     get:
       summary: List the jobs in the history, oldest first, without their stages.
       x-role: VIEWER
+      parameters:
+        - { name: search, in: query, description: "Text in the id, name, tables, group or error, in any letter case.", schema: { type: string } }
+        - { name: state, in: query, schema: { type: string } }
+        - { name: limit, in: query, description: "Returns one page, with the unfinished jobs first and then the newest first.", schema: { type: integer, minimum: 0 } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
       responses:
         "200":
           description: The jobs.
@@ -63,7 +69,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/logs:
     get:
-      summary: Get the job's events, and the faults that the current leader saw while it ran.
+      summary: Get the job's events, and the workers' events while it ran.
       x-role: VIEWER
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:
@@ -71,7 +77,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{id}/samples:
     get:
-      summary: Get the job's figures over the last 12 minutes that the current leader observed.
+      summary: Get the figures of a batch job's run, or of a stream job's last 12 minutes.
       x-role: VIEWER
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:
@@ -128,6 +134,32 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Job" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{id}/delete:
+    post:
+      summary: Delete the checkpoint of an ended stream job, which then leaves the history.
+      x-role: SUBMITTER
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Job" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/session:
+    get:
+      summary: Get the token's role and the masters' URLs. Every master answers.
+      x-role: VIEWER
+      responses:
+        "200":
+          description: The session.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SessionStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/groups:
+    get:
+      summary: List the resource groups and their queues.
+      x-role: VIEWER
+      responses:
+        "200":
+          description: The groups.
+          content: { application/json: { schema: { $ref: "#/components/schemas/GroupList" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/cluster:
     get:
       summary: Get the leader's view of all nodes.
@@ -137,7 +169,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/cluster/events:
     get:
-      summary: Get the last 2,000 changes of worker states in the current epoch.
+      summary: Get the last 2,000 changes of worker states.
       x-role: VIEWER
       responses:
         "200": { $ref: "#/components/responses/Log" }
@@ -237,11 +269,32 @@ components:
       type: object
       properties:
         jobs: { type: array, items: { $ref: "#/components/schemas/JobStatus" } }
+        matchCount: { type: integer, description: The matching jobs on all pages. }
+        countsByState: { type: object, additionalProperties: { type: integer }, description: Of all jobs in the history. }
+    SessionStatus:
+      type: object
+      properties:
+        role: { enum: [VIEWER, SUBMITTER, OPERATOR] }
+        masterUrls: { type: array, items: { type: string } }
+    GroupList:
+      type: object
+      properties:
+        groups: { type: array, items: { $ref: "#/components/schemas/GroupStatus" } }
+    GroupStatus:
+      type: object
+      properties:
+        name: { type: string }
+        guaranteedPercent: { type: integer }
+        maxPercent: { type: integer }
+        runningJobCount: { type: integer }
+        maxRunningJobCount: { type: integer }
+        runningTaskCount: { type: integer }
+        queuedJobIds: { type: array, items: { type: string } }
     JobStatus:
       type: object
       properties:
         id: { type: string }
-        name: { type: string, description: The tables that the job writes. }
+        name: { type: string, description: "The pipeline.name, or else the tables that the job writes." }
         state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED, ABANDONED] }
         progress: { type: [number, "null"], description: From 0 to 1; null for a stream job. }
         submitTimeMillis: { type: integer }
@@ -268,6 +321,7 @@ components:
         taskSeconds: { type: number }
         recomputedTaskCount: { type: integer }
         recomputedTaskSeconds: { type: number }
+        lostTaskSeconds: { type: number, description: How long attempts had run when their workers failed. }
         failedAttemptCount: { type: integer }
         spilledBytes: { type: integer }
         partial: { type: boolean, description: "The totals are only lower bounds, as after a failover." }
@@ -284,11 +338,15 @@ components:
         outputBytes: { type: integer }
         spilledBytes: { type: integer }
         taskSeconds: { type: number }
+        meanTaskSeconds: { type: number, description: "Like the sum and the maximum, it includes running tasks." }
         maxTaskSeconds: { type: number }
         startSeconds: { type: number }
         endSeconds: { type: number }
         checkpointed: { type: boolean }
         partial: { type: boolean, description: The sizes and times omit finished tasks that only an earlier leader saw. }
+        critical: { type: boolean, description: The stage is on the critical path. }
+        operators: { type: array, items: { type: string } }
+        sqlLines: { type: array, items: { type: string }, description: Line ranges of the script. }
     StreamStatus:
       type: object
       properties:
@@ -334,9 +392,10 @@ components:
         timeMillis: { type: integer }
         progress: { type: number }
         recomputedTaskSeconds: { type: number }
-        eventsPerSecond: { type: number }
-        lagMillis: { type: integer }
-        checkpointDurationMillis: { type: integer }
+        lostTaskSeconds: { type: number }
+        eventsPerSecond: { type: [number, "null"] }
+        lagMillis: { type: [integer, "null"] }
+        checkpointDurationMillis: { type: [integer, "null"] }
     ResultPage:
       type: object
       properties:

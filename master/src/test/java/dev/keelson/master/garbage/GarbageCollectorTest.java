@@ -333,6 +333,22 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void deletesTheCheckpointOfADeletedStream() {
+    String keptUri = writeFile("kept", "state/1/1/live");
+    runStreamJob("kept", keptUri);
+    runStreamJob("deleted", writeFile("deleted", "state/1/1/live"));
+
+    fixture
+        .context
+        .log()
+        .appendRecord(LogRecord.newBuilder().setJobId("deleted").setIsDeletion(true));
+    sweep(8);
+
+    assertThat(fixture.context.state().getJobs().findJob("deleted")).isEmpty();
+    assertThat(listFiles("jobs")).containsExactly(keptUri);
+  }
+
+  @Test
   void keepsTheUnpublishedCheckpointsOfAFinishedStream() {
     fixture.submitJob("stream", true, "a");
     String rowsUri = writeFile("stream", "staged-rows/1");

@@ -29,6 +29,10 @@ final class ProgressTrackerTest {
   @Test
   void averagesRateOverShortCheckpoints() {
     ProgressTracker tracker = new ProgressTracker("job", StreamCheckpoint.getDefaultInstance(), 0);
+    // The first checkpoint has the backlog from before the start.
+    tracker.recordBarrier(0);
+    tracker.recordCompletion(0, List.of(TaskSnapshot.newBuilder().setRecordCount(50_000).build()));
+    assertThat(tracker.getRecordsPerSecond()).isZero();
     for (int checkpointId = 1; checkpointId <= 60; checkpointId++) {
       long recordCount = checkpointId % 4 == 0 && checkpointId <= 40 ? 1000 : 0;
       tracker.recordBarrier(250L * checkpointId);

@@ -28,6 +28,7 @@ import java.util.function.Predicate;
  */
 public final class ScriptAnalyzer implements AutoCloseable {
   private final ScriptRequest request;
+  private Map<String, String> linesByRelation = Map.of();
   private final Map<String, String> environment;
   private final ScriptAnalysis analysis;
   private final HandlerContext handlerContext;
@@ -60,6 +61,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
               return Optional.ofNullable(request.session().options().get(key));
             },
             !request.resumesUnchangedScript());
+    linesByRelation = StatementLines.mapRelations(statements);
     Map<String, String> overrides = new TreeMap<>(request.session().options());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));
     overrides.forEach(analysis.getOptions()::addOverride);
@@ -108,6 +110,11 @@ public final class ScriptAnalyzer implements AutoCloseable {
     }
     analysis.getScope().setDialect(dialect);
     zone.ifPresent(analysis.getScope()::setTimeZone);
+}
+
+  /** See {@link StatementLines#mapRelations}. */
+  public Map<String, String> getLinesByRelation() {
+    return linesByRelation;
   }
 
   private void dispatchStatement(Statement statement, WritePlanner writes) {

@@ -51,6 +51,9 @@ public final class ScriptPlanner {
               .findViewJob()
               .map(view -> planViewJob(analysis, view))
               .orElseGet(() -> planJob(analysis));
+      if (!plan.hasStream()) {
+        plan = plan.toBuilder().putAllLinesByRelation(analyzer.getLinesByRelation()).build();
+      }
       CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
       return new PlannedScript(
           transaction.getSerializedSize() == 0

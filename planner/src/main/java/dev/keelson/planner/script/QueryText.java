@@ -83,6 +83,11 @@ public final class QueryText {
       }
     }
     return new QueryText(text.toString(), offsets, this);
+}
+
+  /** Returns the script's line of the last token, or 0 if there is none. */
+  public int getLastLine() {
+    return scriptLines.length == 0 ? 0 : scriptLines[scriptLines.length - 1];
   }
 
   public String getSql() {

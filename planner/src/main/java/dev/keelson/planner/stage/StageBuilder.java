@@ -207,7 +207,8 @@ final class StageBuilder {
     Stage.Builder stage =
         Stage.newBuilder()
             .setStageId(plan.allocateStageId())
-            .setName(createName(nodes))
+            .setName(createName(listRelationNames(nodes)))
+            .addAllRelationNames(listRelationNames(nodes))
             .addAllTasks(tasks.getTasks())
             .setFeedsRecursion(feedsRecursion())
             .setEstimatedCost(CostModel.estimateSeconds(nodes, tasks.getTasks().size(), estimator))
@@ -291,14 +292,16 @@ final class StageBuilder {
         .addAllFormerKeys(output.placement().formerKeys().encodeKeys());
   }
 
-  private static String createName(List<LogicalNode> nodes) {
-    List<String> names =
-        nodes.stream()
-            .filter(node -> !Nodes.isColumnSelection(node))
-            .map(LogicalNode::getName)
-            .filter(name -> !name.isEmpty())
-            .distinct()
-            .toList();
+  private static List<String> listRelationNames(List<LogicalNode> nodes) {
+    return nodes.stream()
+        .filter(node -> !Nodes.isColumnSelection(node))
+        .map(LogicalNode::getName)
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  private static String createName(List<String> names) {
     return names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(", "))
         + (names.size() > MAX_NAME_COUNT ? ", ..." : "");
   }

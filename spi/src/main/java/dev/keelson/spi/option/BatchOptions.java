@@ -68,15 +68,7 @@ public final class BatchOptions {
           "batch.dead-letter-table", BATCH, OptionParser.createTextParser("the name of a table"));
 
   public static final JobOption<Optional<String>> LOAD_KEY =
-      declareOption(
-          "batch.load-key",
-          BATCH,
-          new OptionParser<>(
-              "1 to 200 printable characters without ${env:NAME}, which only a table's options can read; write ${key} and pass -D key=VALUE",
-              text ->
-                  Optional.of(text)
-                      .filter(key -> !key.contains("${env:"))
-                      .filter(key -> !key.isBlank() && key.matches("[^\\p{Cc}\\p{Cs}]{1,200}"))));
+      declareOption("batch.load-key", BATCH, OptionParser.createLabelParser());
 
   private BatchOptions() {}
 }

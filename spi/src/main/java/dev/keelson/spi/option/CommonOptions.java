@@ -38,5 +38,9 @@ public final class CommonOptions {
   public static final JobOption<Optional<String>> TIME_ZONE =
       declareOption("sql.time-zone", ANY, OptionParser.createTextParser("a time zone"));
 
+  /** Names the job in its status and labels its metrics. */
+  public static final JobOption<Optional<String>> NAME =
+      declareOption("pipeline.name", ANY, OptionParser.createLabelParser()).markTuning();
+
   private CommonOptions() {}
 }

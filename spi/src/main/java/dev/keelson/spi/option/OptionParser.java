@@ -73,6 +73,15 @@ public record OptionParser<T>(String expectation, Function<String, Optional<T>> 
         expectation, text -> text.isBlank() ? Optional.empty() : Optional.of(text));
   }
 
+  public static OptionParser<String> createLabelParser() {
+    return new OptionParser<>(
+        "1 to 200 printable characters without ${env:NAME}, which only a table's options can read; write ${key} and pass -D key=VALUE",
+        text ->
+            Optional.of(text)
+                .filter(key -> !key.contains("${env:"))
+                .filter(key -> !key.isBlank() && key.matches("[^\\p{Cc}\\p{Cs}]{1,200}")));
+  }
+
   public static OptionParser<List<String>> createListParser(String elementDescription) {
     return createTextParser(elementDescription + ", separated by commas")
         .mapValue(Splitter.on(',').trimResults().omitEmptyStrings()::splitToList);

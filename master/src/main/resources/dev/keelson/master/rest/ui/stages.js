@@ -4,7 +4,7 @@ import { createMessage, createSection, createTable } from "./components.js";
 import { createElement, createSvgElement } from "./dom.js";
 import { formatBytes, formatCount, formatSeconds } from "./format.js";
 
-const GRAPH = { columnWidth: 64, rowHeight: 32, radius: 12 };
+const GRAPH = { columnWidth: 48, rowHeight: 32, radius: 12 };
 
 /** @param {StageStatus} stage */
 function getState(stage) {
