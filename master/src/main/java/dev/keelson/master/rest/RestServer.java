@@ -16,6 +16,7 @@ import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
+import dev.keelson.master.trino.LeaderProxy;
 import dev.keelson.master.trino.StatementService;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServer;
@@ -46,6 +47,7 @@ public final class RestServer implements AutoCloseable {
 
   private final MasterGroup masters;
   private final BearerTokens tokens;
+  private final LeaderProxy proxy;
   private final StatementService statements;
   private final List<Route> routes;
   private final ExecutorService threads =
@@ -70,7 +72,8 @@ public final class RestServer implements AutoCloseable {
             state,
             leadership);
     tokens = new BearerTokens(configuration.credentials());
-    statements = new StatementService(masters, state, statementSettings);
+    proxy = new LeaderProxy(masters, configuration.credentials().tlsFiles());
+    statements = new StatementService(masters, state, proxy, statementSettings);
     routes = listRoutes();
     server =
         new HttpServer(
@@ -80,11 +83,15 @@ public final class RestServer implements AutoCloseable {
     advertisedUrl =
         (configuration.credentials().tlsFiles().isPresent() ? "https://" : "http://")
             + new NodeAddress(getAdvertisedHost(configuration), getPort());
+    log.announceRestUrl(advertisedUrl);
   }
 
   private List<Route> listRoutes() {
     return Stream.of(
-            new ApiRoutes(masters).listRoutes(),
+            new ApiRoutes(masters)
+                .listRoutes().stream()
+                    .map(new BrowserRoutes(masters, proxy)::addForwarding)
+                    .toList(),
             new TrinoRoutes(statements, tokens).listRoutes(),
             new MonitoringRoutes(masters).listRoutes(),
             StaticFiles.listRoutes())
@@ -125,6 +132,9 @@ public final class RestServer implements AutoCloseable {
 
   private ServerResponse dispatchRequest(ServerRequest request)
       throws IOException, InterruptedException {
+    if (BrowserRoutes.allowOtherOrigins(request)) {
+      return ServerResponse.createText(HTTP_OK, "");
+    }
     for (Route route : routes) {
       Optional<String> id = route.matchRequest(request.getMethod(), request.getPath());
       if (id.isPresent()) {
@@ -200,5 +210,6 @@ public final class RestServer implements AutoCloseable {
     server.close();
     threads.shutdownNow();
     statements.close();
+    proxy.close();
   }
 }

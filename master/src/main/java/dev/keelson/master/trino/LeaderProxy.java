@@ -1,7 +1,5 @@
 package dev.keelson.master.trino;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closeables;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,12 +10,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +30,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
 /**
- * Forwards a request to the leader, because the protocol's clients do not change addresses.
+ * Forwards a request to the leader, for Trino's clients and the web UI, which cannot follow it.
  * Thread-safe; blocks.
  */
-final class LeaderProxy implements AutoCloseable {
+public final class LeaderProxy implements AutoCloseable {
   /** Marks a forwarded request, and has the base URL that the client used. */
   static final String BASE_URL_HEADER = "Keelson-Forwarded-Url";
 
@@ -50,7 +48,7 @@ final class LeaderProxy implements AutoCloseable {
   private final int maxBufferedBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 1, 1 << 30);
   private final Semaphore freeBytes = new Semaphore(maxBufferedBytes, true);
 
-  LeaderProxy(LeaderLocator locator, Optional<TlsFiles> tlsFiles) throws IOException {
+  public LeaderProxy(LeaderLocator locator, Optional<TlsFiles> tlsFiles) throws IOException {
     this.locator = locator;
     watchdog.setRemoveOnCancelPolicy(true);
     try {
@@ -83,12 +81,17 @@ final class LeaderProxy implements AutoCloseable {
    *
    * @throws IOException if the request must be repeated
    */
-  ServerResponse forwardRequest(
-      String leaderUrl, ServerRequest request, String baseUrl, BooleanSupplier isOverdue)
+  public ServerResponse forwardRequest(
+      String leaderUrl,
+      ServerRequest request,
+      byte[] body,
+      Map<String, String> headers,
+      BooleanSupplier isOverdue)
       throws IOException, InterruptedException {
     CompletableFuture<HttpResponse<InputStream>> exchange =
         client.sendAsync(
-            createRequest(leaderUrl, request, baseUrl), HttpResponse.BodyHandlers.ofInputStream());
+            createRequest(leaderUrl, request, body, headers),
+            HttpResponse.BodyHandlers.ofInputStream());
     Future<?> check =
         watchdog.scheduleWithFixedDelay(
             () -> {
@@ -118,18 +121,11 @@ final class LeaderProxy implements AutoCloseable {
   }
 
   private static HttpRequest createRequest(
-      String leaderUrl, ServerRequest request, String baseUrl) {
-    String query =
-        request
-            .findParameter(StatementRunner.PAGE_PARAMETER)
-            .map(
-                token ->
-                    "?" + StatementRunner.PAGE_PARAMETER + "=" + URLEncoder.encode(token, UTF_8))
-            .orElse("");
+      String leaderUrl, ServerRequest request, byte[] body, Map<String, String> headers) {
     HttpRequest.Builder forwarded =
-        HttpRequest.newBuilder(URI.create(leaderUrl + request.getPath() + query))
-            .method(request.getMethod(), HttpRequest.BodyPublishers.noBody())
-            .header(BASE_URL_HEADER, baseUrl);
+        HttpRequest.newBuilder(URI.create(leaderUrl + request.encodeTarget()))
+            .method(request.getMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
+    headers.forEach(forwarded::header);
     request
         .findHeader("Authorization")
         .ifPresent(value -> forwarded.header("Authorization", value));
@@ -144,7 +140,7 @@ final class LeaderProxy implements AutoCloseable {
       throws IOException, InterruptedException {
     if (response.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
       throw new IOException(
-          "The master at %s cannot serve the statement".formatted(response.uri().getAuthority()));
+          "The master at %s cannot serve the request".formatted(response.uri().getAuthority()));
     }
     int byteCount =
         Math.toIntExact(response.headers().firstValueAsLong("Content-Length").orElse(0));

@@ -18,6 +18,7 @@ import dev.keelson.protocol.transport.TlsFiles;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -55,14 +56,14 @@ public final class StatementService implements AutoCloseable {
   public record Settings(
       TicketStore tickets, Duration abandonTimeout, Optional<TlsFiles> tlsFiles) {}
 
-  public StatementService(LeaderLocator locator, ReplicatedState state, Settings settings)
-      throws IOException {
+  public StatementService(
+      LeaderLocator locator, ReplicatedState state, LeaderProxy proxy, Settings settings) {
     this.locator = locator;
     this.state = state;
     this.tickets = settings.tickets();
     this.abandoned = new AbandonedStatements(settings.abandonTimeout(), System::nanoTime);
     this.runner = new StatementRunner(tickets, state, abandoned);
-    this.proxy = new LeaderProxy(locator, settings.tlsFiles());
+    this.proxy = proxy;
     this.scheme = settings.tlsFiles().isPresent() ? "https" : "http";
     this.expiryThread =
         Thread.ofPlatform().name("statement-expiry").daemon().start(this::expireStatements);
@@ -132,7 +133,12 @@ public final class StatementService implements AutoCloseable {
           return serveRequest(leader, ticket, request, baseUrl);
         }
         if (!isForwarded && locator.findLeaderUrl().orElse(null) instanceof String leaderUrl) {
-          return proxy.forwardRequest(leaderUrl, request, baseUrl, isOverdue);
+          return proxy.forwardRequest(
+              leaderUrl,
+              request,
+              new byte[0],
+              Map.of(LeaderProxy.BASE_URL_HEADER, baseUrl),
+              isOverdue);
         }
       } catch (IOException | LeadershipLostException e) {
         cause = String.valueOf(e.getMessage());
@@ -208,6 +214,5 @@ public final class StatementService implements AutoCloseable {
   public void close() {
     expiryThread.interrupt();
     runner.close();
-    proxy.close();
   }
 }

@@ -6,7 +6,7 @@ info:
     The leader serves the operations under /api/v1; every one is idempotent. `x-role` is the least
     token that an operation accepts, in the order ANONYMOUS, VIEWER, SUBMITTER, OPERATOR (the node
     token). Times are milliseconds since the Unix epoch. Clients ignore unknown properties.
-    A follower forwards a request that has the header Keelson-Forward to the leader, instead of answering 421.
+    For the web UI, a follower forwards the JSON of a request with the header Keelson-Forward to the leader.
 security: [{ token: [] }]
 paths:
   /api/v1/jobs:

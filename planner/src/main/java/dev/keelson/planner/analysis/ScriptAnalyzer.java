@@ -110,7 +110,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
     }
     analysis.getScope().setDialect(dialect);
     zone.ifPresent(analysis.getScope()::setTimeZone);
-}
+  }
 
   /** See {@link StatementLines#mapRelations}. */
   public Map<String, String> getLinesByRelation() {

@@ -83,7 +83,7 @@ public final class QueryText {
       }
     }
     return new QueryText(text.toString(), offsets, this);
-}
+  }
 
   /** Returns the script's line of the last token, or 0 if there is none. */
   public int getLastLine() {

@@ -205,7 +205,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     headers
         .set("Content-Type", response.contentType())
         .set("Content-Length", response.body().size())
-        .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+        .set(
+            "Content-Security-Policy",
+            "default-src 'self'; connect-src http: https:; frame-ancestors 'none'")
         .set("X-Content-Type-Options", "nosniff")
         .set("Cache-Control", "no-store")
         .set("Connection", keepsAlive ? "keep-alive" : "close");

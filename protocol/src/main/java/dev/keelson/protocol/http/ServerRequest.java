@@ -3,7 +3,10 @@ package dev.keelson.protocol.http;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.InputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +46,17 @@ public final class ServerRequest {
   /** Returns the decoded path. */
   public String getPath() {
     return path;
+  }
+
+  /** Returns the path and the parameters, encoded. */
+  public String encodeTarget() {
+    QueryStringEncoder encoder =
+        new QueryStringEncoder(
+            URLEncoder.encode(path, StandardCharsets.UTF_8)
+                .replace("%2F", "/")
+                .replace("+", "%20"));
+    parameters.forEach((name, values) -> values.forEach(value -> encoder.addParam(name, value)));
+    return encoder.toString();
   }
 
   public Optional<String> findParameter(String name) {
