@@ -54,6 +54,9 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [2,000 maps times 2,000 reducers on 8 workers](small-shuffle-blocks.md)
 - [Sub-partitions: splitting large partitions at their sources](sub-partitions.md)
 - [The ranges of a partition on few workers](range-placement.md)
+- [Prefetching ranges during the scan](range-prefetch.md)
+- [Memory traffic between operators, and why wide rows are shuffled twice](exchange-memory-traffic.md)
+- [The serial stages of a large job](serial-stages.md)
 - [The size of output files](output-files.md)
 - [The cost per pair of workers: proxies against confinement](two-level-exchange.md)
 

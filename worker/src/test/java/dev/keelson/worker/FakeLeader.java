@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 final class FakeLeader implements FrameHandler<WorkerMessage>, AutoCloseable {
   static final ClusterCredentials CREDENTIALS = new ClusterCredentials("cluster", "token");
   static final String STORAGE_ID = "storage-id";
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Transport transport = new Transport(CREDENTIALS, "master", "fake-leader", 1);
   private final NodeAddress address;

@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.control.AttemptId;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.InputStage;
+import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
 import dev.keelson.protocol.plan.ExchangeWriteNode;
@@ -92,6 +93,56 @@ class SubPartitionTest {
       assertThat(splitFiles).hasSize(1);
       workers.leader.waitUntilDeleted(splitFiles.getFirst());
     }
+  }
+
+  /**
+   * Map 0 is on two sources, of which one cannot split. Both lose their maps after the prefetch.
+   */
+  @Test
+  void combinesThePrefetchedMapsOfARangeWithTheLaterOnes() throws Exception {
+    TestStages job = new TestStages(4, 5_000, 1, false);
+    StageDefinition stage = createReadStage(job, 8);
+    Task task = job.createReduceTask(2, 6);
+    try (TestWorkers workers = new TestWorkers(directory, 3)) {
+      Files.delete(directory.resolve("worker-1/temporary"));
+      Files.createFile(directory.resolve("worker-1/temporary"));
+      workers.runMap(0, job, 0);
+      workers.runMap(1, job, 0);
+      workers.runMap(1, job, 1);
+      workers.runMap(0, job, 2);
+      workers.sendSources(2, 0, 1);
+      prefetchRange(workers, 2, stage, task, 2);
+      prefetchRange(workers, 2, stage, task, 3);
+      // This request is sent only once the pieces of the previous stage are complete.
+      StageDefinition.Builder laterStage = createReadStage(job, 2).toBuilder();
+      laterStage.getStageBuilder().setStageId(2);
+      prefetchRange(workers, 2, laterStage.build(), job.createReduceTask(0, 1), 1);
+      workers.waitForMetric(0, "keelson_shuffle_splits_total", 3);
+      workers.stopWorker(0);
+      workers.stopWorker(1);
+      workers.runMap(2, job, 3);
+      workers.sendSources(2, 2);
+
+      assertHasRange(workers, job, readRange(workers, 2, stage, task));
+    }
+  }
+
+  @Test
+  void fetchesARangeAgainIfItsPrefetchedFileIsDeleted() throws Exception {
+    try (TestWorkers workers = startSource()) {
+      prefetchRange(workers, 1, createReadStage(LARGE_JOB, 8), LARGE_JOB.createReduceTask(0, 2), 1);
+      workers.waitForMetric(1, "keelson_shuffle_fetched_bytes_total", 1);
+      Files.delete(workers.listFiles("worker-1/temporary").getFirst());
+
+      assertHasRange(workers, LARGE_JOB, readQuarter(workers, 1, 0));
+    }
+  }
+
+  private static void prefetchRange(
+      TestWorkers workers, int worker, StageDefinition stage, Task task, int mapEnd) {
+    Prefetch.Builder prefetch = Prefetch.newBuilder().setStage(stage.getStage()).setTask(task);
+    prefetch.getTaskBuilder().getSlicesBuilder(0).setMapEnd(mapEnd);
+    workers.sendCommand(worker, BatchCommand.newBuilder().addStages(stage).addPrefetches(prefetch));
   }
 
   @Test

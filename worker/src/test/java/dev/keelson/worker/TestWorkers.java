@@ -276,6 +276,16 @@ final class TestWorkers implements AutoCloseable {
         .orElseThrow();
   }
 
+  void waitForMetric(int index, String name, long minValue) throws Exception {
+    long deadlineNanos = System.nanoTime() + FakeLeader.TIMEOUT.toNanos();
+    while (getMetric(index, name) < minValue) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new AssertionError("%s has not reached %d.".formatted(name, minValue));
+      }
+      Thread.sleep(5);
+    }
+  }
+
   private static String getWorkerId(int index) {
     return "worker-" + index;
   }

@@ -4,8 +4,11 @@ import com.google.protobuf.MessageLite;
 import dev.keelson.protocol.control.BatchCommand;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.OutputSources;
+import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.control.StageKey;
+import dev.keelson.protocol.plan.ExchangeSlice;
+import dev.keelson.protocol.plan.Task;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -91,6 +94,16 @@ final class Outbox {
       producer.sourceRecipients.clear(worker.index);
       sendSources(producer, worker, sources);
     }
+  }
+
+  void sendPrefetch(ScheduledTask task, ScheduledWorker worker, List<ExchangeSlice> slices) {
+    sendDefinition(task.stage, worker);
+    getWorkerCommand(worker)
+        .addPrefetches(
+            Prefetch.newBuilder()
+                .setStage(task.stage.key)
+                .setTaskIndex(task.index)
+                .setTask(Task.newBuilder().addAllSlices(slices)));
   }
 
   private void sendSources(ScheduledStage producer, ScheduledWorker worker, OutputSources sources) {

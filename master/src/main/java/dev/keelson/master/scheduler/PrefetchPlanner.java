@@ -2,9 +2,7 @@ package dev.keelson.master.scheduler;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.keelson.protocol.control.Prefetch;
 import dev.keelson.protocol.plan.ExchangeSlice;
-import dev.keelson.protocol.plan.Task;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -41,10 +39,12 @@ final class PrefetchPlanner {
 
   private final WorkerPool workers;
   private final Outbox outbox;
+  private final RangePrefetchPlanner rangePlanner;
 
   PrefetchPlanner(WorkerPool workers, Outbox outbox) {
     this.workers = workers;
     this.outbox = outbox;
+    this.rangePlanner = new RangePrefetchPlanner(workers, outbox);
   }
 
   /** Starts the rounds that are due. The lineage of {@code job} must be up to date. */
@@ -52,7 +52,10 @@ final class PrefetchPlanner {
     for (ScheduledStage stage : job.stages) {
       if (stage.outstandingTaskCount == 0) {
         endPrefetches(stage);
-      } else if (isWorthPrefetching(stage) && isRoundDue(stage)) {
+        continue;
+      }
+      rangePlanner.advancePrefetch(stage);
+      if (isWorthPrefetching(stage) && isRoundDue(stage)) {
         startRound(stage);
       }
     }
@@ -120,7 +123,6 @@ final class PrefetchPlanner {
       ScheduledWorker worker = task.prefetchWorker;
       if (worker != null && worker.canRunTasks()) {
         recipients.add(worker);
-        outbox.sendDefinition(stage, worker);
       }
     }
     for (ScheduledStage producer : stage.getProducers()) {
@@ -128,13 +130,7 @@ final class PrefetchPlanner {
     }
     for (ScheduledTask task : tasks) {
       if (task.prefetchWorker != null && recipients.contains(task.prefetchWorker)) {
-        outbox
-            .getWorkerCommand(task.prefetchWorker)
-            .addPrefetches(
-                Prefetch.newBuilder()
-                    .setStage(stage.key)
-                    .setTaskIndex(task.index)
-                    .setTask(Task.newBuilder().addAllSlices(listShuffleSlices(task))));
+        outbox.sendPrefetch(task, task.prefetchWorker, listShuffleSlices(task));
       }
     }
   }
@@ -226,8 +222,9 @@ final class PrefetchPlanner {
 
   /** Also covers reruns that have become unnecessary because a suspect worker is back. */
   private void endPrefetches(ScheduledStage stage) {
-    if (stage.prefetchMissingCounts != null) {
+    if (stage.prefetchMissingCounts != null || stage.prefetchedMapCount > 0) {
       stage.prefetchMissingCounts = null;
+      stage.prefetchedMapCount = 0;
       Arrays.stream(stage.tasks).forEach(task -> task.prefetchWorker = null);
       outbox.sendCompletion(stage);
     }

@@ -56,6 +56,8 @@ final class ScheduledStage {
   int attemptCount;
   // The outstanding task count of each producer at the latest prefetch round; null without one.
   int @Nullable [] prefetchMissingCounts;
+  // The leading maps of its producer that the rounds of RangePrefetchPlanner have covered.
+  int prefetchedMapCount;
   CheckpointState checkpointState = CheckpointState.NONE;
   boolean hasHadCheckpoint;
   // Whether a worker has reported that the tasks wait for storage, and therefore read ahead.

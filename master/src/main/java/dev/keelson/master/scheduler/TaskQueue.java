@@ -2,6 +2,7 @@ package dev.keelson.master.scheduler;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -94,12 +95,26 @@ final class TaskQueue {
     } else if (!ranges.isEmpty()) {
       task = ranges.removeTask(worker);
     } else if (allowsRemoteInput && !localTasks.isEmpty()) {
-      task = pollLocalTask(localTasks.firstEntry().getKey(), false);
+      task =
+          stage.prefetchedMapCount > 0
+              ? takePrefetchedRanges(worker)
+              : pollLocalTask(localTasks.firstEntry().getKey(), false);
     } else {
       return null;
     }
     size--;
     return task;
+  }
+
+  /** Takes many ranges of one worker, because the sources split each further partition again. */
+  private ScheduledTask takePrefetchedRanges(ScheduledWorker worker) {
+    ScheduledWorker holder =
+        Collections.max(localTasks.keySet(), Comparator.comparingInt(this::countLocalTasks));
+    for (int count = Math.ceilDiv(countLocalTasks(holder), 2); count > 0; count--) {
+      ScheduledTask task = pollLocalTask(holder, false);
+      ranges.addTask(task, stage.inputs.findSharedPartition(task).orElse(-1));
+    }
+    return ranges.removeTask(worker);
   }
 
   private ScheduledTask pollLocalTask(ScheduledWorker holder, boolean isForHolder) {

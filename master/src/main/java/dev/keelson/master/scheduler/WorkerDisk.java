@@ -41,6 +41,10 @@ final class WorkerDisk {
     return usage == null ? 0 : usage.getFreeBytes();
   }
 
+  boolean hasFreeSpace(long byteCount) {
+    return usage == null || usage.getFreeBytes() >= byteCount;
+  }
+
   boolean isUnderPressure() {
     long capacityBytes = usage == null ? 0 : usage.getFreeBytes() + usage.getOutputBytes();
     double headroomShare =

@@ -73,6 +73,17 @@ class RandomFaultSimulationTest {
   }
 
   @ParameterizedTest
+  @MethodSource("generateFewerSeeds")
+  void completesJobsThatPrefetchRanges(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster =
+        new SimulatedCluster(seed, random.nextInt(2, 4), random.nextInt(1, 4), 1);
+    cluster.reportsReadAhead = true;
+    cluster.plansStagesAhead = true;
+    runJobs(cluster, 60, JobShape.Edge.RANGES, RandomFaultSimulationTest::injectFault);
+  }
+
+  @ParameterizedTest
   @MethodSource("generateStreamSeeds")
   void completesJobsAndAStreamWhileWorkersAreAlsoReclaimedOrSlow(long seed) {
     SplittableRandom random = new SplittableRandom(seed);

@@ -39,6 +39,8 @@ final class SimulatedCluster {
   // Workers report this fetch time per source. A simulated fetch takes no time.
   long reportedRequestMicros;
   boolean reportsReadAhead;
+  // Whether a stage is planned before its inputs are measured.
+  boolean plansStagesAhead;
   Consumer<Assignment> assignmentListener = _ -> {};
   SimulatedLeader leader;
   private final Map<String, SimulatedTable> tables = new HashMap<>();

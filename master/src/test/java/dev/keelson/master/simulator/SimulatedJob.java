@@ -143,7 +143,8 @@ final class SimulatedJob {
           .planNextStep(
               statistics,
               Integer.parseInt(state.getNodes(1).getName()),
-              state.getNextStageId() > 0);
+              state.getNextStageId() > 0,
+              cluster.plansStagesAhead);
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
@@ -153,9 +154,12 @@ final class SimulatedJob {
     return loggedSteps.stream().anyMatch(PlanStep::getRestartsJob);
   }
 
-  /** Adds the following stages whose inputs have been measured. */
+  /** Adds the following stages whose inputs have been measured, or all if {@code plansAhead}. */
   private Optional<PlanStep> planNextStep(
-      List<ExchangeStatistics> statistics, int plannedStageCount, boolean restartsJob) {
+      List<ExchangeStatistics> statistics,
+      int plannedStageCount,
+      boolean restartsJob,
+      boolean plansAhead) {
     int stageCount =
         restartsJob || hasRestarted() || shape.restartStageId == 0
             ? stages.size()
@@ -167,7 +171,7 @@ final class SimulatedJob {
     int end = start;
     while (end < stageCount
         && shape.stages.get(end).inputs().stream()
-            .allMatch(input -> measuredIds.contains(input.stageId()))) {
+            .allMatch(input -> plansAhead || measuredIds.contains(input.stageId()))) {
       end++;
     }
     PlanStep.Builder step =

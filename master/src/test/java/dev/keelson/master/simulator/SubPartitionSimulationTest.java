@@ -11,6 +11,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stages whose tasks read ranges of 40 partitions, each of which takes 48 s in all. */
 class SubPartitionSimulationTest {
@@ -65,6 +67,24 @@ class SubPartitionSimulationTest {
       assertThat(BitSet.valueOf(rerun.getUnneededSubPartitions().toByteArray()))
           .isEqualTo(survivingTasks.get(firstTask, firstTask + RANGES_PER_PARTITION));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void runsRangesWhereTheyWerePrefetchedDuringASlowScan(int lostWorkerCount) {
+    cluster.reportsReadAhead = true;
+    cluster.plansStagesAhead = true;
+    cluster.hosts.getLast().slowdownFactor = 2;
+    SimulatedJob job = submitJob(cluster);
+    cluster.waitUntil(() -> cluster.hosts.stream().allMatch(host -> host.worker.hasPrefetches()));
+    assertThat(assignments).isEmpty();
+
+    cluster.chooseLiveHosts(lostWorkerCount).forEach(host -> cluster.destroyWorker(host, true));
+    cluster.waitForSuccess(job);
+
+    // All simulated stages report read-ahead, so both stages with ranges prefetch.
+    assertThat(cluster.metrics.usedPrefetchCount / (2.0 * TASK_COUNT))
+        .isBetween(0.95 - lostWorkerCount / 40.0, 0.999);
   }
 
   private static long countPartitions(SimulatedHost host) {

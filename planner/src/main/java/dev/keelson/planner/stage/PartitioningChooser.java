@@ -96,7 +96,7 @@ final class PartitioningChooser {
       source = source.getInput(0);
     }
     return source.getOperator().hasScan()
-        && sizing.isLongScanOnLargeCluster(placer.estimateRows(source))
+        && sizing.isLongScan(placer.estimateRows(source))
         && !consumers.isShared(exchange)
         && (consumer.getOperator().hasTopRank()
             || (consumer.getOperator().hasWindow()

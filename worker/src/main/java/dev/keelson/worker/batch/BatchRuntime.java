@@ -334,6 +334,9 @@ public final class BatchRuntime implements AutoCloseable {
         attempt.getId().getStage().getJobId(),
         failure.getCode(),
         failure.getMessage());
+    if (failure.getCode().equals(ErrorCode.LOCAL_DISK_FAILURE.name())) {
+      prefetchedInputs.deleteFiles();
+    }
     reporter.reportFailure(attempt.getId(), failure);
     removeAttempt(attempt);
   }
@@ -367,6 +370,7 @@ public final class BatchRuntime implements AutoCloseable {
     startRuns(queue);
     prefetcher.startFetching(queue, services.workers().getWorkerCount());
     startRuns(queue);
+    prefetchedInputs.advanceFetches();
     queue.forEach(reporter::updateStatus);
     reporter.sendReport();
   }

@@ -195,7 +195,7 @@ final class InputPrefetcher {
       return;
     }
     ExchangeInput prefetchedInput =
-        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex) : null;
+        attempt.isTask() ? prefetchedInputs.takeInput(attempt.getId(), nodeIndex, read) : null;
     if (prefetchedInput != null) {
       attempt.ownedInputs.put(nodeIndex, prefetchedInput);
       return;

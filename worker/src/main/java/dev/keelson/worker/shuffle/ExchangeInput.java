@@ -86,7 +86,7 @@ public final class ExchangeInput {
   }
 
   /** Returns the union of {@code pieces}, which divide the maps of {@code slice}. */
-  static ExchangeInput combinePieces(SliceRead slice, List<ExchangeInput> pieces) {
+  public static ExchangeInput combinePieces(SliceRead slice, List<ExchangeInput> pieces) {
     ExchangeInput first = pieces.getFirst();
     if (pieces.size() == 1) {
       return first;
@@ -210,6 +210,11 @@ public final class ExchangeInput {
 
   /** Like {@link #readRows}, for one partition of a divided input. */
   public void readPartition(int partition, BatchConsumer output) {
+    if (!pieces.isEmpty()) {
+      // Only the pieces know their unsplit maps, and the rows that they have twice.
+      pieces.forEach(piece -> piece.readPartition(partition, output));
+      return;
+    }
     decodeRows(data.selectRows(partition - slice.getPartitionStart()), output);
     if (unsplitData.getRowCount() > 0) {
       decodeRows(unsplitData, new SubPartitioner(slice).createFilter(partition, output));
@@ -222,7 +227,7 @@ public final class ExchangeInput {
     return getByteCount() / (isShared ? slice.getPartitionEnd() - slice.getPartitionStart() : 1);
   }
 
-  boolean isIncomplete() {
+  public boolean isIncomplete() {
     return state == State.FETCHING || state == State.BLOCKED;
   }
 }

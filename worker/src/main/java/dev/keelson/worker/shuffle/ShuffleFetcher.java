@@ -185,6 +185,11 @@ public final class ShuffleFetcher {
     return openInput(slice, plan);
   }
 
+  /** As {@link #openInput}, but uses none of the memory for fetched input. */
+  public ExchangeInput openInputOnDisk(SliceRead slice) {
+    return openInput(slice, new FetchPlan(List.of(), null), new AtomicLong(), null);
+  }
+
   /** Makes a prefetched input behave as one from {@link #openInput}. */
   public void finishPrefetch(ExchangeInput input) {
     input.plan.setMode(FetchPlan.Mode.UNTIL_COMPLETE);
