@@ -14,3 +14,7 @@
 ## Rows without a key
 
 A query need not have a unique key, but an upsert needs one. A hash of the row could collide and would scatter over all files. `RowIdOperator` instead stores an id and a count for each distinct row, and the table has the id and the copy's index as hidden columns. This costs one more copy of the view in state. A view that only appends has neither.
+
+## A wrong guess
+
+A fill of 1 million groups from 10 million rows took 37 s on 4 cores of a loaded machine. Its partial checkpoints seemed to be the cause, since each emits all changed groups. Deferring them while the sources read gave 33 s, within the noise, and was not kept. The profile has 27% in the stream aggregate, 19% in holding, numbering and writing the changes, and 17% in the publisher, which is one thread. A fill therefore costs much more than the batch query.
