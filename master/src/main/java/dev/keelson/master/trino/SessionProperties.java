@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.execution.expression.function.trino.TimeZones;
 import dev.keelson.planner.catalog.TableName;
+import dev.keelson.spi.option.BatchOptions;
 import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.JobOption;
 import dev.keelson.spi.option.JobOptions;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,15 +32,19 @@ final class SessionProperties {
   private static final Map<String, Integer> MILLIS_BY_UNIT =
       Map.of("ms", 1, "s", 1000, "m", 60_000, "h", 3_600_000, "d", 86_400_000);
 
-  /** The headers give the schema and the time zone. */
+  /**
+   * The headers give the schema and the time zone. A load key would skip every statement after the
+   * first.
+   */
+  private static final Set<String> EXCLUDED_OPTION_KEYS =
+      Set.of(
+          CommonOptions.SCHEMA.key(), CommonOptions.TIME_ZONE.key(), BatchOptions.LOAD_KEY.key());
+
   private static final Map<String, String> OPTION_KEYS_BY_NAME =
       JobOptions.listOptions().stream()
           .filter(option -> option.jobKind().includesJob(false))
           .map(JobOption::key)
-          .filter(
-              key ->
-                  !key.equals(CommonOptions.SCHEMA.key())
-                      && !key.equals(CommonOptions.TIME_ZONE.key()))
+          .filter(key -> !EXCLUDED_OPTION_KEYS.contains(key))
           .collect(Collectors.toUnmodifiableMap(SessionProperties::normalizeName, key -> key));
 
   private SessionProperties() {}

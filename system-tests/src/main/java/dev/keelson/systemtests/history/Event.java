@@ -75,6 +75,9 @@ sealed interface Event {
     /** A batch job of a {@link StatementClient}. */
     static final long STATEMENT = -101;
 
+    /** A stream job of the {@link EditClient}. */
+    static final long EDIT = -102;
+
     boolean isBatchJob() {
       return batchNumber >= QUERY
           || batchNumber == STATEMENT

@@ -65,7 +65,8 @@ public final class HistoryCheckCommand implements Callable<Integer> {
 
   enum Scenario {
     SINKS,
-    STATEMENTS
+    STATEMENTS,
+    VIEWS
   }
 
   @Spec
@@ -76,7 +77,7 @@ public final class HistoryCheckCommand implements Callable<Integer> {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "SINKS runs batch and stream jobs on all kinds of sinks. STATEMENTS runs corrections, DDL and maintenance on tables of the catalog.")
+          "SINKS runs batch and stream jobs on all kinds of sinks. STATEMENTS runs corrections, DDL and maintenance on tables of the catalog. VIEWS runs materialized views, edits of a running job and Trino's protocol.")
   private Scenario scenario = Scenario.SINKS;
 
   @Option(names = "--seconds", paramLabel = "N", description = "The duration of the load.")
@@ -237,6 +238,9 @@ public final class HistoryCheckCommand implements Callable<Integer> {
         case STATEMENTS ->
             new StatementRound(history, client, workload.getSchemaName(), seeds.nextLong())
                 .recordHistory(duration, nemeses);
+        case VIEWS ->
+            new ViewRound(history, client, createTrinoClient(cluster), workload.getSchemaName())
+                .recordHistory(duration, nemeses, new Random(seeds.nextLong()));
       }
       if (cluster != null) {
         AccessProber.probeAccess(cluster.getLocalCluster(), services, history);
@@ -318,6 +322,16 @@ public final class HistoryCheckCommand implements Callable<Integer> {
         Strings.nullToEmpty(jdbcUrl),
         databaseUser,
         password);
+  }
+
+  private TrinoClient createTrinoClient(@Nullable ProcessCluster cluster) throws IOException {
+    if (cluster == null || useTls) {
+      throw CommandException.createUsageError(
+          "--scenario VIEWS starts its own cluster, without --tls");
+    }
+    return new TrinoClient(
+        cluster.getLocalCluster().getServerUrls(),
+        cluster.getLocalCluster().getCredentials().readNodeToken());
   }
 
   private ProcessCluster startCluster(Services services) throws IOException {

@@ -34,6 +34,10 @@ final class StatementClient {
     this.schemaName = schemaName;
   }
 
+  SchemaModel getModel() {
+    return model;
+  }
+
   void createSchema() throws InterruptedException {
     long startMicros = history.getTimeMicros();
     finishWrite(

@@ -10,13 +10,17 @@ public final class Retries {
   /** Longer than any sequence of overlapping faults. */
   public static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  public interface Attempt<T> {
+    Optional<T> findResult() throws InterruptedException;
+  }
+
   private Retries() {}
 
-  public static <T> T retryUntilPresent(String description, Supplier<Optional<T>> attempt)
+  public static <T> T retryUntilPresent(String description, Attempt<T> attempt)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      Optional<T> result = attempt.get();
+      Optional<T> result = attempt.findResult();
       if (result.isPresent()) {
         return result.get();
       }

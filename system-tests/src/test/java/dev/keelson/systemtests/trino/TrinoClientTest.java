@@ -278,6 +278,7 @@ SET SESSION sql_dialect = 'keelson'; SELECT concat('skips', NULL); RESET SESSION
         List.of(
             "CREATE VIEW v AS SELECT 1",
             "SET SESSION unknown = 1",
+            "SET SESSION batch_load_key = 'monday'",
             "EXECUTE missing",
             "ROLLBACK",
             "START TRANSACTION ISOLATION LEVEL SERIALIZABLE",
