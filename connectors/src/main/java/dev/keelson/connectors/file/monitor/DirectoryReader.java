@@ -117,7 +117,7 @@ final class DirectoryReader implements StreamReader {
           .pollEvent(timeout)
           .ifPresent(event -> pendingEvents.add(new PendingEvent(event, Optional.empty())));
     }
-    while (pendingEvents.size() <= TextChunk.BACKGROUND_CHUNK_COUNT && scanner.hasEvents()) {
+    while (pendingEvents.size() <= ChunkQueue.BACKGROUND_CHUNK_COUNT && scanner.hasEvents()) {
       ScanEvent event = scanner.pollEvent(Duration.ZERO).orElseThrow();
       pendingEvents.add(
           new PendingEvent(

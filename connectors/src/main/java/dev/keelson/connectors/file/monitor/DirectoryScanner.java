@@ -5,13 +5,11 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.fingerprint.ListedFile;
 import dev.keelson.connectors.file.fingerprint.RecordHashes;
-import dev.keelson.connectors.file.fingerprint.TextPrefix;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.SparkCommitLog;
 import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.LegacyPositions;
 import dev.keelson.formats.FileRange;
-import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.protocol.connector.FilePosition;
 import dev.keelson.storage.ObjectMetadata;
@@ -19,9 +17,7 @@ import dev.keelson.storage.ObjectUris;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -213,7 +209,7 @@ final class DirectoryScanner {
   private void readNewLines(UnreadFile unread) {
     ListedFile file = unread.file();
     RecordHashes head = RecordHashes.readHead(file, 0);
-    verifier.verifyIdentity(file);
+    GrowthVerifier.verifyIdentity(file);
     FilePosition start = copies.skipCopiedText(unread, head, getPosition(unread)).orElse(null);
     if (start == null) {
       return;
@@ -225,7 +221,12 @@ final class DirectoryScanner {
         start.toBuilder().clearCompletedVersion().clearIncompleteVersion();
     try (TextInput input = file.openText(start.getOffset(), Long.MAX_VALUE)) {
       input.skipByteOrderMark();
-      Deque<TextChunk> chunks = new ArrayDeque<>();
+      ChunkQueue chunks =
+          new ChunkQueue(
+              unread,
+              position.build(),
+              verifier,
+              chunk -> emitChunk(unread, head, chunk, position));
       boolean hasFinalLineFeed = false;
       while (input.findLineEnd() < input.getLimit()) {
         int end = input.getLimit();
@@ -236,25 +237,16 @@ final class DirectoryScanner {
           hasFinalLineFeed = true;
           break;
         }
-        chunks.add(
-            TextChunk.takeText(
-                input, end, /* hashesInBackground= */ TextChunk.BACKGROUND_CHUNK_COUNT > 0));
-        if (chunks.size() > TextChunk.BACKGROUND_CHUNK_COUNT) {
-          emitChunk(unread, head, chunks.remove(), position);
-        }
+        chunks.addChunk(input, end);
       }
-      chunks.forEach(chunk -> emitChunk(unread, head, chunk, position));
+      chunks.flushChunks();
       if (hasFinalLineFeed
           || RecordHashes.isCompleteRecord(
               input.getBuffer(), input.getOffset(), input.getLimit())) {
         position.setCompletedVersion(file.getVersion());
-        emitChunk(
-            unread,
-            head,
-            TextChunk.takeText(input, input.getLimit(), /* hashesInBackground= */ false),
-            position);
+        chunks.emitLastChunk(input);
       } else {
-        verifier.verifyIdentity(file);
+        GrowthVerifier.verifyIdentity(file);
         knownFiles.putPosition(
             unread.key(), position.setIncompleteVersion(file.getVersion()).build());
       }
@@ -263,12 +255,12 @@ final class DirectoryScanner {
 
   /** Emits the text that follows {@code position}, and advances that. */
   private void emitChunk(
-      UnreadFile unread, RecordHashes head, TextChunk chunk, FilePosition.Builder position) {
+      UnreadFile unread, RecordHashes head, ChunkQueue.Chunk chunk, FilePosition.Builder position) {
     ListedFile file = unread.file();
-    verifier.verifyChunk(unread.key(), file, position.build());
-    RecordHashes records = ParallelRequests.getResult(chunk.hashes());
+    RecordHashes records = chunk.hashes();
     if (detectsConcatenations()) {
-      concatenations.checkRecords(file, head.getHead(0), chunk.fileOffset(), records);
+      concatenations.checkRecords(
+          file, head.getHead(0), chunk.end().offset() - chunk.length(), records);
     }
     for (int index = 0;
         index < records.getRecordCount()
@@ -283,10 +275,9 @@ final class DirectoryScanner {
     byte[] bytes = chunk.bytes();
     FilePosition next =
         position
-            .setOffset(chunk.fileOffset() + length)
+            .setOffset(chunk.end().offset())
             .setTailHash(records.extendTailHash(position.getTailHash()))
-            .setContentChecksum(
-                TextPrefix.extendChecksum(position.getContentChecksum(), bytes, length))
+            .setContentChecksum(chunk.end().checksum())
             .build();
     knownFiles.putPosition(unread.key(), next);
     events.accept(

@@ -11,12 +11,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a changed file still has all text before its position. Of a large local file that has
  * only grown, it rereads at once just the end of that text, which any insertion or deletion before
- * it would change, and the whole text at intervals. Only the scanner's thread calls it.
+ * it would change, and the whole text at intervals. Only the scanner's thread calls its instance
+ * methods.
  */
 final class GrowthVerifier {
   private static final long WINDOW_BYTES = 1 << 20;
@@ -28,12 +28,9 @@ final class GrowthVerifier {
   private record VerifiedPrefix(
       TextPrefix prefix, long fullVerificationTimeMillis, boolean isPartlyVerified) {}
 
-  private record ChunkStart(String key, ListedFile file, TextPrefix prefix) {}
-
   private final MonitoredPath directory;
   private final InstantSource clock;
   private final Map<String, VerifiedPrefix> prefixesByKey = new HashMap<>();
-  private @Nullable ChunkStart lastChunkStart;
 
   GrowthVerifier(MonitoredPath directory, InstantSource clock) {
     this.directory = directory;
@@ -87,26 +84,26 @@ final class GrowthVerifier {
    * Throws if the chunk that has just been read from {@code position} may be of another file. A
    * read that allows appends also succeeds on a file that has replaced the listed one.
    */
-  void verifyChunk(String key, ListedFile file, FilePosition position) {
-    if (!file.allowsAppends()) {
-      return;
-    }
-    ChunkStart previous = lastChunkStart;
-    boolean hasText =
-        previous != null && previous.key.equals(key) && previous.file.equals(file)
-            ? hasText(file, previous.prefix, position)
-            : hasReadText(key, file, position);
-    if (!hasText) {
+  void verifyFirstChunk(String key, ListedFile file, FilePosition position) {
+    if (file.allowsAppends() && !hasReadText(key, file, position)) {
       throw createChangeError(file);
     }
     verifyIdentity(file);
-    lastChunkStart =
-        new ChunkStart(
-            key, file, new TextPrefix(position.getOffset(), position.getContentChecksum(), true));
+  }
+
+  /** As {@link #verifyFirstChunk}, for a chunk whose predecessor lies between two prefixes. */
+  static void verifyLaterChunk(ListedFile file, TextPrefix previousStart, TextPrefix previousEnd) {
+    if (file.allowsAppends()) {
+      TextPrefix current = previousStart.readUpTo(file, previousEnd.offset());
+      if (current.offset() < previousEnd.offset() || current.checksum() != previousEnd.checksum()) {
+        throw createChangeError(file);
+      }
+    }
+    verifyIdentity(file);
   }
 
   /** Throws if the earlier reads of {@code file} may have been of another file at its path. */
-  void verifyIdentity(ListedFile file) {
+  static void verifyIdentity(ListedFile file) {
     if (file.allowsAppends()
         && !FileIdentities.readIdentity(file.metadata()).equals(file.identity())) {
       throw createChangeError(file);
