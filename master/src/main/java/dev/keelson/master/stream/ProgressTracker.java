@@ -28,6 +28,8 @@ final class ProgressTracker {
   private int restartCount;
   private long totalRecordCount;
   private double recordsPerSecond;
+  private long unreadAgeMillis;
+  private boolean isCatchingUp;
 
   /** Whether the next snapshots may be those of a barrier that an earlier leader sent. */
   private boolean mayAdoptSnapshots;
@@ -67,6 +69,8 @@ final class ProgressTracker {
     if (!mayAdoptSnapshots && readers.stream().allMatch(TaskSnapshot::hasUnreadAgeMillis)) {
       long ageMillis = readers.stream().mapToLong(TaskSnapshot::getUnreadAgeMillis).max().orElse(0);
       completeTimesByCheckpointId.put(checkpointId, barrierTimeMillis - ageMillis);
+      isCatchingUp = ageMillis < unreadAgeMillis;
+      unreadAgeMillis = ageMillis;
     }
     mayAdoptSnapshots = false;
   }
@@ -112,6 +116,11 @@ final class ProgressTracker {
   /** Returns an upper bound of the age of the oldest event that the sinks do not show. */
   long getLagMillis(long nowMillis) {
     return nowMillis - visibleTimeMillis;
+  }
+
+  /** Returns whether the oldest unread event was younger at the last checkpoint than before. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   double getRecordsPerSecond() {

@@ -580,10 +580,17 @@ final class StreamJob {
     return execution != null
             && checkpoints.getProgress().getLagMillis(nowMillis)
                 > settings.getCheckpointIntervalMillis() + LAG_TOLERANCE_MILLIS
-            && !ParallelismPolicy.areAllSlotsBusy(
-                execution.getStatuses(), execution.getPlacement().getSlotsCount())
+            && !isCatchingUpAtFullSpeed(execution, nowMillis)
         ? execution.getWorkerIds()
         : List.of();
+  }
+
+  /** A probe would take CPU time from such a job, and find nothing. */
+  private boolean isCatchingUpAtFullSpeed(Execution current, long nowMillis) {
+    return checkpoints.getProgress().isCatchingUp()
+        && !checkpoints.isCheckpointSlow(nowMillis)
+        && ParallelismPolicy.areAllSlotsBusy(
+            current.getStatuses(), current.getPlacement().getSlotsCount());
   }
 
   StreamJobStatus getStatus(long nowMillis) {

@@ -13,6 +13,9 @@ public abstract class SimulatedStreamEnvironment {
   boolean isOverloaded;
   long unreadAgeMillis;
 
+  /** Added to the unread age in snapshots. */
+  long backlogMillis;
+
   protected SimulatedStreamEnvironment(long seed) {
     random = new Random(seed);
   }

@@ -89,7 +89,7 @@ public final class SimulatedStreamWorker {
             cluster.getTimeMillis() < sourceOutageStartMillis
                 ? cluster.getTimeMillis()
                 : Long.parseLong(start);
-        snapshot.setUnreadAgeMillis(cluster.getTimeMillis() - endOffset);
+        snapshot.setUnreadAgeMillis(cluster.getTimeMillis() - endOffset + cluster.backlogMillis);
         ByteString end = ByteString.copyFromUtf8(String.valueOf(endOffset));
         positions.put(name, end);
         source.putPositions(name, end);

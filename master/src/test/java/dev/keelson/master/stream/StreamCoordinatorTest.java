@@ -385,6 +385,21 @@ final class StreamCoordinatorTest {
     assertThat(cluster.getStatus().parallelism()).isEqualTo(expectedParallelism);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, -100, false", "true, 100, true", "false, -100, true"})
+  void listsWorkersOfLaggingJobUnlessItCatchesUpWithBusySlots(
+      boolean isOverloaded, long backlogChangeMillis, boolean isListed) {
+    cluster.isOverloaded = isOverloaded;
+    cluster.backlogMillis = 60_000;
+    for (int stepIndex = 0; stepIndex < 80; stepIndex++) {
+      cluster.runFor(100);
+      cluster.backlogMillis += backlogChangeMillis;
+    }
+
+    assertThat(cluster.coordinator.listLaggingWorkerIds(cluster.getTimeMillis()).isEmpty())
+        .isNotEqualTo(isListed);
+  }
+
   @Test
   void followsLoadWithinHalfOfCluster() {
     cluster.isOverloaded = true;
