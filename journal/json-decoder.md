@@ -78,10 +78,26 @@ fourth job of three alternating runs. Both versions decompress the same events, 
 The decoder was a third of the totals, and costs 21% more relative to LZ4, which accounts for the whole loss. The two scans together cost the same as before. The increase is in the
 remainder: record set-up, prefix checks, conversion and the copy to the columns. Inlining moves samples between these methods, so that division is less certain than the sum.
 
-It is not fixed, and no change was tried. The first candidate is to convert top-level scalar fields directly into their columns, without the third pass, and to remove malformed records afterwards.
-The second is to pass the predicted delimiter to `skipShortInteger`, as 6661d097 did, instead of testing two. Judge them by the ratio to LZ4 in a job, because the microbenchmark missed a loss twice.
+The scalar loops are unchanged. [Vectors](#scanning-with-vectors) replace them in a worker that has scanned 5 to 20 million members.
 
 Two other methods are new in the profiles. `CpuProbe` had 1 to 5% of the samples in three of six. `ResponseLimit.tryAllocate` has under 2%, and `pollNetwork` lost about as much.
+
+## Scanning with vectors
+
+The scan was bound by its instruction count: about 45 per member, for three prefix words and the value. `VectorMemberScanner` gives each of 32 lanes a range of valid bytes, so one comparison verifies
+the prefix and finds the value's end. `VectorWarmUp`, which did not exist at the [first prototype](stream-cpu.md#json), compiles the loops in the background for about 0.45 CPU-seconds.
+
+These are nanoseconds per record, as the sixth fastest and the 101st of 300 alternating passes over 20,000 records, on a loaded Xeon. They include about 20 ns for copying each block.
+
+| Vectors | Billing, 3 of 9 members: scalar | Vectors | Bid, 2 of 7: scalar | Vectors | Bid, all: scalar | Vectors |
+|---|---|---|---|---|---|---|
+| 256 bits. Kept | 125; 191 | 103; 154 | 163; 208 | 103; 149 | 296; 384 | 261; 320 |
+| 256 bits with only AVX2 | 132; 176 | 97; 143 | 123; 187 | 84; 131 | 238; 401 | 204; 342 |
+| 512 bits for strings | 164; 177 | 130; 142 | 111; 195 | 75; 138 | 265; 354 | 218; 297 |
+
+In a profile of the first row, integers became 2.5 times as fast and strings 1.5 times. Wider vectors were expected to remove the mispredicted exit of the string loop, but showed no gain.
+Timestamps now cache their month instead of their minute, which unordered events never repeat; that was not measured by itself. Converting scalars directly into their columns was not built,
+because that copy had under 1% of a job's samples.
 
 ## Differences in classification
 

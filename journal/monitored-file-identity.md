@@ -49,7 +49,10 @@ delivered counted twice. And a file that was compressed while only a part of its
 
 One reader is 3.1 times slower on a backlog. A billing aggregation of 80 million events in 320 files took 5.01, 4.73 and 4.39 s with the four readers that 6661d097 chose, and
 14.99, 14.66 and 14.88 s with one, which is 5.4 million events/s. The runs alternated on an idle machine of 32 cores, with two workers of 2g, and gave equal sums.
-Decoding the one scanner's chunks in several threads would keep the rule, and has not been tried.
+
+Other threads of the reader's worker now hash and decode its chunks, which keeps the rule. On 6 cores of an EPYC machine, with one worker of 4 slots, the third job over 24 million events took 4.72, 4.19 and 4.68 s at 46c08d08,
+and 2.83, 2.59 and 2.71 s at 6661d097, with equal sums. That is still 1.7 times slower. The guess that decoding was the limit was wrong: the scanner's thread had half of the CPU time, and reading each chunk again to verify it had a fifth,
+because two buffers of nearly equal size made it read twice the chunk. 46c08d08 has the fix for that. The verification has since moved to the other threads too, which those runs do not include.
 
 An independent model tester checked the cases that stay silent against the contract:
 

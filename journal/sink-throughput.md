@@ -46,10 +46,27 @@ and took commits of 3 million rows. PostgreSQL 15 shared 4, and took 400,000. Th
 | Binary `COPY` with that key | 949; 989; 929 | 966; 870; 929 |
 | Upserts of stored keys | 83; 92; 87 | 93; 101; 92 |
 
-A whole job at 3 million rows/s, `stream-run --kafka-sink` with one broker for input and output, did not finish its 40 s of input within 90 s in any of three runs. Whether the job, the broker or the benchmark's
-single verifying consumer fell behind is unknown.
+A whole job at 3 million rows/s, `stream-run --kafka-sink` with one broker for input and output, did not finish its 40 s of input within 90 s in any of three runs. The benchmark's single consumer
+decoded one record at a time. With eight consumers that decode groups, commit 3a40bfaa sustained the rate on 2.3 to 2.5 worker cores, and all totals were correct. The benchmark's process, which needs about 3 cores
+to produce that rate, then took 4.1 to 4.3, so one consumer thread could not have kept up. The lag p99 was 5.98, 0.92 and 0.93 s in three runs on an idle 32-core EPYC machine with files on tmpfs. The cause of the first, which was also the machine's first, was not found.
+An earlier run, on a host that withheld half of the CPU time, printed nothing within 75 s.
 
 For stored keys, a trial on 16,000 hot rows took 13.5 microseconds per row, 11.6 with binary arrays, and 7.5 without the server's hash of the new row. Both changes were kept, but that gain did not carry over to a
 large table, where it is about 7%. The cause was not isolated.
 
-LZ4 and JSON encoding each take about 40% of a task's time for Kafka. Encoding column by column, and several connections per broker, were not tried.
+## Compression and encoding
+
+Compression was 20% of Nexmark's q0, and JSON encoding 12%. These are nanoseconds and compressed bytes per record, as the second fastest of 40 alternating passes on a loaded Xeon.
+
+| LZ4 | Billing event, 204 bytes | Bid, 264 | Row of q0, 171 | Four numbers, 86 |
+|---|---|---|---|---|
+| Acceleration 1, as in Kafka's client | 397; 71 | 494; 112 | 404; 91 | 98; 19 |
+| 4 | 359; 74 | 340; 116 | 239; 95 | 98; 20 |
+| 8. Kept | 348; 76 | 307; 120 | 215; 97 | 96; 20 |
+| 12 | 339; 76 | 297; 123 | 194; 101 | 95; 20 |
+| A Java compressor that looks for matches only at commas and braces. Not committed | 239; 95 | 288; 139 | 173; 99 | 119; 28 |
+
+The compressor for JSON was expected to be four times as fast at an equal size. Prose was not measured, and probably grows more than these records do.
+
+Not measured by themselves: staged bytes are no longer copied as their buffer grows, dates are computed without `LocalDate`, batches have 512 KiB instead of 256, and the publisher waits for responses instead of polling every 2 ms.
+Encoding column by column, and several connections per broker, were not tried. The admin client's requests around each commit are 5 to 11% of a short Nexmark job; they are safety checks, and were left alone.

@@ -68,3 +68,28 @@ are missed, and that of the state's size is met.
 | Shorter loops for encoding, probing and flushing | 1,047; 1,053; 733 | 991; 948; the third run could not bind a port |
 
 Packing costs about 10%, more than its profile suggested, and the shorter loops show no gain. Hashing by column and the varint change were not measured by themselves.
+
+## After the changes to the fetch path
+
+6661d097 and 46c08d08 alternated three times on a 32-core EPYC machine that ran six benchmarks at once, each engine on 4 cores and without an AOT cache. Flink 2.2.1 DataStream ran at the same time on other cores,
+on its own generator's events. A timeout of 100 s ended some runs early, which leaves Flink's totals one third job. All finished totals were correct. The host delayed the first and third run of 6661d097.
+Rates are thousands of events per CPU-second, including the JIT.
+
+| View | Engine | Second job | Third job | Fifth job; Flink's fourth |
+|---|---|---|---|---|
+| Totals, 30M events | 6661d097 | 1,879; 2,227; 2,437 | 2,113; 2,573; 2,613 | 2,679; 2,703 |
+| | 46c08d08 | 2,730; 2,796; 2,907 | 3,148; 2,944; 3,315 | 3,597; 3,667; 3,509 |
+| | Flink | 968; 1,139; 1,053 | 1,347 | |
+| Deduplicated, 15M events | 6661d097 | 806; 1,124; 705 | 731; 1,132; 1,144 | 839; 1,001; 1,135 |
+| | 46c08d08 | 1,157; 1,218; 1,456 | 1,288; 1,256; 1,550 | 1,226; 1,465; 1,502 |
+| | Flink | 358; 337; 367; 347; 379 | 448; 444; 496; 480; 485 | 482; 513; 489 |
+
+Both views have 2.3 to 3.4 times Flink's rate, and miss the target of 4. For the totals it lies below the [sum of the measured parts](kafka-source.md#from-the-socket-to-the-decoder); Flink's job does not validate its JSON.
+Deduplication adds 400 ns, against an estimated 150, and no method of it has over 3% of the samples. These options were estimated from profiles, and not built:
+
+| Option | Estimated gain |
+|---|---|
+| A memory table of fixed-width words, partitioned by hash, without encoding, sorting and gathering | 7% of the deduplicated view |
+| Barriers a whole interval apart during a backlog | 4 to 7%, but only while a job catches up |
+| One message for several credits | 1.5% of the deduplicated view |
+| Verifying a state file's checksums while it is uploaded, instead of reading it again | 1% |

@@ -51,6 +51,9 @@ A job then updated 1M random groups among 12M of 100 bytes, on one worker of 640
 
 That is 4.1 times, and misses the target of 5. It equals the request rate that the shared machine's disk reached from one thread; this machine's was not measured.
 
+A repeat at 46c08d08, beside five other benchmarks, gave 144, 124 and 147 with gaps of at most 0.9 s. 6661d097 gave 25 and 24, and its other run timed out. That is 5.8 times, and 4.9 in the worst pair. The lookups
+had not changed, so the difference is the source's lower CPU time or the machine. An update reads 6.2 KB from the disk in 0.6 requests, of which one page is the minimum.
+
 ## Three million events per second
 
 Ten workers of two slots on 20 cores, with Kafka, PostgreSQL and ten producers on the same machine; the default parallelism; a 2 s interval; 15 s per phase; state on the local disk. All totals were exact.
@@ -64,6 +67,8 @@ Ten workers of two slots on 20 cores, with Kafka, PostgreSQL and ten producers o
 
 The host delayed the first run of each. The earlier release also meets the target here, so this does not show that the [miss on separate, slower machines](stream-rate.md) is fixed. One of its possible causes is: a job that
 kept up on average never grew, because a single sample without a backlog restarted the 30 s of overload. It now also grows after three episodes of lag.
+
+At 3a40bfaa, with files on tmpfs and 12 s per phase, the lag p99 was 0.92, 1.12 and 0.94 s on 2.9 to 3.2 cores. A kill at 1.1 GiB of state stopped the commits for 1.13, 1.16 and 1.27 s.
 
 ## Eviction
 
