@@ -62,9 +62,10 @@ class IncidentUiTest {
       waitUntil("the lost task counts", () -> client.getJob(batchId).tasks().lostTaskSeconds() > 0);
       double lostSeconds = client.getJob(batchId).tasks().lostTaskSeconds();
       // Samples are logged within 4 s.
+      double endSeconds = client.getJob(batchId).stages().getFirst().maxTaskSeconds() + 7;
       waitUntil(
           "the rerun has lasted",
-          () -> client.getJob(batchId).stages().getFirst().maxTaskSeconds() > 7);
+          () -> client.getJob(batchId).stages().getFirst().maxTaskSeconds() > endSeconds);
       cluster.destroyNodes(List.of(leaderId));
 
       waitUntil("another master leads", () -> !cluster.getLeaderId().equals(leaderId));
