@@ -199,7 +199,7 @@ final class SnappyDecoder {
     }
     while (isAscending && inputOffset < end) {
       if (outputOffset >= Long.BYTES) {
-        decodeLowByteChanges(end);
+        decodeLowByteChanges(limitPairEnd(end));
       }
       if (inputOffset < end) {
         decodeElement();
@@ -214,7 +214,8 @@ final class SnappyDecoder {
       return false;
     }
     for (int surplus = MAX_PAIR_SURPLUS; inputOffset < end && surplus > 0; ) {
-      int written = pairDecoder.decodePairs(input, inputOffset, end, output, outputOffset);
+      int written =
+          pairDecoder.decodePairs(input, inputOffset, limitPairEnd(end), output, outputOffset);
       surplus = Math.min(MAX_PAIR_SURPLUS, surplus + (written - outputOffset) / Long.BYTES);
       inputOffset = pairDecoder.getInputOffset();
       outputOffset = written;
@@ -227,6 +228,14 @@ final class SnappyDecoder {
       pairRetryOffset = inputOffset + PAIR_RETRY_BYTES;
     }
     return true;
+  }
+
+  /**
+   * Lowers {@code end} so that a pair which starts before it is within the block. Otherwise a final
+   * literal could form a pair with the stale bytes after the block.
+   */
+  private int limitPairEnd(int end) {
+    return Math.min(end, inputEnd - Long.BYTES);
   }
 
   /** Returns whether {@code elements} are a literal of 1 byte and a copy of 7 at distance 8. */

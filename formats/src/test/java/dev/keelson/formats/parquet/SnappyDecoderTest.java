@@ -8,11 +8,13 @@ import dev.keelson.formats.io.BufferPool;
 import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -59,6 +61,32 @@ class SnappyDecoderTest {
             original, offset, random.nextInt(100) == 0 ? random.nextLong() : value);
       }
       assertThat(decompress(compress(original), original.length)).isEqualTo(original);
+    }
+  }
+
+  /**
+   * A pooled buffer may hold, after a block's last literal, a copy that would complete a number.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 000d08", "1, 000d10", "2, 040908", "3, 080508", "4, 0c0108"})
+  void ignoresTheBytesAfterAFinalLiteral(int literalLength, String tagAndCopy) {
+    String literal = tagAndCopy.substring(0, 2) + "61".repeat(literalLength);
+    String copy = tagAndCopy.substring(2);
+    for (int pairCount = 1100; pairCount < 1140; pairCount++) {
+      int length = 16 + Long.BYTES * pairCount + literalLength;
+      String block =
+          "%02x%02x3c".formatted((length & 0x7F) | 0x80, length >> 7)
+              + "61".repeat(16)
+              + (literal + copy).repeat(pairCount)
+              + literal;
+      byte[] input = HexFormat.of().parseHex(block + copy + "00".repeat(BufferPool.PADDING_BYTES));
+      byte[] output = new byte[length + SnappyDecoder.SCRATCH_BYTES + BufferPool.PADDING_BYTES];
+
+      assertThat(
+              SnappyDecoder.decompressBlock(
+                  input, 0, block.length() / 2, output, length, usesVectors))
+          .isEqualTo(length);
+      assertThat(Arrays.copyOf(output, length)).asString().isEqualTo("a".repeat(length));
     }
   }
 
