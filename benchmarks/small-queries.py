@@ -67,17 +67,17 @@ class Client:
             raise RuntimeError(response)
         return response
 
-    async def run_script(self, script):
+    async def run_script(self, script, has_result=True):
         start_time = time.monotonic()
-        job_path = "jobs/" + (await self.call_api("jobs", {"requestId": str(uuid.uuid4()), "script": script}))["jobId"]
-        job = {"state": "QUEUED"}
-        while job["state"] in ("QUEUED", "RUNNING", "COMMITTING"):
+        job = await self.call_api("jobs", {"requestId": str(uuid.uuid4()), "script": script})
+        job_path = "jobs/" + job["jobId"]
+        while job.get("state") in (None, "QUEUED", "RUNNING", "COMMITTING"):
             if self.polls:
                 await asyncio.sleep(min(MAX_POLL_SECONDS, max(MIN_POLL_SECONDS, (time.monotonic() - start_time) / 4)))
             job = await self.call_api(job_path if self.polls else job_path + "?waitMillis=30000")
         if job["state"] != "SUCCEEDED":
-            raise RuntimeError(job["error"])
-        return (await self.call_api(job_path + "/result"))["rows"] if job["hasResult"] else []
+            raise RuntimeError((await self.call_api(job_path))["error"])
+        return (await self.call_api(job_path + "/result"))["rows"] if has_result else []
 
 
 class LocalCluster:
@@ -143,7 +143,7 @@ async def main():
     cluster = LocalCluster(arguments.launcher, arguments.cluster)
     if arguments.workload == "table":
         async with Client(cluster, False) as client:
-            await client.run_script(CREATE_TABLES)
+            await client.run_script(CREATE_TABLES, has_result=False)
     for client_count in map(int, arguments.clients.split(",")):
         await measure_clients(cluster, client_count, arguments)
 

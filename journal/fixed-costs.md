@@ -22,7 +22,12 @@ The odd TPC-DS queries at scale factor 2 (quiet, 32 cores, 3 runs), in ms per qu
 ## Running ahead of the log
 
 [leader.md](leader.md) rejects running a plan step before it is logged, because a failover could then rerun finished tasks. That still holds for jobs with
-sinks. For a query, the appends were a quarter of its time, and only the stages of a step that a deposed leader could not log run again.
+sinks. For a query, only the stages of a step that a deposed leader could not log run again.
+
+Each REST request also confirmed the leadership with an empty append, so a query with one status request took at least five appends in sequence. It now takes two: the
+confirmation before the submission, which lets a leader without a quorum refuse it instead of reporting an unknown outcome, and the record with the result.
+
+Most of the time between stages in the table above did not exist. The scheduler stamped a job's start and a task's result with the time of its previous pass, up to 25 ms early.
 
 Smaller changes from the leader's profile: the garbage collector and the table pins no longer scan the finished queries, the workers learn of ended queries in one
 message per 50 ms, the cluster's shape is cached for 50 ms, a query writes no log line, and the planner's allocation counter is read at up to every 16th poll.
@@ -53,7 +58,9 @@ binding could be shared safely, which are at most 16% of the leader's time.
 
 ## The nightly job's submission and commit
 
-With a delay in every storage call, planning the nightly job makes 26 round trips in sequence: a listing and a round of footers for each of 5 inputs, and 4 requests for
+With a delay in every storage call, planning the nightly job made 26 round trips in sequence: a listing and a round of footers for each of 5 inputs, and 4 requests for
 each of 4 new sinks. A worker then verifies the sinks, and the leader stores the plan and the first step, one after the other.
+`SchemaPrefetcher` now overlaps the inputs, which leaves 18 round trips. It omits Delta tables, because only the planner's own thread has a memory budget.
+The commit lists its staged files with concurrent requests. Neither change has been measured on separate machines.
 
-The publisher verifies 4 sinks at once, but publishes them in sequence. Only the first publication has to precede the others, because its failure leaves all tables unchanged.
+Not built: the publisher verifies 4 sinks at once, but publishes them in sequence. Only the first publication has to precede the others, because its failure leaves all tables unchanged.

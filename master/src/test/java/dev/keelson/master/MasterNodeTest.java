@@ -141,6 +141,20 @@ class MasterNodeTest {
   }
 
   @Test
+  void acknowledgesSubmissionWithAStateOnlyIfTheJobHasEnded() throws Exception {
+    String body = "{\"requestId\": \"%s\", \"script\": \"%s\"}";
+
+    assertThat(
+            sendRequest("/api/v1/jobs", "submitter-token", body.formatted("a", "SHOW SCHEMAS"))
+                .body())
+        .contains("\"state\":\"SUCCEEDED\"");
+    assertThat(
+            sendRequest("/api/v1/jobs", "submitter-token", body.formatted("b", "SELECT 1")).body())
+        .contains("jobId")
+        .doesNotContain("\"state\":\"");
+  }
+
+  @Test
   void refusesRequestIdThatTheLogCannotStore() {
     assertThatThrownBy(
             () ->

@@ -20,6 +20,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.RequestStore;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
@@ -134,8 +135,16 @@ final class ApiRoutes {
     OptionalLong generation = parseGeneration(request);
     JobSubmitter submitter = masters.getLeader().getSubmitter();
     try {
+      String jobId = submitter.submitJob(body, generation, request.http()::isDisconnected);
       return new SubmitJobResponse(
-          submitter.submitJob(body, generation, request.http()::isDisconnected));
+          jobId,
+          masters
+              .state()
+              .getJobs()
+              .findJob(jobId)
+              .map(JobRecords::getState)
+              .filter(JobState::isTerminal)
+              .orElse(null));
     } finally {
       request
           .http()
@@ -184,7 +193,10 @@ final class ApiRoutes {
   private JobStatus getJobStatus(Request request) throws InterruptedException {
     Duration maxWait =
         Duration.ofMillis(Math.min(findNumber(request, "waitMillis").orElse(0L), MAX_WAIT_MILLIS));
-    return masters.getLeader().getStatusReporter().awaitJobStatus(request.id(), maxWait);
+    return masters
+        .getLeaderForRead(request.id())
+        .getStatusReporter()
+        .awaitJobStatus(request.id(), maxWait);
   }
 
   private ServerResponse readResult(Request request) throws IOException {
@@ -201,7 +213,7 @@ final class ApiRoutes {
                     new RequestRefusedException(
                         Reason.INVALID_REQUEST,
                         "pageFormat is unknown; expected JSON, CSV or CSV_HEADER"));
-    Leader leader = masters.getLeader();
+    Leader leader = masters.getLeaderForRead(request.id());
     ResultReader.EncodedPage page =
         leader
             .getResultReader()

@@ -10,6 +10,7 @@ import dev.keelson.master.raft.RaftMember;
 import dev.keelson.master.raft.ReplicatedLog;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.trino.LeaderLocator;
 import dev.keelson.protocol.http.MetricsPage;
@@ -57,6 +58,16 @@ record MasterGroup(
           Reason.NO_QUORUM, "Master %s has lost its leadership".formatted(nodeId));
     }
     return leader;
+  }
+
+  /**
+   * Like {@link #getLeader}, for reading the status or the result of a job. Those of a finished
+   * query never change, so they need no append to confirm the leadership.
+   */
+  Leader getLeaderForRead(String jobId) {
+    boolean isFinishedQuery =
+        state.getJobs().findJob(jobId).filter(JobRecords::isFinishedQuery).isPresent();
+    return leadership.findLeader().filter(_ -> isFinishedQuery).orElseGet(this::getLeader);
   }
 
   @Override

@@ -24,9 +24,13 @@ record Route(String method, String pathTemplate, Role requiredRole, Handler hand
    * matches.
    */
   Optional<String> matchRequest(String requestMethod, String path) {
+    int idStart = pathTemplate.indexOf(ID_SEGMENT);
+    if (!method.equals(requestMethod) || (idStart < 0 && !path.equals(pathTemplate))) {
+      return Optional.empty();
+    }
     List<String> templateSegments = List.of(pathTemplate.split("/", -1));
     List<String> segments = List.of(path.split("/", -1));
-    if (!method.equals(requestMethod) || segments.size() != templateSegments.size()) {
+    if (segments.size() != templateSegments.size()) {
       return Optional.empty();
     }
     int idIndex = templateSegments.indexOf(ID_SEGMENT);

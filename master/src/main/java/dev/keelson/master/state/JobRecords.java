@@ -57,6 +57,13 @@ public final class JobRecords {
         && !job.getSubmission().getHasDdl();
   }
 
+  /**
+   * The status and the result of such a job never change, so even a deposed leader may serve them.
+   */
+  public static boolean isFinishedQuery(JobRecord job) {
+    return isQuery(job) && isFinished(job);
+  }
+
   /** Returns whether the job has a load key, and has committed or may still do so. */
   public static boolean holdsLoadKey(JobRecord job) {
     boolean hasNoEffect =

@@ -10,6 +10,7 @@ import dev.keelson.master.leader.Leader;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.client.StatementTicket;
 import dev.keelson.protocol.http.ServerRequest;
@@ -158,7 +159,13 @@ public final class StatementService implements AutoCloseable {
   private ServerResponse serveRequest(
       Leader leader, StatementTicket ticket, ServerRequest request, String baseUrl)
       throws IOException, InterruptedException {
-    leader.confirmLeadership();
+    if (state
+        .getJobs()
+        .findJobByRequestId(StatementStarter.REQUEST_ID_PREFIX + ticket.getQueryId())
+        .filter(JobRecords::isFinishedQuery)
+        .isEmpty()) {
+      leader.confirmLeadership();
+    }
     if (!request.getMethod().equals("DELETE")) {
       return runner.continueStatement(leader, ticket, request, baseUrl);
     }

@@ -265,6 +265,7 @@ components:
       type: object
       properties:
         jobId: { type: string }
+        state: { enum: [SUCCEEDED, FAILED, CANCELLED, STOPPED, ABANDONED, null], description: Null unless the job has already ended. }
     JobList:
       type: object
       properties:
