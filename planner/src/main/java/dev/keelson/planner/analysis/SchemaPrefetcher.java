@@ -8,7 +8,6 @@ import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
-import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
 import dev.keelson.storage.ObjectUris;
 import java.util.Optional;
@@ -66,8 +65,11 @@ final class SchemaPrefetcher implements AutoCloseable {
   /** A table's log can be large, and only the planner's own thread has a memory budget. */
   private static boolean infersColumnsRemotely(TableDefinition table) {
     return table.getColumnsCount() == 0
-        && table.containsOptions(TableOptions.PATH)
-        && !ObjectUris.isFileUri(table.getOptionsOrThrow(TableOptions.PATH))
+        && table.getOptionsMap().entrySet().stream()
+            .anyMatch(
+                option ->
+                    Connectors.isPathOption(option.getKey())
+                        && !ObjectUris.isFileUri(option.getValue()))
         && Connectors.hasCapability(table, TableCapability.HAS_FILE_SPLITS)
         && Connectors.hasCapability(table, TableCapability.INFERS_COLUMNS)
         && !Connectors.hasCapability(table, TableCapability.HAS_HISTORY);
