@@ -113,11 +113,12 @@ final class GroupScanner {
     for (int index = 0; index < objectCount; ) {
       int nextIndex = index;
       byte firstByte = bytes[positions[index] + prefix.length];
-      if (vectors != null && firstByte != 'n') {
+      if (vectors != null && (firstByte == '"' || (firstByte >= '0' && firstByte <= '9'))) {
         nextIndex =
             firstByte == '"'
                 ? vectors.scanPlainStrings(bytes, positions, index, objectCount, tokens, slotShift)
-                : vectors.scanIntegers(bytes, positions, index, objectCount, tokens, slotShift);
+                : vectors.scanUnsignedNumbers(
+                    bytes, positions, index, objectCount, tokens, slotShift);
       }
       if (usesLoops && nextIndex == index) {
         nextIndex =

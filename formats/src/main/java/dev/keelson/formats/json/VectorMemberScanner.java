@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
+import dev.keelson.columnar.LittleEndian;
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.formats.io.BufferPool;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
@@ -59,7 +61,15 @@ final class VectorMemberScanner {
   /** Returns a call for {@code VectorWarmUp}, in which each loop ends in each possible way. */
   static Runnable createSampleCall() {
     String[] values = {
-      "1,", "12}", "0,", "\"a\"", "\"" + "a".repeat(2 * VECTOR_BYTES) + "\"", "1.", "\"\\", "1,"
+      "1,",
+      "12}",
+      "0,",
+      "1.5,",
+      "\"a\"",
+      "\"" + "a".repeat(2 * VECTOR_BYTES) + "\"",
+      "1.",
+      "\"\\",
+      "1,"
     };
     StringBuilder text = new StringBuilder();
     int[] starts = new int[values.length];
@@ -76,7 +86,7 @@ final class VectorMemberScanner {
       for (int index = 0; index < starts.length; index++) {
         int endIndex = Math.min(starts.length, index + 2 + index % 3);
         System.arraycopy(starts, 0, positions, 0, starts.length);
-        var _ = scanner.scanIntegers(bytes, positions, index, endIndex, tokens, 0);
+        var _ = scanner.scanUnsignedNumbers(bytes, positions, index, endIndex, tokens, 0);
         System.arraycopy(starts, 0, positions, 0, starts.length);
         var _ = scanner.scanPlainStrings(bytes, positions, index, endIndex, tokens, 0);
       }
@@ -86,7 +96,7 @@ final class VectorMemberScanner {
   // Both loops advance the positions from startIndex on, and return the index of the first object
   // that they cannot scan.
 
-  int scanIntegers(
+  int scanUnsignedNumbers(
       byte[] bytes, int[] positions, int startIndex, int endIndex, long[] tokens, int slotShift) {
     ByteVector biases = ByteVector.fromArray(BYTES, ranges, INTEGER_BIASES);
     ByteVector limits = ByteVector.fromArray(BYTES, ranges, INTEGER_LIMITS);
@@ -101,6 +111,9 @@ final class VectorMemberScanner {
         }
         end++;
       }
+      if (bytes[end] == '.') {
+        end = skipFraction(bytes, end);
+      }
       if (bytes[end] != ',' && bytes[end] != '}') {
         return index;
       }
@@ -108,6 +121,17 @@ final class VectorMemberScanner {
       positions[index] = end;
     }
     return endIndex;
+  }
+
+  /** Skips a point and 1 to 16 digits. Without a digit, it returns {@code pointOffset}. */
+  private static int skipFraction(byte[] bytes, int pointOffset) {
+    int firstCount = countDigits(bytes, pointOffset + 1);
+    int count = firstCount + countDigits(bytes, pointOffset + 1 + firstCount);
+    return pointOffset + count + Integer.signum(count);
+  }
+
+  private static int countDigits(byte[] bytes, int offset) {
+    return ByteSearch.getFirstIndex(ByteSearch.matchNonDigit(LittleEndian.getLong(bytes, offset)));
   }
 
   int scanPlainStrings(

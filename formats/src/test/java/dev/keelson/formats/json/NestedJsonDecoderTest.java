@@ -115,16 +115,20 @@ final class NestedJsonDecoderTest {
       random = new Random(nameLength);
       String name = "n".repeat(nameLength - 1);
       List<Field> columns =
-          List.of(new Field(name + "i", DataType.BIGINT), new Field(name + "é", DataType.VARCHAR));
+          List.of(
+              new Field(name + "i", DataType.BIGINT),
+              new Field(name + "é", DataType.VARCHAR),
+              new Field("d", DataType.DOUBLE));
       List<String> records = new ArrayList<>();
       for (int index = 0; index < 1500; index++) {
         StringBuilder record =
             new StringBuilder(
-                "{\"%1$si\":%2$d,\"%1$sé\":\"%3$s\",\"%1$su\":%2$d}"
+                "{\"%1$si\":%2$d,\"%1$sé\":\"%3$s\",\"%1$su\":%2$d,\"d\":%4$d.%2$d}"
                     .formatted(
                         name,
                         random.nextLong() >>> random.nextInt(1, Long.SIZE),
-                        "t".repeat(random.nextInt(70))));
+                        "t".repeat(random.nextInt(70)),
+                        random.nextInt(12)));
         if (random.nextInt(3) == 0) {
           record.setCharAt(random.nextInt(record.length()), (char) random.nextInt(0x84));
         }
