@@ -33,6 +33,7 @@ import dev.keelson.spi.Connectors;
 import dev.keelson.spi.TableCapability;
 import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.TableSource;
+import dev.keelson.spi.option.CommonOptions;
 import dev.keelson.spi.option.StreamOptions;
 import java.util.Collection;
 import java.util.Collections;
@@ -131,7 +132,10 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
       return;
     }
     CatalogDefinition definition = getEditor().readDefinition(entry);
-    definition.getView().getJobOptionsMap().forEach(analysis.getOptions()::addDefault);
+    Map<String, String> jobOptions = definition.getView().getJobOptionsMap();
+    jobOptions.forEach(analysis.getOptions()::addDefault);
+    // The stored rows must not depend on the session that refreshes them.
+    analysis.getScope().setTimeZone(CommonOptions.TIME_ZONE.getValue(jobOptions).orElse("UTC"));
     analysis.getCatalog().readTablesAsStreams();
     View rows = analysis.getCatalog().getViews().resolveView(entry);
     if (statement.isFull()) {

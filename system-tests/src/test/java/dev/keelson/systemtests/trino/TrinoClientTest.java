@@ -231,6 +231,21 @@ SET SESSION sql_dialect = 'keelson'; SELECT concat('skips', NULL); RESET SESSION
   }
 
   @Test
+  void refreshesMaterializedViewInTheTimeZoneOfItsCreation() throws Exception {
+    try (Connection connection = openConnection(getFollowerUrl(), "&timezone=Asia/Tokyo");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE MATERIALIZED VIEW last_hour AS SELECT max(hour(from_unixtime(n))) AS n FROM numbers");
+    }
+
+    for (String mode : List.of("", "FULL", "")) {
+      runStatement("REFRESH MATERIALIZED VIEW s.last_hour " + mode);
+      assertThat(runStatement("TABLE s.last_hour")).as(mode).isEqualTo("[[9]]");
+    }
+    runStatement("DROP MATERIALIZED VIEW s.last_hour");
+  }
+
+  @Test
   void refusesWritesInTransaction() throws Exception {
     try (Connection connection = openConnection(getFollowerUrl(), "");
         Statement statement = connection.createStatement()) {
