@@ -87,6 +87,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [JVM settings of the nodes](jvm-settings.md)
 - [The first job of a cluster](cold-start.md)
 - [The HTTP server: Netty in place of the JDK's](http-server.md)
+- [A status that is right during an incident, and the Helm chart](incident-status.md)
 - [The catalog in the replicated log](catalog.md)
 - [Exporting a result as CSV](csv-export.md)
 - [Trino's client protocol](trino-protocol.md)

@@ -45,3 +45,8 @@ writes, and epochs 2 to 8. The faults came from outside: a rack cut off for 18 s
 power losses of one worker, of all masters, and of one master whose disk was then emptied.
 
 Two earlier starts were stopped without a verdict, because their drain used the submitter token, which the masters refuse. In the first, the masters had also exited because the bucket did not exist yet.
+
+## Sub-partitions, read-ahead and slow-worker detection on 60 machines
+
+One machine cannot answer two questions. Do workers whose processors differ by 2x, and whose network costs CPU time, get excluded as slow during the night run? And how much of the scan's
+waiting for a remote store does read-ahead remove? Sixty workers are the smallest cluster with a lost tenth and a paused rack, and they are the base of the throughput per worker.
