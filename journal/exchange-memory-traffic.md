@@ -45,6 +45,18 @@ All but the last lowered the 147 CPU-seconds to 140, in single runs. They were n
 
 In a warm job, tasks fill 85% of the slots' time, so removing all idle time would not give 1.5x either.
 
+## Small tasks
+
+With 25,000 rows per task, the job used 53 CPU-seconds against 30 (20M scans, one run each). Every operator pays for its setup and for new arrays, and partial aggregates reduce less. Two costs stood out.
+Nanoseconds per row of seven columns, the best of five rounds in one JVM on the loaded host:
+
+| Rows per task | 12K | 24K | 48K |
+|---|---|---|---|
+| A window's sort, which first collected up to 32K unpacked rows | 81 | 83 | 82 |
+| With 8K until the first group boundary | 72 | 61 | 58 |
+| A deduplication, which packed its first 16K rows again to learn that this frees little | 53 | 59 | 40 |
+| Learning that from the duplicate filter | 49 | 44 | 32 |
+
 ## Not adopted
 
 **No eager compilation while a job runs.** The guess was that the larger training run makes workers compile code that the job does not need. Without the list of classes, the compilers used 18 CPU-seconds

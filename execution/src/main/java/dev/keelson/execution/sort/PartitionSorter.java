@@ -25,6 +25,9 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   private static final int MAX_UNPACKED_ROW_COUNT = 1 << 15;
   private static final long MAX_UNPACKED_BYTES = 4 << 20;
 
+  /** Growing the buffer further costs more than packing, unless later groups reuse it. */
+  private static final int MAX_FIRST_UNPACKED_ROW_COUNT = 1 << 13;
+
   private final int[] partitionColumns;
   private final List<DataType> types;
   private final SortOrder order;
@@ -32,6 +35,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
   private ReusedRowBuffer unpackedRows;
   private @Nullable BucketSorter bucketSorter;
   private boolean usesBuckets;
+  private int maxUnpackedRowCount = MAX_FIRST_UNPACKED_ROW_COUNT;
 
   /**
    * Sorts the buckets that are spilled, large or in several runs, or all rows if there are no
@@ -64,8 +68,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       externalSorter.addBatch(batch);
       return;
     }
-    if (!usesBuckets
-        && unpackedRows.getRowCount() + batch.getRowCount() <= MAX_UNPACKED_ROW_COUNT) {
+    if (!usesBuckets && unpackedRows.getRowCount() + batch.getRowCount() <= maxUnpackedRowCount) {
       unpackedRows.addBatch(batch);
       long byteCount =
           unpackedRows.getRetainedBytes()
@@ -114,6 +117,7 @@ public final class PartitionSorter implements BatchConsumer, AutoCloseable {
       externalSorter.drainRows(reader);
       return;
     }
+    maxUnpackedRowCount = MAX_UNPACKED_ROW_COUNT;
     BucketSorter sorter =
         bucketSorter == null ? new BucketSorter(types, partitionColumns, order) : bucketSorter;
     // The buffers of a sorter of large buckets are not reserved afterwards.

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TopRankOperator implements Operator {
   private static final int MIN_REDUCTION_ROW_COUNT = 1 << 14;
+  private static final int BACKOFF_FACTOR = 256;
 
   /**
    * Rows that still exceed memory after this many divisions have few partitions, and are sorted.
@@ -154,10 +155,18 @@ public final class TopRankOperator implements Operator {
 
   /** Drops the buffered rows that exceed the limit, and backs off if those are few. */
   private void reduceBuffer() {
+    Deque<long[]> candidates = findCandidates();
+    if (candidates.stream().flatMapToLong(Arrays::stream).map(Long::bitCount).sum()
+        < rowCount / 2) {
+      // Most rows are alone in their partition, so packing them again would free little.
+      reductionRowCount = rowCount * BACKOFF_FACTOR;
+      return;
+    }
     long previousRowCount = rowCount;
     int[] inputColumns = IntStream.range(0, types.size()).toArray();
     List<RowBatch> rankedBatches = new ArrayList<>();
     emitBufferedRows(
+        candidates,
         batch -> {
           bufferBatch(batch.selectColumns(inputColumns));
           if (rowCount <= MIN_REDUCTION_ROW_COUNT && spill == null && overflowSorter == null) {
@@ -171,7 +180,8 @@ public final class TopRankOperator implements Operator {
       rankedBatches.forEach(thresholds::addBatch);
     }
     boolean isEffective = rowCount <= previousRowCount / 2;
-    reductionRowCount = Math.max(MIN_REDUCTION_ROW_COUNT, rowCount * (isEffective ? 4 : 256));
+    reductionRowCount =
+        Math.max(MIN_REDUCTION_ROW_COUNT, rowCount * (isEffective ? 4 : BACKOFF_FACTOR));
   }
 
   @Override
@@ -185,7 +195,7 @@ public final class TopRankOperator implements Operator {
     } else if (overflowSorter != null) {
       overflowSorter.drainBuckets(rows -> rankFilter.emitTopRows(rows, output));
     } else {
-      emitBufferedRows(output);
+      emitBufferedRows(findCandidates(), output);
     }
     close();
   }
@@ -199,9 +209,11 @@ public final class TopRankOperator implements Operator {
     }
   }
 
-  private void emitBufferedRows(BatchConsumer consumer) {
-    Deque<long[]> candidates =
-        DuplicateFilter.findCandidates(batches, (int) rowCount, partitionColumns);
+  private Deque<long[]> findCandidates() {
+    return DuplicateFilter.findCandidates(batches, (int) rowCount, partitionColumns);
+  }
+
+  private void emitBufferedRows(Deque<long[]> candidates, BatchConsumer consumer) {
     Deque<PackedBatch> buffered = takeBatches();
     ArrayArena arena = ArrayArena.forConsumer(consumer);
     try (PartitionSorter sorter = createSorter()) {
