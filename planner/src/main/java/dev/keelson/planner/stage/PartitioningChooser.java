@@ -96,7 +96,7 @@ final class PartitioningChooser {
       source = source.getInput(0);
     }
     return source.getOperator().hasScan()
-        && sizing.isLongScan(placer.estimateRows(source))
+        && sizing.isLongScanOnLargeCluster(placer.estimateRows(source))
         && !consumers.isShared(exchange)
         && (consumer.getOperator().hasTopRank()
             || (consumer.getOperator().hasWindow()

@@ -36,8 +36,6 @@ final class Sizing {
 
   private static final int LARGE_CLUSTER_SCAN_WAVE_COUNT = 10;
 
-  private static final double MIN_LONG_SCAN_ROWS_PER_SLOT = 32_000_000;
-
   /** Stored outputs are merged only if they are tiny, because a merged read is not local. */
   private static final double MIN_LOCAL_TASK_ROWS = 4096;
 
@@ -190,10 +188,9 @@ final class Sizing {
         / rowWeight;
   }
 
-  /** Returns whether the readers of a scan's shuffle gain much by fetching during the scan. */
-  boolean isLongScan(double rowCount) {
-    return rowCount / cluster.slotCount()
-        >= (isLargeCluster() ? MAX_SCAN_TASK_ROWS : MIN_LONG_SCAN_ROWS_PER_SLOT);
+  boolean isLongScanOnLargeCluster(double rowCount) {
+    return cluster.workerCount() >= LARGE_CLUSTER_WORKER_COUNT
+        && rowCount >= MAX_SCAN_TASK_ROWS * cluster.slotCount();
   }
 
   private double getMaxScanTaskRows(double rowCount) {
