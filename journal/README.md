@@ -132,6 +132,8 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Materialized views](materialized-views.md)
 - [Upgrades that change a job's meaning](upgrade-changes.md)
 - [A stream job detects changes of the bounded tables that it joins](changing-joined-tables.md)
+- [Changelog sources and record formats](changelog-sources.md)
+- [Temporal joins and refreshed tables](temporal-joins.md)
 - [A warm standby against a restart of all tasks](stream-standby.md)
 - [CPU time and state size per event](stream-cpu.md)
 - [Three million events per second, and the Kafka sink](stream-rate.md)

@@ -1,11 +1,14 @@
 package dev.keelson.testservices;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Kafka Connect in its own JVM, whose Debezium connectors publish the changes of PostgreSQL tables.
@@ -87,6 +90,24 @@ database.dbname=postgres
    */
   public void kill() {
     process.kill();
+  }
+
+  /**
+   * Returns how many connectors have stored an offset after their snapshots. A restart makes the
+   * others take new snapshots.
+   */
+  public long countResumableConnectors() {
+    try {
+      Path file = process.getDirectory().resolve("offsets");
+      return Files.exists(file)
+          ? Pattern.compile("lsn_proc")
+              .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+              .results()
+              .count()
+          : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void restart() throws IOException {

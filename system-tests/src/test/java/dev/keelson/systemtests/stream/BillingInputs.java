@@ -1,6 +1,7 @@
 package dev.keelson.systemtests.stream;
 
 import com.google.common.util.concurrent.Futures;
+import dev.keelson.systemtests.harness.Conditions;
 import dev.keelson.testservices.DebeziumServer;
 import dev.keelson.testservices.KafkaServer;
 import dev.keelson.testservices.PostgresServer;
@@ -179,7 +180,9 @@ UPDATE tariffs SET depot = %2$d, valid_from = '%3$s' WHERE depot = %1$d
   }
 
   /** Makes Debezium send changes again. */
-  void restartDebezium() throws IOException {
+  void restartDebezium() throws Exception {
+    Conditions.waitUntil(
+        "Debezium has stored its offsets", () -> debezium.countResumableConnectors() == 2);
     debezium.kill();
     debezium.restart();
   }
