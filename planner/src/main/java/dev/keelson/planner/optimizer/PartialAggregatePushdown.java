@@ -26,14 +26,8 @@ import java.util.stream.Stream;
  * few, which bounds the cost of a wrong choice.
  */
 final class PartialAggregatePushdown {
-  /**
-   * Among many groups, one string is grouped about as fast as the join key that would replace it.
-   */
+  /** One string is grouped about as fast as the join key that would replace it. */
   private static final int MIN_STRING_KEY_COUNT = 2;
-
-  // Few groups fit the CPU cache, and each of them has many rows in every task.
-  private static final double MAX_CACHED_GROUP_COUNT = 1 << 16;
-  private static final double MIN_ROWS_PER_CACHED_GROUP = 512;
 
   private static final int MIN_CONDITION_COUNT = 2;
   private static final double MIN_ROWS_PER_CONDITION_GROUP = 16;
@@ -145,7 +139,7 @@ final class PartialAggregatePushdown {
             .distinct()
             .toList();
     boolean hasSavings =
-        (request.hasSavings() && looksUpStringKeys(node, keySources, probeKeys))
+        (request.hasSavings() && looksUpStringKeys(node, keySources))
             || savesConditions(probe, probeKeys, calls);
     Request probeRequest =
         new Request(
@@ -219,8 +213,7 @@ final class PartialAggregatePushdown {
             <= cardinality.estimateUnfilteredRows(node.getInput(0));
   }
 
-  private boolean looksUpStringKeys(
-      LogicalNode node, List<Integer> keySources, List<Integer> probeKeys) {
+  private boolean looksUpStringKeys(LogicalNode node, List<Integer> keySources) {
     LogicalNode build = node.getInput(1);
     long stringKeyCount =
         keySources.stream()
@@ -228,12 +221,7 @@ final class PartialAggregatePushdown {
             .filter(
                 column -> column >= 0 && build.getTypes().get(column).equals(Expressions.VARCHAR))
             .count();
-    boolean hasFewGroups =
-        cardinality.estimateGroupCount(node.getInput(0), probeKeys)
-            <= Math.min(
-                MAX_CACHED_GROUP_COUNT,
-                cardinality.estimateRows(node.getInput(0)) / MIN_ROWS_PER_CACHED_GROUP);
-    return stringKeyCount >= (hasFewGroups ? 1 : MIN_STRING_KEY_COUNT)
+    return stringKeyCount >= MIN_STRING_KEY_COUNT
         && cardinality.estimateRows(build)
             >= MIN_RETAINED_FRACTION * cardinality.estimateUnfilteredRows(build);
   }
