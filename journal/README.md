@@ -37,6 +37,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Group boundaries and other costs of multi-stage jobs](group-boundaries.md)
 - [Large broadcast join tables](broadcast-join-tables.md)
 - [Building shared join tables with several threads](parallel-join-builds.md)
+- [Optimizer rules and kernels for common query patterns](query-patterns.md)
 - [Join pages and their distribution](join-pages.md)
 - [Sorts, top ranks and windows](sorting.md)
 - [Long window frames and large values](long-frames.md)

@@ -91,6 +91,26 @@ In 6661d097 the decoder's warm-up could run without ever completing: a helper me
 AVX2 permutes bytes only within 128 bits, so there a window has 14 bytes. With `-XX:UseAVX=2` on the loaded machine, one run gave these
 nanoseconds per value, scalar and with vectors: `l_partkey` 12.6 and 9.7, `l_orderkey` 9.8 and 7.6, `l_comment` 63 and 26. CPUs with only 128-bit vectors use the scalar decoder.
 
+### Pairs of elements
+
+Nearly every 64-bit number is a literal of its low bytes and a copy of the others. `SnappyPairDecoder` decodes both with one load and one store. The figures are nanoseconds per value of one page, the lower
+quartile of 21 alternating passes, on a loaded Xeon whose cores were bound by instruction throughput. AVX2 was forced with `-XX:UseAVX=2`.
+
+| Decoder | `l_partkey` | `l_extendedprice` | `ss_item_sk` | `l_orderkey` |
+|---|---|---|---|---|
+| Scalar | 11.0 | 10.9 | 10.7 | 10.0 |
+| AVX2 | 12.5 | 12.7 | 11.9 | 8.9 |
+| **Pairs, scalar** (a prototype of the loop) | 8.1 | 7.9 | 8.6 | 9.1 |
+| Pairs, with their sizes from a vector pass (another run) | 8.3 | 7.6 | 8.9 | 10.0 |
+| Pairs, parsed with AVX2 and moved in a last loop | 9.6 | 9.6 | 10.1 | 10.5 |
+| The same with AVX-512 | 7.5 | 7.1 | 7.7 | 9.4 |
+| **AVX-512** | 7.8 | 7.8 | 6.5 | 4.9 |
+
+An instruction count had predicted half the time for pairs parsed with vectors. Pairs are used unless the AVX-512 decoder is, and are retried every 32 KiB of other data, on which they are three times as slow.
+
+The first version failed one benchmark query with `MALFORMED_INPUT`: a page ended in a short literal, and the stale bytes after it looked like a copy. The loop for ascending keys had had
+the same fault since 6661d097. The tests had padded valid blocks only with zeros. `ignoresTheBytesAfterAFinalLiteral` fails for both loops without the fix.
+
 ## Writer
 
 Integers are bit-packed deltas, and strings use a dictionary until it fills. One run of `ConnectorBenchmark files` on
