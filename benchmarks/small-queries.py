@@ -56,9 +56,11 @@ class Client:
         self.writer.close()
 
     async def call_api(self, path, body=None):
-        content = json.dumps(body) if body else ""
+        return await self.send_request("/api/v1/" + path, json.dumps(body) if body else "")
+
+    async def send_request(self, path, content=""):
         self.writer.write(
-            f"{'POST' if body else 'GET'} /api/v1/{path} HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+            f"{'POST' if content else 'GET'} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\n"
             f"Authorization: Bearer {self.cluster.token}\r\nContent-Length: {len(content)}\r\n\r\n{content}".encode()
         )
         head = await self.reader.readuntil(b"\r\n\r\n")
@@ -78,6 +80,16 @@ class Client:
         if job["state"] != "SUCCEEDED":
             raise RuntimeError((await self.call_api(job_path))["error"])
         return (await self.call_api(job_path + "/result"))["rows"] if has_result else []
+
+    async def run_statement(self, sql):
+        page = await self.send_request("/v1/statement", sql)
+        rows = []
+        while "nextUri" in page:
+            page = await self.send_request(page["nextUri"].removeprefix("http://127.0.0.1"))
+            rows += [list(map(str, row)) for row in page.get("data", [])]
+        if "error" in page:
+            raise RuntimeError(page["error"])
+        return rows
 
 
 class LocalCluster:
@@ -109,7 +121,7 @@ async def measure_clients(cluster, client_count, arguments):
                 if arguments.interval:
                     await asyncio.sleep(due_time - time.monotonic())
                 script, expected_value = create_query(arguments.workload)
-                rows = await client.run_script(script)
+                rows = await (client.run_statement if arguments.trino else client.run_script)(script)
                 if rows != [[str(expected_value)]]:
                     raise RuntimeError(f"{script} returns {rows}; expected {expected_value}")
                 latencies.append(time.monotonic() - due_time)
@@ -139,6 +151,7 @@ async def main():
     parser.add_argument("--seconds", type=float, default=20, help="the duration of a run")
     parser.add_argument("--interval", type=float, default=0, help="seconds between the starts of a client's queries")
     parser.add_argument("--poll", action="store_true", help="sleeps between status requests that do not wait")
+    parser.add_argument("--trino", action="store_true", help="uses Trino's protocol; needs --workload table")
     arguments = parser.parse_args()
     cluster = LocalCluster(arguments.launcher, arguments.cluster)
     if arguments.workload == "table":
