@@ -35,4 +35,7 @@ The engine corrected these guesses, none of which its documentation settles:
 ## Remaining differences
 
 - Keelson's columns have no negative zero, so `1 / (-1 * 0e0)` is positive infinity.
+- Sums, moments and trigonometric functions of floating-point numbers can differ in the last digit. Trino's depend on the order of the rows
+  and on the processor, and Keelson's must not.
+- `IN` and `ANY` with a subquery follow the standard's rules for NULL, as Trino documents. Its engine departs from them for rows with a NULL field.
 - Trino's cast of a timestamp before 1970 to `time` is one second early if it has a fraction. Keelson gives the documented value.

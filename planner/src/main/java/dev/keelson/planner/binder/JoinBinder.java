@@ -8,9 +8,11 @@ import dev.keelson.planner.relational.Operation;
 import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.protocol.plan.JoinNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
@@ -226,7 +228,8 @@ final class JoinBinder {
 
   /**
    * Replaces the two columns of each name by one, which precedes the other columns, and adds their
-   * equality to {@code conjuncts}. A qualified name still refers to the column of its own table.
+   * equality to {@code conjuncts}. A qualified name still refers to the column of its own table,
+   * except in Trino's dialect.
    */
   private Namespace mergeColumns(
       Namespace namespace, List<SqlIdentifier> names, List<RexNode> conjuncts) {
@@ -234,12 +237,14 @@ final class JoinBinder {
     List<Column> rightColumns =
         new ArrayList<>(
             namespace.columns().subList(leftColumns.size(), namespace.columns().size()));
+    Set<Column> mergedColumns = new HashSet<>();
     List<Column> columns = new ArrayList<>();
     for (SqlIdentifier name : names) {
       Column leftColumn = Column.getColumn(leftColumns, name);
       Column rightColumn = Column.getColumn(rightColumns, name);
       leftColumns.remove(leftColumn);
       rightColumns.remove(rightColumn);
+      mergedColumns.addAll(List.of(leftColumn, rightColumn));
       List<RexNode> values = List.of(leftColumn.value(), rightColumn.value());
       conjuncts.add(
           from.context()
@@ -248,7 +253,19 @@ final class JoinBinder {
     }
     columns.addAll(leftColumns);
     columns.addAll(rightColumns);
-    return new Namespace(columns, namespace.tables(), namespace.fieldCount());
+    List<Namespace.Table> tables =
+        !from.context().hasTrinoDialect()
+            ? namespace.tables()
+            : namespace.tables().stream()
+                .map(
+                    table ->
+                        new Namespace.Table(
+                            table.name(),
+                            table.columns().stream()
+                                .filter(column -> !mergedColumns.contains(column))
+                                .toList()))
+                .toList();
+    return new Namespace(columns, tables, namespace.fieldCount());
   }
 
   private RexNode mergeValues(List<RexNode> values, SqlIdentifier name) {

@@ -13,6 +13,7 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.spi.function.BuiltInAggregate;
 import dev.keelson.spi.function.BuiltInScalar;
 import dev.keelson.spi.function.FunctionProperty;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,8 +24,10 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
@@ -167,13 +170,13 @@ record Primitives(TrinoBinder binder, Frame frame, Frame.Expansion expansion, Tr
       }
     }
     written.getOperandList().stream().filter(SqlNodeList.class::isInstance).forEach(arguments::add);
-    // The fraction of a percentile must stay a literal.
+
     SqlCall call =
         name.equals("percentile_disc")
             ? SqlStdOperatorTable.WITHIN_GROUP.createCall(
                 position,
                 SqlStdOperatorTable.PERCENTILE_DISC.createCall(
-                    position, writtenArguments.getLast()),
+                    position, complementFraction(writtenArguments.getLast())),
                 new SqlNodeList(arguments, position))
             : SyntaxNodes.createCall(name, position, arguments);
     return binder.scope().bindRelational(FunctionAliases.replaceFunction(expansion.syntax(), call));
@@ -227,5 +230,20 @@ record Primitives(TrinoBinder binder, Frame frame, Frame.Expansion expansion, Tr
     return aggregate.getOperandList().stream()
         .filter(operand -> !(operand instanceof SqlNodeList))
         .toList();
+  }
+
+  /**
+   * A percentile's definition sorts in reverse, so that a fraction between two values selects the
+   * larger.
+   */
+  private static SqlNode complementFraction(SqlNode fraction) {
+    if (!(fraction instanceof SqlNumericLiteral literal)) {
+      throw TrinoBinder.createUnsupportedError("A percentage that is no literal");
+    }
+    return SqlLiteral.createExactNumeric(
+        BigDecimal.ONE
+            .subtract(BigDecimal.valueOf(literal.getValueAs(Double.class)))
+            .toPlainString(),
+        fraction.getParserPosition());
   }
 }

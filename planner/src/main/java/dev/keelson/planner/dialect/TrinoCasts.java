@@ -165,6 +165,10 @@ record TrinoCasts(Calls calls, String sessionZone) {
     if (from == TrinoKind.JSON && hasJsonCast(target, false)) {
       return calls.createCall(BuiltInScalar.JSON_TO_VALUE, target, value);
     }
+    if (from == TrinoKind.JSON && isJsonContainer(target)) {
+      return calls.createCall(
+          BuiltInScalar.JSON_TO_VALUE, target, value, Calls.createBoolean(true));
+    }
     if (to == TrinoKind.JSON && hasJsonCast(source, true)) {
       return calls.createCall(BuiltInScalar.VALUE_TO_JSON, target, value);
     }
@@ -183,6 +187,17 @@ record TrinoCasts(Calls calls, String sessionZone) {
     }
     throw new KeelsonException(
         ErrorCode.UNSUPPORTED, "A cast from %s to %s is not supported".formatted(source, target));
+  }
+
+  /** Returns whether {@code type} consists of arrays and maps whose innermost values are JSON. */
+  private static boolean isJsonContainer(TrinoType type) {
+    return switch (type.kind()) {
+      case ARRAY -> isJsonContainer(type.components().getFirst());
+      case MAP ->
+          type.components().getFirst().equals(TrinoType.VARCHAR)
+              && isJsonContainer(type.components().getLast());
+      default -> type.kind() == TrinoKind.JSON;
+    };
   }
 
   private static boolean hasJsonCast(TrinoType type, boolean isSource) {

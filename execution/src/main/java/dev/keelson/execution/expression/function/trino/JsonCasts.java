@@ -23,6 +23,8 @@ import dev.keelson.execution.expression.function.kernel.Types;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.DecimalFormat;
@@ -47,10 +49,15 @@ final class JsonCasts {
     void writeValue(JsonGenerator json) throws IOException;
   }
 
-  private JsonCasts() {}
+  /** Whether the strings in a cast's result, other than keys, have the JSON type. */
+  private final boolean keepsJson;
+
+  private JsonCasts(boolean keepsJson) {
+    this.keepsJson = keepsJson;
+  }
 
   static Kernel bindFunction(CallSignature call) {
-    JsonCasts casts = new JsonCasts();
+    JsonCasts casts = new JsonCasts(call.getArgumentCount() > 1);
     DataType type = call.resultType();
     return RowKernels.writeRows(
         type,
@@ -62,7 +69,7 @@ final class JsonCasts {
             Object value =
                 call.function() == BuiltInScalar.VALUE_TO_JSON
                     ? convertToTree(call.getType(0), input)
-                    : parseTree((String) input);
+                    : parseTree((String) input, !casts.keepsJson);
             ColumnValues.appendObject(
                 output,
                 type,
@@ -89,10 +96,10 @@ final class JsonCasts {
     return output.toString(UTF_8);
   }
 
-  private static @Nullable Object parseTree(String text) throws IOException {
+  private static @Nullable Object parseTree(String text, boolean sortsMembers) throws IOException {
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() != null) {
-        Object tree = readTree(parser);
+        Object tree = readTree(parser, sortsMembers);
         if (parser.nextToken() == null) {
           return tree;
         }
@@ -101,21 +108,23 @@ final class JsonCasts {
     }
   }
 
-  /** The members of an object are sorted, and the last of a name counts. */
-  private static @Nullable Object readTree(JsonParser parser) throws IOException {
+  /** Of the members of an object that have one name, the last counts. */
+  private static @Nullable Object readTree(JsonParser parser, boolean sortsMembers)
+      throws IOException {
     return switch (parser.currentToken()) {
       case START_ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readTree(parser));
+          elements.add(readTree(parser, sortsMembers));
         }
         yield elements;
       }
       case START_OBJECT -> {
-        Map<String, @Nullable Object> members = new TreeMap<>();
+        Map<String, @Nullable Object> members =
+            sortsMembers ? new TreeMap<>() : new LinkedHashMap<>();
         while (parser.nextFieldName() instanceof String name) {
           parser.nextToken();
-          members.put(name, readTree(parser));
+          members.put(name, readTree(parser, sortsMembers));
         }
         yield members;
       }
@@ -180,6 +189,9 @@ final class JsonCasts {
   }
 
   private @Nullable Object convertTree(@Nullable Object tree, DataType type) {
+    if (keepsJson && type.kind() == TypeKind.VARCHAR) {
+      return formatComponent(tree);
+    }
     if (tree == null) {
       return null;
     }
@@ -203,7 +215,7 @@ final class JsonCasts {
         members.forEach(
             (name, value) ->
                 entries.put(
-                    convertTree(name, fields.getFirst().type()),
+                    convertScalar(String.valueOf(name), fields.getFirst().type()),
                     convertTree(value, fields.getLast().type())));
         if (entries.size() < members.size()) {
           throw new KeelsonException(
@@ -220,6 +232,17 @@ final class JsonCasts {
       }
     }
     return components;
+  }
+
+  /** Unlike {@link #generateText}, does not escape supplementary characters. */
+  private static String formatComponent(@Nullable Object tree) {
+    StringWriter output = new StringWriter();
+    try (JsonGenerator json = JSON.createGenerator(output)) {
+      writeTree(json, tree);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString();
   }
 
   private static @Nullable Object findMember(Map<?, ?> members, String fieldName) {
