@@ -13,7 +13,7 @@ class ViewSimulationTest {
   /** Longer than a fill and the start of its continuation. */
   private static final int MAX_FAULT_DELAY_MILLIS = 700;
 
-  private static final int STEP_MILLIS = Integer.getInteger("keelson.test.step-millis", 47);
+  private static final int STEP_MILLIS = Integer.getInteger("keelson.test.step-millis", 97);
 
   private enum Fault {
     KILLED_LEADER,

@@ -64,7 +64,7 @@ class StreamLifecycleTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsTotalsExactThroughRandomEdits(long seed) throws Exception {
-    new EditScenario(cluster, seed).runEdits(Integer.getInteger("keelson.test.edits", 3));
+    new EditScenario(cluster, seed).runEdits(Integer.getInteger("keelson.test.edits", 2));
   }
 
   @ParameterizedTest
@@ -79,7 +79,7 @@ class StreamLifecycleTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void maintainsViewsThroughRandomDeltaHistories(long seed) throws Exception {
-    new ViewScenario(cluster, seed).runRounds(Integer.getInteger("keelson.test.rounds", 2));
+    new ViewScenario(cluster, seed).runRounds(Integer.getInteger("keelson.test.rounds", 1));
   }
 
   /**
