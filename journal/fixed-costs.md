@@ -27,7 +27,7 @@ sinks. For a query, only the stages of a step that a deposed leader could not lo
 Each REST request also confirmed the leadership with an empty append, so a query with one status request took at least five appends in sequence. It now takes two: the
 confirmation before the submission, which lets a leader without a quorum refuse it instead of reporting an unknown outcome, and the record with the result.
 
-Most of the time between stages in the table above did not exist. The scheduler stamped a job's start and a task's result with the time of its previous pass, up to 25 ms early.
+Much of the time between stages in the table above did not exist. The scheduler stamped a job's start and a task's result with the time of its previous pass, up to 25 ms early.
 
 Smaller changes from the leader's profile: the garbage collector and the table pins no longer scan the finished queries, the workers learn of ended queries in one
 message per 50 ms, the cluster's shape is cached for 50 ms, a query writes no log line, and the planner's allocation counter is read at up to every 16th poll.
@@ -64,3 +64,36 @@ each of 4 new sinks. A worker then verifies the sinks, and the leader stores the
 The commit lists its staged files with concurrent requests. Neither change has been measured on separate machines.
 
 Not built: the publisher verifies 4 sinks at once, but publishes them in sequence. Only the first publication has to precede the others, because its failure leaves all tables unchanged.
+
+## Results
+
+All are from the quiet machine at 14920da2, three runs each.
+
+`small-queries.py --poll --clients 16,16,128 --seconds 19`, then one client for 2 s, on a new cluster with 3 masters and 2 workers of 2 slots. The four clusters below ran at the same time,
+each with its client on 4 of the 32 cores, so the rates cannot be compared with those of a cluster that has the machine to itself.
+
+| Queries per second | 16 clients, cold | 16 clients | 128 clients | Median of one client, ms |
+|---|---|---|---|---|
+| 6661d097 | 87, 85, 87 | 151, 152, 154 | 139, 169, 134 | 22, 21, 24 |
+| 14920da2 | 134, 164, 151 | 320, 329, 326 | 417, 449, 465 | 11, 11, 13 |
+| With the JVM's inlining limits on the masters | 144, 120, 119 | 280, 264, 240 | 375, 403, 391 | 11, 12, 13 |
+| With `TieredStopAtLevel=1` on the masters | 265, 316, 292 | 338, 363, 339 | 378, 400, 376 | 12, 15, 15 |
+
+Less inlining gains 15 to 23% after the first phase. C1 alone doubles the cold rate, but loses within a minute, so it was not adopted. With 128 clients a query takes
+4.5 ms of CPU time on the leader, 1.1 ms on the followers, 2.2 ms on the workers and 0.4 ms in the client. Five times the earlier rate needs about 3 ms less, which is more than all planning.
+
+The remaining figures are from 4 workers of 8 slots and 8 GB. The odd TPC-DS queries at scale factor 2 followed one nightly job. The totals also reflect other changes since caed4d68.
+
+| ms per query | Submission and result | Between stages | Geometric mean of the total |
+|---|---|---|---|
+| First pass | 64, 68, 69 | 7, 7, 7 | 160, 166, 166 |
+| Second pass, which records the plans | 52, 52, 53 | 6, 5, 5 | 123, 124, 127 |
+| Third pass, which reuses them | 36, 33, 34 | 5, 5, 5 | 106, 97, 101 |
+
+Repeating the connector calls takes about 4 ms of CPU time (loaded, scale factor 0.3), and two appends about 10 ms. The rest of the third pass's 34 ms is unexplained; it includes a
+client JVM that is new in each pass.
+
+With 1,000 clients at an interval of 5 s for 15 s, beside consecutive nightly jobs over 100M scans, the median was 50, 49 and 56 ms and p99 337, 245 and 324 ms. Those
+jobs took 5.2 to 6.5 s, and the one before the load 6.5, 5.3 and 5.6 s. No stream job ran, and no fault was injected.
+
+The nightly job's submission, on local files, took 1,048, 758 and 707 ms as the first job of a cluster, and 33 to 68 ms after the TPC-DS queries.
