@@ -11,6 +11,7 @@ import dev.keelson.cli.cluster.LocalCluster;
 import dev.keelson.cli.cluster.NodeDefinition;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.systemtests.harness.ProcessCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,13 +59,14 @@ final class BlockedJob {
   BlockedJob(ProcessCluster cluster, String declarations, Path directory, String checkpointMode)
       throws IOException, InterruptedException {
     this(cluster, declarations, directory, Map.of("batch.lineage-checkpoint.mode", checkpointMode));
-    waitUntil(
-        "all slots are blocked",
-        () -> {
-          assertThat(getStatus().error()).isNull();
-          return listBlockedWorkerIds(cluster, lateBarrier).size()
-              == cluster.getLocalCluster().getDefinition().listWorkers().size();
-        });
+    // Otherwise backups can replace all tasks of a worker that has just started, and a fault of
+    // that worker loses no output.
+    waitUntilAllSlotsBlock(earlyBarrier);
+    for (File marker : earlyBarrier.toFile().listFiles()) {
+      Files.delete(marker.toPath());
+    }
+    openBarrier(earlyBarrier);
+    waitUntilAllSlotsBlock(lateBarrier);
   }
 
   private BlockedJob(
@@ -73,7 +75,6 @@ final class BlockedJob {
     this.cluster = cluster;
     earlyBarrier = Files.createTempDirectory(directory, "early");
     lateBarrier = Files.createTempDirectory(directory, "late");
-    openBarrier(earlyBarrier);
     Map<String, String> allOptions = new HashMap<>(options);
     allOptions.put("early", earlyBarrier.toString());
     allOptions.put("late", lateBarrier.toString());
@@ -89,8 +90,24 @@ final class BlockedJob {
   static BlockedJob submitJob(
       ProcessCluster cluster, String declarations, Path directory, String checkpointMode)
       throws IOException {
-    return new BlockedJob(
-        cluster, declarations, directory, Map.of("batch.lineage-checkpoint.mode", checkpointMode));
+    BlockedJob job =
+        new BlockedJob(
+            cluster,
+            declarations,
+            directory,
+            Map.of("batch.lineage-checkpoint.mode", checkpointMode));
+    openBarrier(job.earlyBarrier);
+    return job;
+  }
+
+  private void waitUntilAllSlotsBlock(Path barrier) throws InterruptedException {
+    waitUntil(
+        "all slots are blocked",
+        () -> {
+          assertThat(getStatus().error()).isNull();
+          return listBlockedWorkerIds(cluster, barrier).size()
+              == cluster.getLocalCluster().getDefinition().listWorkers().size();
+        });
   }
 
   JobStatus getStatus() {
