@@ -39,3 +39,15 @@ error. One client read a result of 1.2 GB through masters that had 512 MB each.
 
 The clients keep the session in headers. `PREPARE`, `SET SESSION` and transactions are answered by the POST, on any master.
 Parameters are substituted as tokens, not as text, so a value cannot change the statement's structure, and errors keep their positions.
+
+## Cost per query
+
+A short query takes two requests, and three in the REST API. `benchmarks/small-queries.py --workload table --clients 16,1 --seconds 8` ran without
+and with `--trino`, twice in turn, at 37fd58c7, against the leader of 3 masters with 2 workers on a quiet machine with 32 cores. These are the second
+rounds of three such runs. The JVMs were still warming up, which favors Trino's protocol because it ran last. A follower's forwarding was not measured.
+
+| | REST API | Trino's protocol |
+|---|---|---|
+| 16 clients, queries per second | 308, 320, 321 | 336, 361, 348 |
+| 16 clients, the leader's CPU ms per query | 12.9, 12.2, 12.2 | 12.1, 11.1, 11.3 |
+| One client, median ms | 19.4, 18.9, 17.9 | 21.5, 20.0, 17.4 |
