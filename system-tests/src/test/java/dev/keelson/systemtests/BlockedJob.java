@@ -62,11 +62,11 @@ final class BlockedJob {
     // Otherwise backups can replace all tasks of a worker that has just started, and a fault of
     // that worker loses no output.
     waitUntilAllSlotsBlock(earlyBarrier);
-    for (File marker : earlyBarrier.toFile().listFiles()) {
-      Files.delete(marker.toPath());
-    }
     openBarrier(earlyBarrier);
     waitUntilAllSlotsBlock(lateBarrier);
+    for (File marker : earlyBarrier.toFile().listFiles((_, name) -> name.startsWith("blocked-"))) {
+      Files.delete(marker.toPath());
+    }
   }
 
   private BlockedJob(

@@ -33,7 +33,7 @@ record NewStateCheck(ComparedPlan previous, ComparedPlan current, Set<String> ke
       for (AggregateId id : column.getValue().aggregateIds()) {
         if (newAggregateIds.contains(id) && totalColumnIds.contains(column.getKey())) {
           throw new IncompatibleResumeException(
-              "The state of %s is new, so it would overwrite the totals in column %s. Write it to a new column"
+              "%s is new, and the job has no state for it, so it would overwrite the totals in column %s. Write it to a new column"
                   .formatted(
                       current.lineage().getAggregateSql(id), column.getValue().formatName()));
         }
