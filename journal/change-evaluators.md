@@ -112,6 +112,36 @@ queries with one pair; two Keelson runs without a Flink run are omitted (nested 
 The nested target is met, and the flat one is missed. Flink still took 1.18 to 1.19 times as long as in the earlier run, which chose the faster of heap and RocksDB state.
 Against that run the ratios are 4.20 and 3.59.
 
+### After the changes to the Kafka paths
+
+Commit 5fb4ea7e has the faster [source](kafka-source.md#from-the-socket-to-the-decoder) and [sink](sink-throughput.md#compression-and-encoding). It alternated with Flink in the same way, in two pairs per query
+of the flat layout, with five such benchmarks at once. Keelson's results equalled DuckDB's. The rates are thousands of events per CPU-second, and the target of 5 is still missed.
+
+| Query | Keelson | Flink | Ratio |
+|---|---|---|---|
+| q0 | 794; 868 | 164; 178 | 4.9 |
+| q1 | 791; 760 | 207; 175 | 4.1 |
+| q2 | 3,008; 3,306 | 488; 471 | 6.6 |
+| q3 | 7,143; 4,819 | 1,320; 1,961 | 3.6 |
+| q4 | 1,198; 1,120 | 128; 156 | 8.2 |
+| q5 | 1,140; 1,356 | 232; 220 | 5.5 |
+| q7 | 664; 396 | 151; 144 | 3.5 |
+| q8 | 4,082; 3,604 | 748; 1,120 | 4.2 |
+| q9 | 348; 344 | 66; 80 | 4.7 |
+| q10 | 691; 821 | 156; 180 | 4.5 |
+| q11 | 1,465; 1,493 | 224; 200 | 7.0 |
+| q13 | 935; 1,105 | 220; 223 | 4.6 |
+| q14 | 1,044; 1,220 | 306; 287 | 3.8 |
+| q15 | 2,174; 1,444 | 338; 292 | 5.6 |
+| q16 | 516; 412 | 137; 138 | 3.4 |
+| q17 | 1,307; 1,290 | 249; 225 | 5.5 |
+| q18 | 464; 624 | 121; 134 | 4.2 |
+| q19 | 311; 414 | 97; 75 | 4.2 |
+| q20 | 330; 552 | 99; 105 | 4.2 |
+| q21 | 774; 791 | 164; 176 | 4.6 |
+| q22 | 762; 705 | 169; 182 | 4.2 |
+| Geometric mean (worse pairs; better pairs) | | | 4.68 (4.13; 5.31) |
+
 ## Billing queries
 
 The target of four times Flink DataStream was missed. Millions of events per CPU-second in the third job of a JVM, on 4 cores of a loaded machine:

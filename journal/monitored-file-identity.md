@@ -52,7 +52,8 @@ One reader is 3.1 times slower on a backlog. A billing aggregation of 80 million
 
 Other threads of the reader's worker now hash and decode its chunks, which keeps the rule. On 6 cores of an EPYC machine, with one worker of 4 slots, the third job over 24 million events took 4.72, 4.19 and 4.68 s at 46c08d08,
 and 2.83, 2.59 and 2.71 s at 6661d097, with equal sums. That is still 1.7 times slower. The guess that decoding was the limit was wrong: the scanner's thread had half of the CPU time, and reading each chunk again to verify it had a fifth,
-because two buffers of nearly equal size made it read twice the chunk. 46c08d08 has the fix for that. The verification has since moved to the other threads too, which those runs do not include.
+because two buffers of nearly equal size made it read twice the chunk. 46c08d08 has the fix for that. At 5fb4ea7e the other threads verify too. On an otherwise idle machine, that took 2.67, 2.72 and 2.69 s against 2.22, 2.20 and 2.21 s, or 1.2 times as long.
+One worker still bounds the rate, whereas 6661d097 could use up to 16 readers.
 
 An independent model tester checked the cases that stay silent against the contract:
 
