@@ -50,3 +50,19 @@ Two earlier starts were stopped without a verdict, because their drain used the 
 
 One machine cannot answer two questions. Do workers whose processors differ by 2x, and whose network costs CPU time, get excluded as slow during the night run? And how much of the scan's
 waiting for a remote store does read-ahead remove? Sixty workers are the smallest cluster with a lost tenth and a paused rack, and they are the base of the throughput per worker.
+
+95390b11, 6661d097 and again 95390b11 ran on the same machines and input; [performance](../docs/performance.md#separate-machines) has the totals. These are the last two fault-free jobs:
+
+| Wall seconds | 6661d097 | 95390b11 |
+|---|---|---|
+| Scan | 21.1 | 20.7 |
+| Deduplication and window | 6.9 | 7.4, with the shuffle of `shipments` |
+| From `lane_days` to `shipment_facts` | 6.4 | 4.3 |
+| The remaining stages | 7.3 | 6.5 |
+| Submission and commit | 3.5 | 4.2 |
+
+- Read-ahead gained nothing. The scan read about 1.15 GB/s from eight storage nodes with both commits, so the store is probably the limit; its load was not sampled.
+  Then only fewer bytes, or other work during the scan, can shorten half of T.
+- In each of two cold jobs, two workers were excluded for about 6 s as 5 to 13 times slower, near the end of the scan. They were different workers each time and no fault was
+  injected, so these were probably false; JIT compilation on the only core is the untested guess. No warm job had an exclusion.
+- The run of 6661d097 with faults is missing: the benchmark's newer client failed on a status without `tables`.
