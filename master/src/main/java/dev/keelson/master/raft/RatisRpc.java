@@ -77,6 +77,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     gate.checkVote(request);
+    // This precedes the call, because Ratis interrupts the call when the timeout expires.
+    RatisSettings.endFirstElectionTimeout(requireNonNull(localServer));
     RequestVoteReplyProto reply = sendVoteRequest(request);
     // With one member fewer, this candidate may not yet know that a replacement has joined.
     if (request.getPreVote()
@@ -94,7 +96,6 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             call(request.getServerRequest(), Method.REQUEST_VOTE, request));
-    RatisSettings.endFirstElectionTimeout(requireNonNull(localServer));
     // A leader tells a candidate that is not a member to shut down. A candidate with an empty log
     // is a replacement that has yet to be added, so it keeps running.
     return request.getCandidateLastEntry().getTerm() > 0
