@@ -66,3 +66,9 @@ waiting for a remote store does read-ahead remove? Sixty workers are the smalles
 - In each of two cold jobs, two workers were excluded for about 6 s as 5 to 13 times slower, near the end of the scan. They were different workers each time and no fault was
   injected, so these were probably false; JIT compilation on the only core is the untested guess. No warm job had an exclusion.
 - The run of 6661d097 with faults is missing: the benchmark's newer client failed on a status without `tables`.
+
+## Ranges and sub-partitions on 600 and 1,000 machines
+
+Two questions need these sizes. What are T and the time with the fault schedule at 600 workers, beside 6661d097 on the same machines? Most changes since then concern what appears only
+there: scan stragglers, late backups, and the recovery of lost partitions by the whole cluster. And do 1,000 machines keep the throughput per worker? A thousand workers of 176 MB
+do not fit into the 125 GB of one machine.

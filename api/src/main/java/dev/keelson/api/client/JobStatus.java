@@ -1,5 +1,7 @@
 package dev.keelson.api.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,4 +36,10 @@ public record JobStatus(
     TaskTotals tasks,
     List<StageStatus> stages,
     @Nullable StreamStatus stream,
-    List<TableStatus> tables) {}
+    List<TableStatus> tables) {
+  /** The masters of earlier releases omit {@code warnings} and {@code tables}. */
+  public JobStatus {
+    warnings = requireNonNullElse(warnings, List.of());
+    tables = requireNonNullElse(tables, List.of());
+  }
+}
