@@ -29,6 +29,30 @@ Strong evidence therefore never waits. The same runs had one round, and the excl
 On that host, samples of 80 to 300 ms differed by over 3 times between healthy workers. Confirming rounds therefore sample for 500 ms, and a slowdown under 5 times needs four rounds.
 19 further runs, six of them with workers being replaced, had 89 probes of single workers and no exclusion.
 
+## The worker's own load
+
+On 60 one-core machines, each cold job [excluded two healthy workers](night-run-at-scale.md#sub-partitions-read-ahead-and-slow-worker-detection-on-60-machines) near the end of its scan, when the references are idle.
+The resource was not recorded. All three probes turned out to depend on the worker's own threads. These are the medians of three probes in MB/s, of a process on one core of a loaded host:
+
+| Own busy threads | CPU | Disk | Network |
+|---|---|---|---|
+| 0 | 117 | 187 | 25.6 |
+| 1 | 130 | 172 | 16.3 |
+| 3 | 146 | 72 | 13.7 |
+| 8 | 103 | 45 | 5.5 |
+
+Each step of an I/O probe waits for the core. The CPU probe's formula holds for foreign threads, but not for a load with a fixed share, such as interrupts or a tunnel in another cgroup:
+by calculation, a share of 0.4 beside ten own threads reads as 8 times slower.
+
+| Option | Outcome |
+|---|---|
+| No exclusion in a worker's first minute, or while its JIT is busy | Not built. A starved worker compiles for longest, and downloads have the same effect as compilers. |
+| Discount the own threads in every verdict | Not built. Threads accumulate on a starved worker, so it could escape for ever. |
+| Exclude at once if the discounted rates are slow too, and otherwise after 10 s of slow probes | Chosen |
+
+The CPU probe already yields the number of own runnable threads, as the process's CPU time over that of a probe thread. `SlowWorkerSimulationTest` shows the false exclusion for each resource if the discount is removed.
+The cost is that a worker which is both slow and busy with many threads is excluded up to 12 s later. A healthy worker whose own threads keep every probe slow for that long is still excluded.
+
 ## Outputs
 
 At 10% packet loss, a connection carried under 0.6 MB/s, so copying a worker's outputs can take far longer than recomputing them. With a starved CPU the copy is cheap. The leader compares the probe's rate with the estimated recovery,

@@ -63,6 +63,27 @@ enum ProbedResource {
         .noneMatch(resource -> resource.isSlow(report, peerReports, RECOVERY_MARGIN));
   }
 
+  /**
+   * Returns {@code report} with the highest rates that the machine may have, if the worker's own
+   * threads caused as much of the slowdown as they can.
+   */
+  static HealthReport discountOwnLoad(HealthReport report, List<HealthReport> peerReports) {
+    // Each step of an I/O probe waits for the worker's other threads and for the CPU probe.
+    double ioFactor = 1 + report.getOwnThreadsPerCore();
+    double cpuRate = report.getCpuBytesPerSecond();
+    double peerCpuRate = CPU.getPeerRate(peerReports);
+    if (cpuRate > 0 && cpuRate < peerCpuRate) {
+      // Beside f foreign threads, one thread is 1 + f times slower, but n threads only 1 + f / n.
+      double foreignThreadCount = peerCpuRate / cpuRate - 1;
+      cpuRate = peerCpuRate / (1 + foreignThreadCount / Math.max(1, report.getOwnThreadsPerCore()));
+    }
+    return report.toBuilder()
+        .setCpuBytesPerSecond(cpuRate)
+        .setDiskBytesPerSecond(ioFactor * report.getDiskBytesPerSecond())
+        .setNetworkBytesPerSecond(ioFactor * report.getNetworkBytesPerSecond())
+        .build();
+  }
+
   /** Returns the rate at which the worker of {@code report} can read and send its outputs. */
   static double getOutputBytesPerSecond(HealthReport report) {
     return DoubleStream.of(

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * in a <em>round</em>, the candidates and a few random <em>references</em> measure their machines
  * at the same time with fixed work. Only consecutive rounds with the same verdict change a status.
  *
+ * <p>A worker's own threads, such as the JIT compilers of a new process, can delay its probes too.
+ * If they can explain the measured rates, the exclusion is <em>deferred</em>: it happens only if
+ * all probes of the next {@link #MAX_DEFERRAL_MILLIS} are slow.
+ *
  * <p>Invariant: one round runs at a time, and each false alarm raises the delay that the next
  * candidate needs, until false alarms are rare. Overload therefore causes few probes, and no
  * exclusion, because it slows the references too.
@@ -51,6 +55,9 @@ public final class SlowWorkerDetector {
   // The time until a slow worker is first probed again. It doubles with each further exclusion.
   private static final Backoff MIN_EXCLUSION_DURATIONS = new Backoff(5_000, 320_000);
   private static final long HISTORY_MILLIS = 600_000;
+  private static final long MAX_DEFERRAL_MILLIS = 10_000;
+  private static final long DEFERRED_PROBE_INTERVAL_MILLIS = 2_000;
+  private static final long NO_DEFERRAL = Long.MAX_VALUE;
 
   private static final class History {
     double delayMillis;
@@ -62,6 +69,23 @@ public final class SlowWorkerDetector {
     // The consecutive rounds whose verdict differs from the worker's status.
     int verdictCount;
     int exclusionCount;
+    // When the worker's own load stops explaining its slow probes.
+    long deferralEndMillis = NO_DEFERRAL;
+
+    boolean isExclusionDeferred() {
+      return deferralEndMillis != NO_DEFERRAL;
+    }
+
+    void deferExclusion(long nowMillis) {
+      verdictCount = 0;
+      deferralEndMillis = Math.min(deferralEndMillis, nowMillis + MAX_DEFERRAL_MILLIS);
+      nextProbeMillis = Math.min(deferralEndMillis, nowMillis + DEFERRED_PROBE_INTERVAL_MILLIS);
+    }
+
+    void resetVerdicts() {
+      verdictCount = 0;
+      deferralEndMillis = NO_DEFERRAL;
+    }
   }
 
   private record Round(
@@ -222,7 +246,8 @@ public final class SlowWorkerDetector {
   private boolean isCandidate(WorkerStatus worker, double minDelayMillis, long nowMillis) {
     History history = getHistory(worker.getWorkerId());
     return history.verdictCount > 0
-        || ((worker.isSlow() || history.isProbeRequested) && nowMillis >= history.nextProbeMillis)
+        || ((worker.isSlow() || history.isProbeRequested || history.isExclusionDeferred())
+            && nowMillis >= history.nextProbeMillis)
         || (!worker.isSlow()
             && history.delayMillis >= Math.max(minDelayMillis, history.thresholdMillis));
   }
@@ -262,22 +287,33 @@ public final class SlowWorkerDetector {
     if (report == null
         || peerReports.isEmpty()
         || (isSlow ? !ProbedResource.hasRecovered(report, peerReports) : reason.isEmpty())) {
-      history.verdictCount = 0;
+      history.resetVerdicts();
       history.nextProbeMillis = nowMillis + PROBE_INTERVALS.getDelayMillis(history.probeCount++);
-    } else if (++history.verdictCount
-        >= (isSlow || ProbedResource.isVerySlow(report, peerReports)
-            ? MIN_VERDICT_COUNT
-            : MARGINAL_VERDICT_COUNT)) {
-      history.verdictCount = 0;
+      return;
+    }
+    if (++history.verdictCount < MIN_VERDICT_COUNT) {
+      return;
+    }
+    if (isSlow) {
+      history.resetVerdicts();
       history.probeCount = 0;
-      if (isSlow) {
-        registry.readmitWorker(workerId);
-      } else {
-        registry.excludeSlowWorker(
-            workerId, reason.orElseThrow(), ProbedResource.getOutputBytesPerSecond(report));
-        history.nextProbeMillis =
-            nowMillis + MIN_EXCLUSION_DURATIONS.getDelayMillis(history.exclusionCount++);
-      }
+      registry.readmitWorker(workerId);
+      return;
+    }
+    HealthReport evidence =
+        nowMillis < history.deferralEndMillis
+            ? ProbedResource.discountOwnLoad(report, peerReports)
+            : report;
+    if (ProbedResource.findSlowness(evidence, peerReports).isEmpty()) {
+      history.deferExclusion(nowMillis);
+    } else if (history.verdictCount >= MARGINAL_VERDICT_COUNT
+        || ProbedResource.isVerySlow(evidence, peerReports)) {
+      history.resetVerdicts();
+      history.probeCount = 0;
+      registry.excludeSlowWorker(
+          workerId, reason.orElseThrow(), ProbedResource.getOutputBytesPerSecond(report));
+      history.nextProbeMillis =
+          nowMillis + MIN_EXCLUSION_DURATIONS.getDelayMillis(history.exclusionCount++);
     }
   }
 

@@ -45,6 +45,10 @@ final class SimulatedHost {
   double slowdownFactor = 1;
   double cpuSlowdownFactor = 1;
   double diskSlowdownFactor = 1;
+  // The worker's runnable threads per core. JIT compilers and downloads raise it above 1.
+  double ownThreadsPerCore = 1;
+  // The share of the cores that interrupts or another cgroup take, whatever the worker runs.
+  double fixedForeignCpuShare;
   double networkBytesPerMilli = NETWORK_BYTES_PER_MILLI;
   private long networkIdleMillis;
   boolean failsEveryTask;

@@ -204,15 +204,30 @@ final class SimulatedWorker extends SimulatedProcess {
 
   private void answerProbe(HealthProbe probe) {
     cluster.metrics.probeCount++;
+    // CpuProbe takes the fixed share for threads that each get as much as one of the worker's.
+    double foreignThreadCount =
+        host.fixedForeignCpuShare / (1 - host.fixedForeignCpuShare) * (host.ownThreadsPerCore + 1);
+    // Each step of an I/O probe waits for the other runnable threads, including the CPU probe.
+    double ioDelayFactor = (host.ownThreadsPerCore + 1) / 2;
     HealthReport.Builder report =
         HealthReport.newBuilder()
             .setRoundId(probe.getRoundId())
+            .setOwnThreadsPerCore(host.ownThreadsPerCore)
             .setCpuBytesPerSecond(
-                50e6 / host.cpuSlowdownFactor * cluster.random.nextDouble(0.7, 1.3))
+                50e6
+                    / host.cpuSlowdownFactor
+                    / (1 + foreignThreadCount)
+                    * cluster.random.nextDouble(0.7, 1.3))
             .setDiskBytesPerSecond(
-                200e6 / host.diskSlowdownFactor * cluster.random.nextDouble(0.5, 1.5))
+                200e6
+                    / host.diskSlowdownFactor
+                    / ioDelayFactor
+                    * cluster.random.nextDouble(0.5, 1.5))
             .setNetworkBytesPerSecond(
-                1e3 * host.networkBytesPerMilli * cluster.random.nextDouble(0.5, 1.5));
+                1e3
+                    * host.networkBytesPerMilli
+                    / ioDelayFactor
+                    * cluster.random.nextDouble(0.5, 1.5));
     postAction(PROBE_MILLIS, () -> sendMessage(WorkerMessage.newBuilder().setHealthReport(report)));
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers that are alive, but have a slow CPU, disk or network. All durations are simulated. */
 class SlowWorkerSimulationTest {
@@ -91,6 +92,49 @@ class SlowWorkerSimulationTest {
 
     assertThat(cluster.metrics.probeCount).isPositive();
     assertThat(slowHost.worker.streamTasks.hasTasks()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CPU", "disk", "network"})
+  void excludesNoWorkerWhoseOwnThreadsDelayItsProbesDuringWarmUp(String resource) {
+    for (SimulatedHost host : cluster.hosts) {
+      switch (resource) {
+        case "CPU" -> host.fixedForeignCpuShare = host.equals(slowHost) ? 0.4 : 0;
+        case "disk" -> host.diskSlowdownFactor = 4;
+        default -> host.networkBytesPerMilli = 40_000;
+      }
+      // As at the end of a stage, the references are idle.
+      host.ownThreadsPerCore = 0;
+    }
+    slowHost.ownThreadsPerCore = 10;
+    slowHost.slowdownFactor = 8;
+    cluster.submitJob(JobShape.createChain(1, 30 * WORKER_COUNT, 1_000));
+    cluster.waitUntil(() -> cluster.metrics.probeCount > 0);
+
+    assertExcludedCountStaysBelow(1, 9);
+    slowHost.ownThreadsPerCore = 1;
+    slowHost.fixedForeignCpuShare = 0;
+    slowHost.slowdownFactor = 1;
+
+    assertExcludedCountStaysBelow(1, 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1, 3000", "8, 2, 5000", "30, 5, 3000", "8, 10, 15000", "5, 100, 15000"})
+  void excludesASlowWorkerWhateverItsOwnLoad(
+      double cpuSlowdownFactor, double ownThreadsPerCore, long timeoutMillis) {
+    slowHost.cpuSlowdownFactor = cpuSlowdownFactor;
+    slowHost.ownThreadsPerCore = ownThreadsPerCore;
+    cluster.submitJob(JobShape.createChain(1, 30 * WORKER_COUNT, 1_000));
+    cluster.waitUntil(() -> cluster.metrics.probeCount > 0);
+
+    cluster.advanceTime(timeoutMillis);
+
+    assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly(slowHost.workerId);
+    assertThat(
+            cluster.events.runUntil(() -> cluster.leader.listExcludedWorkerIds().isEmpty(), 60_000))
+        .as("readmitted while slow")
+        .isFalse();
   }
 
   @Test

@@ -19,7 +19,8 @@ import java.util.zip.Deflater;
 
 /**
  * Measures the rate at which each slot could compute if this process ran nothing else. Other
- * processes, a throttled container and a slow processor lower it; the worker's own tasks do not.
+ * processes, a throttled container and a slow processor lower it. The worker's own threads lower it
+ * only beside a load with a fixed share of the cores, such as interrupts or another cgroup.
  */
 final class CpuProbe {
 
@@ -45,7 +46,15 @@ final class CpuProbe {
               / threadShare;
       return Math.min(1, coreCount / (foreignThreadCount + threadCount));
     }
+
+    /** Returns the process's runnable threads per core, without the probe's {@code threadCount}. */
+    double getOwnThreadsPerCore(int threadCount, int coreCount) {
+      return Math.max(0, processCoreCount / threadShare - threadCount) / coreCount;
+    }
   }
+
+  /** The fields of a {@code HealthReport} that this probe measures. */
+  record Result(double bytesPerSecond, double ownThreadsPerCore) {}
 
   private final Executor executor;
 
@@ -54,11 +63,13 @@ final class CpuProbe {
   }
 
   /** Blocks for the measurement. */
-  double measureBytesPerSecond(Duration duration) {
+  Result measureCpu(Duration duration) {
     int coreCount = countCores();
     int threadCount = Math.min(coreCount, Runtime.getRuntime().availableProcessors());
     Sample sample = takeSample(threadCount, duration.toNanos());
-    return sample.bytesPerCpuSecond() * sample.getAvailableShare(threadCount, coreCount);
+    return new Result(
+        sample.bytesPerCpuSecond() * sample.getAvailableShare(threadCount, coreCount),
+        sample.getOwnThreadsPerCore(threadCount, coreCount));
   }
 
   private Sample takeSample(int threadCount, long durationNanos) {

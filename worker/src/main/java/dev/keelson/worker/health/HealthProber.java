@@ -66,8 +66,8 @@ public final class HealthProber implements AutoCloseable {
             .toList();
     CompletableFuture<Double> pendingDiskRate =
         CompletableFuture.supplyAsync(diskProbe::measureBytesPerSecond, executor);
-    double cpuRate =
-        new CpuProbe(executor).measureBytesPerSecond(Duration.ofMillis(probe.getCpuSampleMillis()));
+    CpuProbe.Result cpuResult =
+        new CpuProbe(executor).measureCpu(Duration.ofMillis(probe.getCpuSampleMillis()));
     double diskRate = pendingDiskRate.join();
     double[] networkRates =
         pendingRates.stream()
@@ -78,14 +78,16 @@ public final class HealthProber implements AutoCloseable {
     // The upper median, so that one slow peer does not make this worker slow.
     double networkRate = networkRates.length == 0 ? 0 : networkRates[networkRates.length / 2];
     logger.info(
-        "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s",
+        "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s, {} own threads per core",
         probe.getRoundId(),
-        Math.round(cpuRate / 1e3),
+        Math.round(cpuResult.bytesPerSecond() / 1e3),
         Math.round(diskRate / 1e3),
-        Math.round(networkRate / 1e3));
+        Math.round(networkRate / 1e3),
+        Math.round(10 * cpuResult.ownThreadsPerCore()) / 10.0);
     return HealthReport.newBuilder()
         .setRoundId(probe.getRoundId())
-        .setCpuBytesPerSecond(cpuRate)
+        .setCpuBytesPerSecond(cpuResult.bytesPerSecond())
+        .setOwnThreadsPerCore(cpuResult.ownThreadsPerCore())
         .setDiskBytesPerSecond(diskRate)
         .setNetworkBytesPerSecond(networkRate)
         .build();

@@ -29,10 +29,11 @@ class HealthProberTest {
     for (int taskThreadCount = 0; taskThreadCount < 50; taskThreadCount++) {
       int ownThreadCount = probeThreadCount + taskThreadCount;
       double threadShare = Math.min(1, (double) coreCount / (ownThreadCount + foreignThreadCount));
+      CpuProbe.Sample sample = new CpuProbe.Sample(1, threadShare, ownThreadCount * threadShare);
 
-      assertThat(
-              new CpuProbe.Sample(1, threadShare, ownThreadCount * threadShare)
-                  .getAvailableShare(probeThreadCount, coreCount))
+      assertThat(sample.getOwnThreadsPerCore(probeThreadCount, coreCount))
+          .isCloseTo((double) taskThreadCount / coreCount, within(1e-9));
+      assertThat(sample.getAvailableShare(probeThreadCount, coreCount))
           .isCloseTo(
               Math.min(1, (double) coreCount / (probeThreadCount + foreignThreadCount)),
               within(1e-9));
