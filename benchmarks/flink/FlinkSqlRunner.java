@@ -11,8 +11,8 @@ import org.apache.flink.table.api.TableResult;
 
 /**
  * The peer of benchmarks/stream-operators. It runs each script that standard input names on a Flink
- * cluster in this process, and prints the wall and CPU seconds from the submission to the job's
- * end. Each argument is a further Flink option, as KEY=VALUE.
+ * cluster in this process, and prints one line at the submission and one at the job's end. Each
+ * argument is a further Flink option, as KEY=VALUE.
  */
 public final class FlinkSqlRunner {
   public static void main(String[] arguments) throws Exception {
@@ -25,6 +25,8 @@ public final class FlinkSqlRunner {
   }
 
   private static void runScript(Path script, String[] options) throws Exception {
+    // The previous job's garbage must not count against this job.
+    System.gc();
     Configuration configuration = createConfiguration(script.resolveSibling("flink-checkpoints"));
     for (String option : options) {
       String[] parts = option.split("=", 2);
@@ -37,11 +39,9 @@ public final class FlinkSqlRunner {
     for (String statement : Files.readString(script).strip().split(";")) {
       result = tables.executeSql(statement);
     }
-    long startNanos = System.nanoTime();
-    long startCpuNanos = measureCpuNanos();
+    System.out.println("SUBMITTED");
     result.await();
-    System.out.println(
-        (System.nanoTime() - startNanos) / 1e9 + " " + (measureCpuNanos() - startCpuNanos) / 1e9);
+    System.out.println("FINISHED");
   }
 
   private static Configuration createConfiguration(Path checkpointDirectory) {
@@ -49,6 +49,7 @@ public final class FlinkSqlRunner {
         Map.ofEntries(
             Map.entry("parallelism.default", "4"),
             Map.entry("rest.bind-address", "127.0.0.1"),
+            Map.entry("rest.bind-port", "0"),
             Map.entry("jobmanager.bind-host", "127.0.0.1"),
             Map.entry("taskmanager.bind-host", "127.0.0.1"),
             Map.entry("restart-strategy.type", "none"),
@@ -59,13 +60,11 @@ public final class FlinkSqlRunner {
                 "state.changelog.dstl.dfs.base-path", checkpointDirectory.toUri() + "/changelog"),
             Map.entry("pipeline.object-reuse", "true"),
             Map.entry("table.exec.sink.upsert-materialize", "NONE"),
+            // Like Keelson, Flink then tolerates the repetitions of Debezium.
+            Map.entry("table.exec.source.cdc-events-duplicate", "true"),
             Map.entry("table.exec.mini-batch.enabled", "true"),
             Map.entry("table.exec.mini-batch.allow-latency", "1s"),
             Map.entry("table.exec.mini-batch.size", "50000"),
             Map.entry("table.optimizer.agg-phase-strategy", "TWO_PHASE")));
-  }
-
-  private static long measureCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 }

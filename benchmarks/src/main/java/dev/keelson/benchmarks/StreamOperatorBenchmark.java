@@ -2,7 +2,6 @@ package dev.keelson.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
@@ -10,6 +9,7 @@ import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.benchmarks.InputTopics.JobKind;
 import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.output.JobReport;
 import dev.keelson.systemtests.harness.ProcessCluster;
@@ -28,13 +28,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +48,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     showDefaultValues = true,
     description =
-        "Times one stream job per operator over a Kafka backlog, and compares its result with the batch result.")
+        "Times one stream job per operator or format over a Kafka backlog, and compares its result with the batch result.")
 public final class StreamOperatorBenchmark implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(5);
@@ -61,8 +62,16 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       names = "--queries",
       split = ",",
       paramLabel = "NAME",
-      description = "Names in operator-queries.properties. Default: all.")
+      description =
+          "Names in operator-queries.properties, or of a ScanCase, such as avro-confluent. Default: all.")
   private @Nullable List<String> queryNames;
+
+  @Option(
+      names = "--keys",
+      split = ",",
+      paramLabel = "N",
+      description = "The key counts of each ScanCase.")
+  private List<Integer> keyCounts = List.of(1_000, 2_000_000);
 
   @Option(names = "--runs", paramLabel = "N", description = "Alternating runs per query and size.")
   private int runCount = 3;
@@ -72,7 +81,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       paramLabel = "COMMAND",
       description =
           "A shell command, such as benchmarks/flink/run-sql, that runs each script whose path it reads"
-              + " and then prints a line of wall and CPU seconds.")
+              + " in its own process, and prints one line at the submission and one at the end.")
   private @Nullable String peerCommand;
 
   @Option(
@@ -96,7 +105,13 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
         Resources.getResource("stream/operator-queries.properties").openStream()) {
       queries.load(input);
     }
-    List<String> knownNames = List.copyOf(new TreeSet<>(queries.stringPropertyNames()));
+    Map<String, ScanCase> scanCases = new LinkedHashMap<>();
+    for (ScanCase scanCase : ScanCase.values()) {
+      scanCases.put(scanCase.getQueryName(), scanCase);
+    }
+    List<String> knownNames =
+        Stream.concat(queries.stringPropertyNames().stream().sorted(), scanCases.keySet().stream())
+            .toList();
     List<String> names = queryNames == null ? knownNames : queryNames;
     if (!knownNames.containsAll(names)) {
       throw CommandException.createFailure(
@@ -109,24 +124,46 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
             : new ProcessBuilder("bash", "-c", peerCommand)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
-    try (KafkaServer kafka = KafkaServer.start();
+    try (KafkaServer kafka = KafkaServer.start(_ -> "log.segment.delete.delay.ms=0");
         PostgresServer postgres = PostgresServer.start();
         Connection database =
             DriverManager.getConnection(
                 postgres.getJdbcUrl(), PostgresServer.USERNAME, PostgresServer.PASSWORD);
         ProcessCluster cluster =
-            clusterOptions.startCluster(directory, ProxyNetwork.Scope.NO_LINKS, Map.of())) {
+            clusterOptions.startCluster(
+                directory,
+                ProxyNetwork.Scope.NO_LINKS,
+                Map.of(
+                    "KEELSON_WORKER_JVM_OPTIONS",
+                    (ProcessCpuTime.JVM_OPTION
+                            + " "
+                            + System.getenv().getOrDefault("KEELSON_WORKER_JVM_OPTIONS", ""))
+                        .strip()))) {
       new WorkerProcesses(cluster).pinToCpus(workerCpus);
+      Path scriptPath = directory.resolve("peer.sql");
+      String jdbcUrl = postgres.getJdbcUrl();
       for (int orderCount : orderCounts) {
-        OrderTopics topics = new OrderTopics(kafka.getBootstrapServers(), orderCount);
-        topics.writeTopics();
+        OrderTopics orders = new OrderTopics(kafka, orderCount);
+        if (!scanCases.keySet().containsAll(names)) {
+          orders.writeTopics();
+        }
         for (String name : names) {
-          measureQuery(
-              name,
-              new QueryJob(
-                  queries.getProperty(name), topics, cluster, database, postgres.getJdbcUrl()),
-              peer,
-              directory.resolve("peer.sql"));
+          String label = name + " " + orderCount;
+          ScanCase scanCase = scanCases.get(name);
+          if (scanCase == null) {
+            QueryJob job =
+                new QueryJob(queries.getProperty(name), orders, cluster, database, jdbcUrl);
+            measureQuery(label, job, peer, scriptPath);
+            continue;
+          }
+          for (int keyCount : keyCounts) {
+            try (ScanTopics scans =
+                new ScanTopics(kafka, scanCase, orderCount, keyCount, directory)) {
+              scans.writeTopics();
+              QueryJob job = new QueryJob(scanCase.getQuery(), scans, cluster, database, jdbcUrl);
+              measureQuery(label + ", " + keyCount + " keys", job, peer, scriptPath);
+            }
+          }
         }
       }
     } finally {
@@ -138,7 +175,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private void measureQuery(String name, QueryJob job, @Nullable Process peer, Path scriptPath)
+  private void measureQuery(String label, QueryJob job, @Nullable Process peer, Path scriptPath)
       throws IOException, SQLException {
     List<Long> expected = job.runBatch();
     List<Timing> timings = new ArrayList<>();
@@ -151,9 +188,8 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     }
     output.printf(
         Locale.ROOT,
-        "%s %d: %s%s%n",
-        name,
-        job.topics().orderCount(),
+        "%s: %s%s%n",
+        label,
         formatTimings(timings),
         peer == null ? "" : "; peer " + formatTimings(peerTimings));
   }
@@ -168,14 +204,14 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     return String.join(
         "/",
         timings.stream()
-            .map(timing -> String.format(Locale.ROOT, "%.1f", value.applyAsDouble(timing)))
+            .map(timing -> String.format(Locale.ROOT, "%.2f", value.applyAsDouble(timing)))
             .toList());
   }
 
   /** A job that writes the row count and a checksum of {@code query} to a PostgreSQL table. */
   private record QueryJob(
       String query,
-      OrderTopics topics,
+      InputTopics topics,
       ProcessCluster cluster,
       Connection database,
       String jdbcUrl) {
@@ -183,7 +219,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       KeelsonClient client = cluster.getClient();
       JobStatus job =
           client.waitForJob(
-              client.submitJob(SubmitJobRequest.forScript(prepareRun(true))), _ -> {});
+              client.submitJob(SubmitJobRequest.forScript(prepareRun(JobKind.BATCH))), _ -> {});
       if (job.state() != JobState.SUCCEEDED) {
         throw CommandException.createFailure(JobReport.formatOutcome(job));
       }
@@ -191,18 +227,13 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
     }
 
     /** Measures from the submission until the table has the expected result. */
-    Timing runStream(List<Long> expected) throws SQLException {
+    Timing runStream(List<Long> expected) throws IOException, SQLException {
       SubmitJobRequest request =
-          SubmitJobRequest.forScript(prepareRun(false))
-              .withOptions(
-                  Map.of(
-                      "execution.checkpointing.interval",
-                      "1 s",
-                      "stream.snapshot-tables",
-                      "items"));
+          SubmitJobRequest.forScript(prepareRun(JobKind.STREAM))
+              .withOptions(Map.of("execution.checkpointing.interval", "1 s"));
       KeelsonClient client = cluster.getClient();
-      WorkerProcesses workers = new WorkerProcesses(cluster);
-      double startCpuSeconds = workers.measureCpuSeconds();
+      List<ProcessHandle> workers = new WorkerProcesses(cluster).listProcesses();
+      double startCpuSeconds = ProcessCpuTime.measureSeconds(workers);
       long startNanos = System.nanoTime();
       String jobId = client.submitJob(request);
       while (!readResult().equals(expected)) {
@@ -217,7 +248,7 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
       Timing timing =
           new Timing(
               (System.nanoTime() - startNanos) / 1e9,
-              workers.measureCpuSeconds() - startCpuSeconds);
+              ProcessCpuTime.measureSeconds(workers) - startCpuSeconds);
       client.stopJob(jobId);
       client.waitForJob(jobId, _ -> {});
       verifyResult("Keelson", expected);
@@ -226,25 +257,35 @@ public final class StreamOperatorBenchmark implements Callable<Integer> {
 
     Timing runPeer(Process peer, Path scriptPath, List<Long> expected)
         throws IOException, SQLException {
-      Files.writeString(scriptPath, prepareRun(true));
+      Files.writeString(scriptPath, prepareRun(JobKind.PEER));
       peer.outputWriter(UTF_8).append(scriptPath + "\n").flush();
-      String line = peer.inputReader(UTF_8).readLine();
-      if (line == null) {
+      waitForLine(peer);
+      List<ProcessHandle> processes = List.of(peer.toHandle());
+      double startCpuSeconds = ProcessCpuTime.measureSeconds(processes);
+      long startNanos = System.nanoTime();
+      waitForLine(peer);
+      Timing timing =
+          new Timing(
+              (System.nanoTime() - startNanos) / 1e9,
+              ProcessCpuTime.measureSeconds(processes) - startCpuSeconds);
+      verifyResult("The peer", expected);
+      return timing;
+    }
+
+    private void waitForLine(Process peer) throws IOException {
+      if (peer.inputReader(UTF_8).readLine() == null) {
         throw CommandException.createFailure("--peer-command ended without a result for " + query);
       }
-      verifyResult("The peer", expected);
-      List<String> fields = Splitter.on(' ').splitToList(line);
-      return new Timing(Double.parseDouble(fields.get(0)), Double.parseDouble(fields.get(1)));
     }
 
     /** Replaces the result table by an empty one, and returns the job's script. */
-    private String prepareRun(boolean isBounded) throws SQLException {
+    private String prepareRun(JobKind jobKind) throws SQLException {
       try (Statement statement = database.createStatement()) {
         statement.execute("DROP TABLE IF EXISTS totals");
         statement.execute(
             "CREATE TABLE totals (id INT PRIMARY KEY, row_count BIGINT, total BIGINT)");
       }
-      return topics.defineTables(isBounded)
+      return topics.defineTables(jobKind)
           + """
           CREATE TABLE totals (id INT, row_count BIGINT, total BIGINT, PRIMARY KEY (id) NOT ENFORCED) WITH (
             'connector' = 'jdbc', 'url' = '%s', 'table-name' = 'totals', 'username' = '%s', 'password' = '%s');

@@ -24,7 +24,7 @@ record WorkerProcesses(ProcessCluster cluster) {
         .sum();
   }
 
-  private List<ProcessHandle> listProcesses() {
+  List<ProcessHandle> listProcesses() {
     return cluster.getLocalCluster().getDefinition().nodes().stream()
         .filter(node -> !node.hasMasterRole())
         .flatMap(node -> cluster.getLocalCluster().getProcess(node.id()).findProcess().stream())
