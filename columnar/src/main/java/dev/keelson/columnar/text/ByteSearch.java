@@ -1,6 +1,7 @@
 package dev.keelson.columnar.text;
 
 import dev.keelson.columnar.LittleEndian;
+import java.util.Arrays;
 
 /** Finds bytes eight at a time. Arrays have the padding of a pooled buffer. */
 public final class ByteSearch {
@@ -18,6 +19,22 @@ public final class ByteSearch {
       }
     }
     return end;
+  }
+
+  /**
+   * Returns the index of each line feed in {@code bytes[0..length)}, followed by {@code length} if
+   * the last line has none.
+   */
+  public static int[] findLineEnds(byte[] bytes, int length) {
+    int[] ends = new int[length / 64 + 1];
+    int lineCount = 0;
+    for (int start = 0; start < length; start = ends[lineCount++] + 1) {
+      if (lineCount == ends.length) {
+        ends = Arrays.copyOf(ends, 2 * lineCount);
+      }
+      ends[lineCount] = findByte(bytes, start, length, (byte) '\n');
+    }
+    return Arrays.copyOf(ends, lineCount);
   }
 
   public static boolean isBlank(byte[] bytes, int start, int end) {

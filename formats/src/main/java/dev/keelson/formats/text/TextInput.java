@@ -26,6 +26,7 @@ public final class TextInput implements AutoCloseable {
   private long bufferPosition;
   private int offset;
   private int limit;
+  private boolean isExhausted;
 
   TextInput(InputStream source, long position, int maxRecordBytes) {
     this.source = source;
@@ -76,7 +77,29 @@ public final class TextInput implements AutoCloseable {
       throw TextValues.createRecordError(
           "the following compressed data is corrupt or truncated: " + e.getMessage());
     }
+    isExhausted = limit < buffer.length - BufferPool.PADDING_BYTES;
     return limit > count;
+  }
+
+  /**
+   * Consumes the buffered bytes before {@code endIndex}, and returns a pooled buffer that starts
+   * with them. The caller owns it.
+   */
+  public byte[] takeBytes(int endIndex) {
+    int length = endIndex - offset;
+    int remainingCount = limit - endIndex;
+    if (offset > 0 || length < buffer.length / 2) {
+      byte[] copy = BufferPool.acquireBuffer(length);
+      System.arraycopy(buffer, offset, copy, 0, length);
+      offset = endIndex;
+      return copy;
+    }
+    byte[] result = buffer;
+    buffer = BufferPool.acquireBuffer(Math.max(INITIAL_BUFFER_BYTES, remainingCount));
+    System.arraycopy(result, endIndex, buffer, 0, remainingCount);
+    bufferPosition += endIndex;
+    limit = remainingCount;
+    return result;
   }
 
   public void checkRecordLength(int length) {
@@ -106,7 +129,7 @@ public final class TextInput implements AutoCloseable {
    * Returns whether the buffer holds the end of the text. False does not imply that more follows.
    */
   public boolean isExhausted() {
-    return limit < buffer.length - BufferPool.PADDING_BYTES;
+    return isExhausted;
   }
 
   public void skipLine() {

@@ -1,7 +1,6 @@
 package dev.keelson.connectors.file.fingerprint;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -19,21 +18,22 @@ public final class HeadIndex {
   private final NavigableSet<Entry> entries = new TreeSet<>(ORDER);
 
   /** A Bloom filter of the heads' first hashes, which spares most records a search. */
-  private final BitSet firstHashes = new BitSet();
-
-  private int filterBitCount = 1 << 12;
+  private long[] firstHashes = new long[256];
 
   public void addHead(long[] head, String key) {
     if (head.length == 0) {
       return;
     }
     entries.add(new Entry(head, key));
-    if (entries.size() > filterBitCount / 64) {
-      filterBitCount *= 2;
-      firstHashes.clear();
-      entries.forEach(entry -> firstHashes.set(getFilterIndex(entry.head[0])));
+    if (entries.size() > firstHashes.length) {
+      firstHashes = new long[2 * firstHashes.length];
+      entries.forEach(entry -> addFirstHash(entry.head[0]));
     }
-    firstHashes.set(getFilterIndex(head[0]));
+    addFirstHash(head[0]);
+  }
+
+  private void addFirstHash(long hash) {
+    firstHashes[getFilterIndex(hash)] |= getFilterMask(hash);
   }
 
   public void removeHead(long[] head, String key) {
@@ -41,7 +41,7 @@ public final class HeadIndex {
   }
 
   public boolean mayContainFirstHash(long hash) {
-    return firstHashes.get(getFilterIndex(hash));
+    return (getFilterMask(hash) & ~firstHashes[getFilterIndex(hash)]) == 0;
   }
 
   /** Returns the entries that start with {@code head}, or with which {@code head} starts. */
@@ -65,6 +65,16 @@ public final class HeadIndex {
   }
 
   private int getFilterIndex(long hash) {
-    return (int) hash & (filterBitCount - 1);
+    return (int) hash & (firstHashes.length - 1);
+  }
+
+  /**
+   * A false positive costs as much as hundreds of probes, so each hash sets four bits of a word.
+   */
+  private static long getFilterMask(long hash) {
+    return (1L << (hash >>> 58))
+        | (1L << (hash >>> 52))
+        | (1L << (hash >>> 46))
+        | (1L << (hash >>> 40));
   }
 }

@@ -2,7 +2,6 @@ package dev.keelson.connectors.file.fingerprint;
 
 import com.google.common.hash.Hashing;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.formats.text.TextInput;
 import java.util.Arrays;
@@ -19,15 +18,18 @@ public final class RecordHashes {
   private static final int EXPECTED_HEAD_BYTES = 64 << 10;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-  private long[] hashes = new long[HEAD_RECORD_COUNT];
-  private long[] endOffsets = new long[HEAD_RECORD_COUNT];
+  private final long[] hashes;
+  private final long[] endOffsets;
   private int recordCount;
 
-  private RecordHashes() {}
+  private RecordHashes(int maxRecordCount) {
+    hashes = new long[maxRecordCount];
+    endOffsets = new long[maxRecordCount];
+  }
 
   /** Hashes up to {@link #HEAD_RECORD_COUNT} complete records of {@code file}. */
   public static RecordHashes readHead(ListedFile file, long startOffset) {
-    RecordHashes head = new RecordHashes();
+    RecordHashes head = new RecordHashes(HEAD_RECORD_COUNT);
     try (TextInput input = file.openText(startOffset, startOffset + EXPECTED_HEAD_BYTES)) {
       while (head.recordCount < HEAD_RECORD_COUNT && input.hasBytes()) {
         int end = input.findLineEnd();
@@ -43,7 +45,7 @@ public final class RecordHashes {
   /** Reads {@code file} until it finds two consecutive records with {@code tailHash}. */
   public static boolean containsTail(ListedFile file, long tailHash) {
     long currentHash = 0;
-    RecordHashes line = new RecordHashes();
+    RecordHashes line = new RecordHashes(1);
     try (TextInput input = file.openText(0, Long.MAX_VALUE)) {
       while (currentHash != tailHash && input.hasBytes()) {
         int end = input.findLineEnd();
@@ -56,12 +58,13 @@ public final class RecordHashes {
     return tailHash != 0 && currentHash == tailHash;
   }
 
-  /** Hashes the lines in {@code paddedBytes[0..length)}, which start at {@code fileOffset}. */
-  public static RecordHashes hashLines(byte[] paddedBytes, int length, long fileOffset) {
-    RecordHashes records = new RecordHashes();
-    for (int start = 0, lineEnd; start < length; start = lineEnd + 1) {
-      lineEnd = ByteSearch.findByte(paddedBytes, start, length, (byte) '\n');
-      records.addLine(paddedBytes, start, lineEnd, fileOffset);
+  /** Hashes the lines in {@code bytes}, which start at {@code fileOffset}. */
+  public static RecordHashes hashLines(byte[] bytes, int[] lineEnds, long fileOffset) {
+    RecordHashes records = new RecordHashes(lineEnds.length);
+    int start = 0;
+    for (int lineEnd : lineEnds) {
+      records.addLine(bytes, start, lineEnd, fileOffset);
+      start = lineEnd + 1;
     }
     return records;
   }
@@ -134,10 +137,6 @@ public final class RecordHashes {
     }
     if (start == end) {
       return;
-    }
-    if (recordCount == hashes.length) {
-      hashes = Arrays.copyOf(hashes, 4 * recordCount);
-      endOffsets = Arrays.copyOf(endOffsets, hashes.length);
     }
     // Checkpoints store the hashes, so the function must never change.
     hashes[recordCount] =

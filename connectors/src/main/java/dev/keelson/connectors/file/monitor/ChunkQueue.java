@@ -1,8 +1,8 @@
 package dev.keelson.connectors.file.monitor;
 
+import dev.keelson.columnar.text.ByteSearch;
 import dev.keelson.connectors.file.fingerprint.RecordHashes;
 import dev.keelson.connectors.file.fingerprint.TextPrefix;
-import dev.keelson.formats.io.BufferPool;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.formats.text.TextInput;
 import dev.keelson.protocol.connector.FilePosition;
@@ -31,7 +31,7 @@ final class ChunkQueue {
 
   /** Whole lines in {@code bytes[0..length)}, and the file's text up to their end. */
   @SuppressWarnings("ArrayRecordComponent") // Chunks are never compared.
-  record Chunk(byte[] bytes, int length, TextPrefix end, RecordHashes hashes) {}
+  record Chunk(byte[] bytes, int length, int[] lineEnds, TextPrefix end, RecordHashes hashes) {}
 
   private final UnreadFile unread;
   private final FilePosition startPosition;
@@ -85,9 +85,7 @@ final class ChunkQueue {
   /** Any thread may call the result. */
   private Supplier<Chunk> takeText(TextInput input, int endIndex) {
     int length = endIndex - input.getOffset();
-    byte[] bytes = BufferPool.acquireBuffer(length);
-    System.arraycopy(input.getBuffer(), input.getOffset(), bytes, 0, length);
-    input.setOffset(endIndex);
+    byte[] bytes = input.takeBytes(endIndex);
     TextPrefix previousStart = start;
     TextPrefix previousEnd = end;
     TextPrefix chunkEnd =
@@ -100,10 +98,11 @@ final class ChunkQueue {
     }
     return () -> {
       if (previousStart != null) {
-        GrowthVerifier.verifyLaterChunk(unread.file(), previousStart, previousEnd);
+        verifier.verifyLaterChunk(unread.file(), previousStart, previousEnd);
       }
-      RecordHashes hashes = RecordHashes.hashLines(bytes, length, chunkEnd.offset() - length);
-      return new Chunk(bytes, length, chunkEnd, hashes);
+      int[] lineEnds = ByteSearch.findLineEnds(bytes, length);
+      RecordHashes hashes = RecordHashes.hashLines(bytes, lineEnds, chunkEnd.offset() - length);
+      return new Chunk(bytes, length, lineEnds, chunkEnd, hashes);
     };
   }
 }

@@ -207,7 +207,7 @@ final class DirectoryReader implements StreamReader {
     fileUri = directoryUri + "/" + name;
     arrivalTimeMillis = chunk.modificationTimeMillis();
     int recordCount = 0;
-    for (int startIndex = 0; startIndex < chunk.length(); ) {
+    for (int startIndex = 0; startIndex < chunk.lineEnds().length; ) {
       LineDecoder.Result result =
           startIndex == 0 && decoding.isPresent()
               ? ParallelRequests.getResult(decoding.get())

@@ -284,6 +284,7 @@ final class DirectoryScanner {
         new ScanEvent.Lines(
             bytes,
             length,
+            chunk.lineEnds(),
             next,
             file.metadata().modificationTimeMillis(),
             knownFiles.drainChanges()));

@@ -15,8 +15,7 @@ import java.util.Set;
 /**
  * Checks that a changed file still has all text before its position. Of a large local file that has
  * only grown, it rereads at once just the end of that text, which any insertion or deletion before
- * it would change, and the whole text at intervals. Only the scanner's thread calls its instance
- * methods.
+ * it would change, and the whole text at intervals. Not thread-safe.
  */
 final class GrowthVerifier {
   private static final long WINDOW_BYTES = 1 << 20;
@@ -91,9 +90,17 @@ final class GrowthVerifier {
     verifyIdentity(file);
   }
 
-  /** As {@link #verifyFirstChunk}, for a chunk whose predecessor lies between two prefixes. */
-  static void verifyLaterChunk(ListedFile file, TextPrefix previousStart, TextPrefix previousEnd) {
-    if (file.allowsAppends()) {
+  /**
+   * As {@link #verifyFirstChunk}, for a chunk whose predecessor lies between two prefixes. Any
+   * thread may call it.
+   */
+  void verifyLaterChunk(ListedFile file, TextPrefix previousStart, TextPrefix previousEnd) {
+    // As for a batch scan, a file that still has its listed version after a read has not changed.
+    if (file.allowsAppends()
+        && !directory
+            .store()
+            .getMetadata(file.metadata().uri())
+            .equals(Optional.of(file.metadata()))) {
       TextPrefix current = previousStart.readUpTo(file, previousEnd.offset());
       if (current.offset() < previousEnd.offset() || current.checksum() != previousEnd.checksum()) {
         throw createChangeError(file);

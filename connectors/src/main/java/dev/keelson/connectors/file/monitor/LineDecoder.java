@@ -33,7 +33,7 @@ final class LineDecoder {
   @SuppressWarnings("ArrayRecordComponent")
   record MalformedRecord(long offset, byte[] text, String reason) implements Item {}
 
-  /** The items of the lines before {@code endIndex}. */
+  /** The items of the lines before the one at {@code endIndex}. */
   record Result(List<Item> items, List<String> warnings, int endIndex) {}
 
   private final EventDecoder decoder;
@@ -50,7 +50,7 @@ final class LineDecoder {
             });
   }
 
-  /** Decodes at least one of {@code lines}, from the byte at {@code startIndex} on. */
+  /** Decodes at least one of {@code lines}, from the line at {@code startIndex} on. */
   Result decodeLines(ScanEvent.Lines lines, int startIndex, Set<FieldPath> unreadFields) {
     ReaderWarnings warnings = new ReaderWarnings();
     int[] endIndex = {0};
@@ -65,17 +65,18 @@ final class LineDecoder {
     BatchConsumer output = ScanConsumer.createUnfiltered(this::addRows, unreadFields);
     long chunkOffset = lines.position().getOffset() - lines.length();
     EventDecoder.Chunk records = decoder.startChunk(lines.bytes(), "", output);
-    int start = startIndex;
-    while (start < lines.length() && resultBytes < MAX_RESULT_BYTES) {
-      int end = ByteSearch.findByte(lines.bytes(), start, lines.length(), (byte) '\n');
+    int[] lineEnds = lines.lineEnds();
+    int lineIndex = startIndex;
+    for (; lineIndex < lineEnds.length && resultBytes < MAX_RESULT_BYTES; lineIndex++) {
+      int start = lineIndex == 0 ? 0 : lineEnds[lineIndex - 1] + 1;
+      int end = lineEnds[lineIndex];
       if (!ByteSearch.isBlank(lines.bytes(), start, end)) {
         records.addRecord(start, end, chunkOffset + start);
       }
-      start = end + 1;
     }
     records.decodeRecords();
     decoder.flushRows(output);
-    return start;
+    return lineIndex;
   }
 
   private void addRows(RowBatch batch) {

@@ -19,6 +19,7 @@ sealed interface ScanEvent {
   record Lines(
       byte[] bytes,
       int length,
+      int[] lineEnds,
       FilePosition position,
       long modificationTimeMillis,
       Map<String, ByteString> positionChanges)

@@ -42,10 +42,11 @@ final class DirectoryReaderTest extends ScannerTestBase {
 
   @Test
   void emitsNothingOfTextThatReplacesFileDuringRead() throws IOException {
-    Path file = appendText("a.json", createEvents(500_000));
+    // The file exceeds what the scanner reads ahead: 24 chunks of up to 512 KiB.
+    Path file = appendText("a.json", createEvents(1_500_000));
     try (StreamReader reader = openReader()) {
       pollUntilCount(reader, 1);
-      Files.writeString(file, "{\"id\":-1}\n".repeat(1_000_000));
+      Files.writeString(file, "{\"id\":-1}\n".repeat(3_000_000));
 
       assertThatThrownBy(() -> pollUntilCount(reader, eventCount))
           .hasMessageContaining("a.json was replaced");
