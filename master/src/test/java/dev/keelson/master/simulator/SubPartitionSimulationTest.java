@@ -29,6 +29,11 @@ class SubPartitionSimulationTest {
   void assignsTheRangesOfAPartitionToFewWorkersAndKeepsFewSplits() {
     SimulatedJob job = submitJob(cluster);
     cluster.waitForProgress(job, 0.6);
+    assertThat(cluster.hosts)
+        .map(SubPartitionSimulationTest::countPartitions)
+        .allMatch(count -> count >= 2 && count <= 3);
+
+    cluster.waitForSuccess(job);
 
     Multiset<Integer> openPartitions = HashMultiset.create();
     for (int taskIndex :
@@ -38,9 +43,6 @@ class SubPartitionSimulationTest {
           partition, (openPartitions.count(partition) + 1) % RANGES_PER_PARTITION);
       assertThat(openPartitions.elementSet()).hasSizeLessThanOrEqualTo(cluster.hosts.size() / 2);
     }
-    assertThat(cluster.hosts)
-        .map(SubPartitionSimulationTest::countPartitions)
-        .allMatch(count -> count >= 2 && count <= 3);
     assertThat(assignments).allMatch(assignment -> assignment.getSliceHintsCount() == 0);
   }
 
