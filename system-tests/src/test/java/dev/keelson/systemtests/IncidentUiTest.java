@@ -69,7 +69,7 @@ class IncidentUiTest {
       cluster.destroyNodes(List.of(leaderId));
 
       waitUntil("another master leads", () -> !cluster.getLeaderId().equals(leaderId));
-      browser.waitForText("leader " + cluster.getLeaderId());
+      browser.waitForLeader();
       assertThat(browser.listTexts("[data-key=Log] td"))
           .anyMatch(
               text ->

@@ -9,6 +9,7 @@ import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.cli.cluster.ClusterSettings;
 import dev.keelson.cli.cluster.NodeDefinition;
+import dev.keelson.cli.error.CommandException;
 import dev.keelson.cli.node.MemorySize;
 import dev.keelson.protocol.transport.ProtocolVersions;
 import dev.keelson.systemtests.harness.ProcessCluster;
@@ -140,7 +141,12 @@ class RollingRestartTest {
 
   private void assertRefused(ProcessCluster cluster, String nodeId, String message)
       throws Exception {
-    cluster.restartNode(nodeId);
+    try {
+      cluster.restartNode(nodeId);
+    } catch (CommandException e) {
+      // A refused node may exit before restartNode has seen its ready file.
+      assertThat(e).hasMessageStartingWith(nodeId + " exited");
+    }
     waitUntil(
         nodeId + " logs its refusal",
         () ->

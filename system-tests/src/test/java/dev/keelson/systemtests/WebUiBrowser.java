@@ -97,6 +97,12 @@ final class WebUiBrowser implements AutoCloseable {
     waitUntil("the page shows " + text, () -> listTexts("body").getFirst().contains(text));
   }
 
+  void waitForLeader() throws InterruptedException {
+    waitUntil(
+        "the header names the current leader",
+        () -> listTexts("#cluster-name").getFirst().contains("leader " + cluster.getLeaderId()));
+  }
+
   int countElements(String selector) {
     return listTexts(selector).size();
   }

@@ -71,7 +71,7 @@ class WebUiTest {
     browser.signIn(follower.id(), "wrong");
     browser.waitForText("The token is missing or is not one of this cluster's");
     browser.signIn(follower.id(), browser.readViewerToken());
-    browser.waitForText("leader " + leaderId);
+    browser.waitForLeader();
     assertThat(browser.listTexts("header a:not([hidden])")).containsExactly("Keelson");
 
     browser.signIn(follower.id(), "“" + browser.readViewerToken() + "”");
@@ -222,7 +222,7 @@ class WebUiTest {
 
     browser.signIn(cluster.getLeaderId(), browser.readViewerToken());
     browser.waitForText("Worker worker-4 in rack rack-2 is SUSPECT: its process has ended");
-    assertThat(browser.countElements(".node.ALIVE")).isEqualTo(6);
+    waitUntil("the other nodes are ALIVE", () -> browser.countElements(".node.ALIVE") == 6);
     browser.saveScreenshot("cluster");
 
     browser.openJob(batchJobId);

@@ -98,6 +98,7 @@ final class HistoryRound {
       ExternalDeltaWriter externalWriter)
       throws InterruptedException, SQLException {
     LedgerClients ledger = new LedgerClients(history, recordingClient, workload);
+    ResolutionClient resolutions = new ResolutionClient(history, recordingClient, workload);
     try (ClientGroup users = new ClientGroup(history, seeds)) {
       users.startClient(
           "appender",
@@ -116,7 +117,6 @@ final class HistoryRound {
       for (int index = 0; index < BATCH_CLIENT_COUNT; index++) {
         users.startClient("batch client " + index, JOB_INTERVAL, jobs::runBatchJob);
       }
-      ResolutionClient resolutions = new ResolutionClient(history, recordingClient, workload);
       resolutions.createTables();
       // A query of a table that does not exist yet is invalid.
       waitForReaders("the first commits", reader -> !reader.getLastRows().isEmpty());
@@ -138,7 +138,8 @@ final class HistoryRound {
       users.startClient("catalog reader", JOB_INTERVAL.multipliedBy(2), _ -> ledger.readCatalog());
       Thread.sleep(duration);
     }
-    ledger.ensureAppendAndCorrection(seeds);
+    resolutions.ensureAbandonedJob(seeds);
+    ledger.ensureEachKindOfWrite(seeds);
     ledger.readCatalog();
   }
 

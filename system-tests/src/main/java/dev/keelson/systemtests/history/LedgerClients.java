@@ -113,11 +113,14 @@ final class LedgerClients {
     }
   }
 
-  /** Most corrections conflict with a rewrite, so a short round might otherwise check none. */
-  void ensureAppendAndCorrection(Random random) throws InterruptedException {
+  /** Most corrections and rewrites conflict, so a short round might otherwise check none. */
+  void ensureEachKindOfWrite(Random random) throws InterruptedException {
     for (int jobCount = 0; ; jobCount++) {
-      Verify.verify(jobCount < MAX_FINAL_JOB_COUNT, "No append or no correction has succeeded");
+      Verify.verify(
+          jobCount < MAX_FINAL_JOB_COUNT, "No append, no rewrite or no correction has succeeded");
       if (!hasSuccess(EnumSet.of(Kind.APPEND))) {
+        runAppend(lastNumber.incrementAndGet(), random);
+      } else if (!hasSuccess(EnumSet.of(Kind.REWRITE))) {
         runJob(random);
       } else if (!hasSuccess(EnumSet.complementOf(EnumSet.of(Kind.APPEND, Kind.REWRITE)))) {
         runCorrection(random);

@@ -1,5 +1,6 @@
 package dev.keelson.systemtests.history;
 
+import com.google.common.base.Verify;
 import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.TableStatus;
@@ -17,6 +18,8 @@ import java.util.Random;
 final class ResolutionClient {
   /** Each insertion into PostgreSQL takes this long, so that the client can overtake it. */
   private static final int INSERTION_DELAY_MILLIS = 400;
+
+  private static final int MAX_FINAL_JOB_COUNT = 50;
 
   private final History history;
   private final RecordingClient client;
@@ -77,6 +80,19 @@ final class ResolutionClient {
             job ->
                 job.tables().stream()
                     .noneMatch(table -> table.state() == TableStatus.State.UNKNOWN)));
+  }
+
+  /** A resolution races with the commit, so a short round might otherwise abandon no job. */
+  void ensureAbandonedJob(Random random) throws InterruptedException, SQLException {
+    for (int jobCount = 0; !hasAbandonedJob(); jobCount++) {
+      Verify.verify(jobCount < MAX_FINAL_JOB_COUNT, "No resolution has abandoned its job");
+      runJob(random);
+    }
+  }
+
+  private boolean hasAbandonedJob() {
+    return history.listEvents(CommitOutcome.class).stream()
+        .anyMatch(outcome -> outcome.state() == JobState.ABANDONED);
   }
 
   private String submitJob() throws InterruptedException, SQLException {

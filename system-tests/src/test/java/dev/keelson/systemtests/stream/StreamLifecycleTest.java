@@ -107,6 +107,7 @@ class StreamLifecycleTest {
     for (int version = 1; version <= 2; version++) {
       long readCount = 20_000 + 40_000L * (version - 1);
       cluster.waitUntil(jobId, "the previous version", status -> status.eventCount() == readCount);
+      cluster.waitForRows("SELECT * FROM whole.totals", "0,20000,2000000," + (99 + version));
       cluster.runJob(
           "UPDATE whole.accounts SET cents = cents + CASE WHEN p % 2 = 0 THEN 1 ELSE -1 END");
       cluster.waitUntil(jobId, "a part of the update", status -> status.eventCount() > readCount);

@@ -390,6 +390,7 @@ SET SESSION sql_dialect = 'keelson'; SELECT concat('skips', NULL); RESET SESSION
     JsonNode secondPage = getPage(secondPageUri).get("data");
 
     List<List<Object>> expectedRows = insertThroughLeaderKills();
+    cluster.restoreAllNodes();
 
     assertThat(waitForData(refused).at("/error/errorType").asText()).isEqualTo("USER_ERROR");
     assertThat(waitForData(unstarted).path("updateCount").asLong()).isEqualTo(1);
