@@ -2,6 +2,7 @@ package dev.keelson.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ColumnValues;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -39,6 +41,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schema registries, record metadata, several topics and group offsets, with a real broker. */
 @Timeout(180)
@@ -241,28 +246,86 @@ class KafkaFormatsTest {
         .isEqualTo(rows.subList(1, 3));
   }
 
-  @Test
-  void emitsDebeziumTombstonesWhoseKeysAreJson() {
-    for (String key :
-        List.of(
-            "{\"id\":1}",
-            "Struct{id=2}",
-            "{\"other\":3}",
-            "{\"schema\":{},\"payload\":{\"id\":4}}")) {
-      var _ = producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), null));
-    }
-    producer.flush();
-    assertThat(
-            tables.readRows(
-                Changelog.addColumns(
-                    defineTable("format", "debezium-json", "scan.bounded.mode", "latest-offset")
-                        .toBuilder()
-                        .addPrimaryKey("id")
-                        .build())))
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id":4}                         |      |
+          {"schema":{},"payload":{"id":4}} |      |
+          {"schema":{},"payload":{"id":4}} | json | ALL
+          {"id":4}                         | json | EXCEPT_KEY
+          0x0000000000000004               | raw  | ALL
+          0x0000000000000004               | raw  | EXCEPT_KEY
+          0x08                             | avro | ALL
+          0x08                             | avro | EXCEPT_KEY
+          """)
+  void emitsDebeziumTombstone(String key, String keyFormat, String includedFields) {
+    sendTombstone(key);
+    TableDefinition table =
+        keyFormat == null
+            ? defineDebeziumTable()
+            : defineDebeziumTable(
+                "key.format",
+                keyFormat,
+                "key.fields",
+                "id",
+                "value.fields-include",
+                includedFields);
+
+    assertThat(readBoundedRows(table))
         .allSatisfy(
             row -> assertThat((byte[]) row.get(COLUMNS.size() + Changelog.POSITION)).isEmpty())
         .map(List::getFirst)
-        .containsExactly(1L, 4L);
+        .containsExactly(4L);
+  }
+
+  @Test
+  void decodesDebeziumTombstoneWithSchemaOfItsKey() {
+    sendTombstone(
+        """
+        {"schema": {"fields": [{"field": "id", "name": "org.apache.kafka.connect.data.Decimal",
+         "parameters": {"scale": "0"}}]}, "payload": {"id": "BA=="}}""");
+
+    assertThat(readBoundedRows(defineDebeziumTable())).map(List::getFirst).containsExactly(4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Struct{id=4}", "4", "0x08", "", "{\"other\":4}", "{\"id\":\"x\"}"})
+  void failsAtUndecodableDebeziumTombstoneUnlessIgnored(String key) {
+    sendTombstone(key);
+    TableDefinition table = defineDebeziumTable();
+
+    assertThatThrownBy(() -> readBoundedRows(table))
+        .hasMessageContainingAll(
+            "offset 0", "'key.format'", "'debezium-json.tombstones' = 'ignore'");
+    try (StreamReader reader = openReader(table, getStartPositions(table))) {
+      assertThatThrownBy(() -> pollUntil(reader, () -> !errors.isEmpty()))
+          .hasMessageContaining("the key of this tombstone cannot be decoded");
+    }
+    assertThat(readBoundedRows(defineDebeziumTable("debezium-json.tombstones", "ignore")))
+        .isEmpty();
+  }
+
+  /** {@code key} is text, or hexadecimal digits after "0x". */
+  private void sendTombstone(String key) {
+    byte[] bytes =
+        key.startsWith("0x") ? HexFormat.of().parseHex(key.substring(2)) : key.getBytes(UTF_8);
+    var _ = producer.send(new ProducerRecord<>(topic, bytes, null));
+    producer.flush();
+  }
+
+  private TableDefinition defineDebeziumTable(String... options) {
+    return Changelog.addColumns(
+        defineTable(options).toBuilder()
+            .putOptions("format", "debezium-json")
+            .addPrimaryKey("id")
+            .build());
+  }
+
+  private List<List<Object>> readBoundedRows(TableDefinition table) {
+    return tables.readRows(
+        table.toBuilder().putOptions("scan.bounded.mode", "latest-offset").build());
   }
 
   @Test

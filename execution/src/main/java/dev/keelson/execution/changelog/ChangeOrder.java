@@ -17,7 +17,7 @@ public final class ChangeOrder {
     /** The change has been applied, or a later one has. */
     SKIP(""),
     COMPACTED(
-        "compaction has removed the deletion before this tombstone, so its time is unknown; expected a topic with all versions"),
+        "compaction has removed the deletion before this tombstone, so its time is unknown; expected a topic with all versions. To keep the row, set the format's option 'debezium-json.tombstones' = 'ignore'"),
     UNORDERED(
         "its primary key also has a record in another partition, and records of different partitions have no order; expected all changes of a key in one partition"),
     REWOUND(
@@ -89,6 +89,9 @@ public final class ChangeOrder {
   /** Whether the key's last record in its partition was a deletion, even a skipped one. */
   private boolean followsDeletion;
 
+  /** Whether another partition has had a deletion of the key, whose tombstone may follow. */
+  private boolean hasDeletionInOtherPartition;
+
   private int partitionHash;
   private long logTimeMicros;
 
@@ -100,6 +103,7 @@ public final class ChangeOrder {
   /** Starts a key without earlier changes. */
   public void clearState() {
     hasChange = false;
+    hasDeletionInOtherPartition = false;
     logPosition.end = logPosition.start;
     snapshotPosition.end = snapshotPosition.start;
   }
@@ -108,7 +112,9 @@ public final class ChangeOrder {
   public void readState(ByteReader input) {
     hasChange = true;
     partitionHash = input.readInt();
-    followsDeletion = input.readUnsignedByte() != 0;
+    int flags = input.readUnsignedByte();
+    followsDeletion = (flags & 1) != 0;
+    hasDeletionInOtherPartition = (flags & 2) != 0;
     logPosition.readValue(input);
     snapshotPosition.readValue(input);
     logTimeMicros = logPosition.isEmpty() ? 0 : input.readLong();
@@ -116,7 +122,7 @@ public final class ChangeOrder {
 
   public void writeState(ByteWriter output) {
     output.writeInt(partitionHash);
-    output.writeByte(followsDeletion ? 1 : 0);
+    output.writeByte((followsDeletion ? 1 : 0) | (hasDeletionInOtherPartition ? 2 : 0));
     logPosition.writeValue(output);
     snapshotPosition.writeValue(output);
     if (!logPosition.isEmpty()) {
@@ -138,6 +144,10 @@ public final class ChangeOrder {
               ? addTombstone(changesPartition)
               : advancePosition(changes, rowIndex, changesPartition);
     }
+    if (changesPartition && !verdict.isRejection()) {
+      hasDeletionInOtherPartition |=
+          verdict == Verdict.APPLY ? followsDeletion : changes.isDeletion(rowIndex);
+    }
     if (verdict == Verdict.APPLY || !changesPartition) {
       followsDeletion = changes.isDeletion(rowIndex);
     }
@@ -149,7 +159,14 @@ public final class ChangeOrder {
   }
 
   private Verdict addTombstone(boolean changesPartition) {
-    if (!hasChange || followsDeletion || changesPartition) {
+    if (changesPartition) {
+      return hasDeletionInOtherPartition || followsDeletion ? Verdict.SKIP : Verdict.UNORDERED;
+    }
+    if (!hasChange) {
+      // The applied tombstone stays in the state, which detects a row in another partition.
+      return needsAllVersions ? Verdict.SKIP : Verdict.APPLY;
+    }
+    if (followsDeletion) {
       return Verdict.SKIP;
     }
     if (needsAllVersions) {
@@ -162,6 +179,9 @@ public final class ChangeOrder {
   }
 
   private Verdict advancePosition(ChangeRows changes, int rowIndex, boolean changesPartition) {
+    if (changesPartition && followsDeletion && !hasPosition()) {
+      return Verdict.UNORDERED;
+    }
     BytesColumn positions = changes.positions();
     int logOrder = logPosition.compareRow(positions, rowIndex);
     if (logOrder < 0) {

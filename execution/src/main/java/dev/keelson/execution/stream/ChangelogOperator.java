@@ -191,6 +191,10 @@ final class ChangelogOperator implements Operator {
     /** Returns whether the change has become the key's current row, or has deleted it. */
     private boolean applyChange(int rowIndex) {
       ChangeOrder.Verdict verdict = order.addChange(changes, rowIndex, partitionHashes[rowIndex]);
+      if (verdict == ChangeOrder.Verdict.COMPACTED) {
+        // As a dead letter, the tombstone would leave its row in force.
+        throw changes.createRowError(rowIndex, verdict.getRejectionReason());
+      }
       if (verdict.isRejection()) {
         rejectChange(rowIndex, verdict.getRejectionReason());
       }

@@ -64,8 +64,15 @@ final class DebeziumDecoder extends SequentialDecoder {
   private final ColumnWriter[] writers;
   private final ByteWriter position = new ByteWriter(0);
 
-  /** The text of the schema from which the converters have their encodings; empty for none. */
+  /** The text of the schema that describes {@code eventEncodings}; empty for none. */
   private byte[] schemaText = {};
+
+  private Map<Field, FieldEncoding> eventEncodings;
+
+  /** The text of the last schema in a tombstone's key, which describes {@code keyEncodings}. */
+  private byte[] keySchemaText = {};
+
+  private Map<Field, FieldEncoding> keyEncodings = Map.of();
 
   // Of the current record.
   private boolean hasKnownSchema;
@@ -100,6 +107,7 @@ final class DebeziumDecoder extends SequentialDecoder {
     record.setSkipper(PAYLOAD, payload::scanObject);
     writers = new ColumnWriter[columns.size()];
     Arrays.setAll(writers, index -> createWriter(table, columns.get(index), index));
+    eventEncodings = parseEncodings(List.of());
   }
 
   private ColumnWriter createWriter(TableDefinition table, Field column, int columnIndex) {
@@ -160,7 +168,11 @@ final class DebeziumDecoder extends SequentialDecoder {
   @Override
   protected void decodeTombstoneKey(byte[] bytes, int start, int end) {
     isTombstone = true;
-    decodeChange(bytes, start, end);
+    try {
+      decodeChange(bytes, start, end);
+    } finally {
+      setEncodings(eventEncodings);
+    }
   }
 
   private void scanEvent(byte[] bytes, int start, int end) {
@@ -176,19 +188,32 @@ final class DebeziumDecoder extends SequentialDecoder {
     checkEnvelope(bytes);
   }
 
-  /** The key's fields have the encodings of the last event. */
+  /** The fields of a key without a schema have the encodings of the last event. */
   private void scanKey(byte[] bytes, int start) {
+    envelope.clearFields();
+    source.clearFields();
+    kind = Changelog.DELETION;
+    if (keyIndexes.length == 0) {
+      // The decoder of 'key.format' reads the primary key.
+      return;
+    }
     keyEnvelope.scanObject(bytes, start);
-    before.scanObject(
-        bytes, keyEnvelope.hasObject(bytes, PAYLOAD) ? keyEnvelope.getStart(PAYLOAD) : start);
+    boolean hasPayload = keyEnvelope.hasObject(bytes, PAYLOAD);
+    before.scanObject(bytes, hasPayload ? keyEnvelope.getStart(PAYLOAD) : start);
     for (int index : keyIndexes) {
       if (!before.hasValue(bytes, index)) {
         throw TextValues.createRecordError("the key lacks a column of the PRIMARY KEY");
       }
     }
-    envelope.clearFields();
-    source.clearFields();
-    kind = Changelog.DELETION;
+    if (hasPayload && keyEnvelope.hasObject(bytes, SCHEMA)) {
+      byte[] text =
+          Arrays.copyOfRange(bytes, keyEnvelope.getStart(SCHEMA), keyEnvelope.getEnd(SCHEMA));
+      if (!Arrays.equals(text, keySchemaText)) {
+        keyEncodings = parseEncodings(listFields(text));
+        keySchemaText = text;
+      }
+      setEncodings(keyEncodings);
+    }
   }
 
   private void decodeChange(byte[] bytes, int start, int end) {
@@ -225,28 +250,38 @@ final class DebeziumDecoder extends SequentialDecoder {
         hasSchema
             ? Arrays.copyOfRange(bytes, record.getStart(SCHEMA), record.getEnd(SCHEMA))
             : new byte[0];
-    List<JsonNode> fields = hasSchema ? listRowFields(text) : List.of();
-    List<String> names = Lists.transform(fields, field -> field.path("field").asText());
-    Map<Field, FieldEncoding> encodings =
-        Maps.toMap(
-            convertersByColumn.keySet(),
-            column -> {
-              OptionalInt index = TableColumns.findName(names, column.name());
-              return index.isPresent()
-                  ? FieldEncoding.parseSchema(fields.get(index.getAsInt()))
-                  : format.getDeclaredEncoding(column);
-            });
-    convertersByColumn.forEach(
-        (column, converter) -> converter.setEncoding(requireNonNull(encodings.get(column))));
+    eventEncodings = parseEncodings(hasSchema ? listRowFields(text) : List.of());
+    setEncodings(eventEncodings);
     schemaText = text;
   }
 
+  private Map<Field, FieldEncoding> parseEncodings(List<JsonNode> fields) {
+    List<String> names = Lists.transform(fields, field -> field.path("field").asText());
+    return Maps.toMap(
+        convertersByColumn.keySet(),
+        column -> {
+          OptionalInt index = TableColumns.findName(names, column.name());
+          return index.isPresent()
+              ? FieldEncoding.parseSchema(fields.get(index.getAsInt()))
+              : format.getDeclaredEncoding(column);
+        });
+  }
+
+  private void setEncodings(Map<Field, FieldEncoding> encodings) {
+    convertersByColumn.forEach(
+        (column, converter) -> converter.setEncoding(requireNonNull(encodings.get(column))));
+  }
+
   private static List<JsonNode> listRowFields(byte[] schema) {
+    return listFields(schema).stream()
+        .filter(member -> member.path("field").asText().equals("after"))
+        .flatMap(member -> Streams.stream(member.path("fields")))
+        .toList();
+  }
+
+  private static List<JsonNode> listFields(byte[] schema) {
     try {
-      return Streams.stream(JSON.readTree(schema).path("fields"))
-          .filter(member -> member.path("field").asText().equals("after"))
-          .flatMap(member -> Streams.stream(member.path("fields")))
-          .toList();
+      return Streams.stream(JSON.readTree(schema).path("fields")).toList();
     } catch (IOException e) {
       throw TextValues.createRecordError("the schema is invalid: " + e.getMessage());
     }

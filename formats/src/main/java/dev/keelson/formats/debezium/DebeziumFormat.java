@@ -30,6 +30,7 @@ public final class DebeziumFormat implements RecordFormat {
   static final String DECIMAL_MODE = "decimal-handling-mode";
   static final String TIME_UNIT = "timestamp-unit";
   static final String POSITION_FIELDS = "position-fields";
+  private static final String TOMBSTONES = "tombstones";
 
   private static final ImmutableMap<String, TimeUnit> UNITS_BY_NAME =
       ImmutableMap.of(
@@ -40,6 +41,7 @@ public final class DebeziumFormat implements RecordFormat {
   private final Optional<Boolean> includesSchema;
   private final Optional<String> decimalMode;
   private final List<String> positionFields;
+  private final boolean ignoresTombstones;
 
   /** The empty name stands for all other columns. */
   private final Map<String, TimeUnit> unitsByColumn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -55,6 +57,8 @@ public final class DebeziumFormat implements RecordFormat {
             .findString(optionPrefix + DECIMAL_MODE)
             .map(
                 _ -> options.getChoice(optionPrefix + DECIMAL_MODE, "precise", "string", "double"));
+    ignoresTombstones =
+        options.getChoice(optionPrefix + TOMBSTONES, "apply", "ignore").equals("ignore");
     positionFields =
         Splitter.on(';')
             .trimResults()
@@ -81,6 +85,17 @@ public final class DebeziumFormat implements RecordFormat {
   @Override
   public RecordDecoder createDecoder(List<Field> columns) {
     return new DebeziumDecoder(this, table, columns);
+  }
+
+  /** Returns whether the user declares that each tombstone follows its deletion. */
+  public boolean ignoresTombstones() {
+    return ignoresTombstones;
+  }
+
+  /** Names the options with which a job continues at a tombstone whose key it cannot decode. */
+  public String describeTombstoneRemedy() {
+    return "Declare the record key with 'key.format' and 'key.fields', or set '%s%s' = 'ignore' if the topic is not compacted"
+        .formatted(optionPrefix, TOMBSTONES);
   }
 
   String getOptionPrefix() {

@@ -275,6 +275,23 @@ final class ChangelogModelTest {
   }
 
   @Test
+  void failsAtVersionTombstoneWithoutDeletionDespiteDeadLetterTable() {
+    try (ChangelogJob job =
+        new ChangelogJob(
+            directory, new Random(1), DEAD_LETTERS, JOIN_COLUMNS, JOIN_QUERY.formatted(""))) {
+      job.addChanges(List.of(createVersion(10, 0)));
+
+      assertThatThrownBy(
+              () -> {
+                job.addChanges(
+                    List.of(new Change(Changelog.DELETION, 1, null, null, null, "p0", -1L, 0)));
+                job.getRunner().takeCheckpoint();
+              })
+          .hasMessageContaining("compaction has removed the deletion");
+    }
+  }
+
+  @Test
   void keepsStateOfTemporalJoinBounded() {
     try (ChangelogJob job =
         new ChangelogJob(directory, new Random(1), "", JOIN_COLUMNS, JOIN_QUERY.formatted(""))) {
@@ -313,6 +330,10 @@ final class ChangelogModelTest {
           0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -              | 1 |
           0 p0 3 3 1; 1 p0 -1 0 -; 0 p0 3 3 1              | 1 |
           0 p0 3 3 1; 1 p1 2 2 -; 1 p1 -1 0 -              | 1 |
+      1 p0 -1 0 -; 0 p0 3 3 1                          | 1 |
+      1 p1 2 2 -; 0 p0 3 3 1; 1 p1 -1 0 -              | 1 |
+      0 p0 3 3 1; 1 p1 -1 0 -                          | 1 | another partition
+      1 p1 -1 0 -; 0 p0 3 3 1                          |   | another partition
       0 p0 7 1 1; 0 p0 3 2 2                           | 1 | log has been reset
       0 p0 - 1 1; 0 p1 - 2 2                           | 1 | another partition
       1 p0 - 2 -; 0 p1 - 1 1                           |   | another partition

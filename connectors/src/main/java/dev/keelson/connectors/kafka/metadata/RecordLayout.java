@@ -263,11 +263,18 @@ public final class RecordLayout {
   }
 
   /**
-   * A column that both the key and the value have is read from the value, except for the key of an
-   * upsert.
+   * A column that both the key and the value have is read from the value, unless a tombstone needs
+   * it. The format of change events decodes the JSON keys of tombstones itself.
    */
   public boolean isReadFromKey(Field column) {
-    return keyColumns.contains(column) && (mode == Mode.UPSERTS || !valueColumns.contains(column));
+    return keyColumns.contains(column)
+        && (mode == Mode.UPSERTS
+            || !valueColumns.contains(column)
+            || (isChangeKey(column) && !hasFormat(table, KEY_FORMAT, JSON)));
+  }
+
+  public Optional<DebeziumFormat> findChangeEventFormat() {
+    return valueFormat instanceof DebeziumFormat format ? Optional.of(format) : Optional.empty();
   }
 
   /** Returns whether a row whose {@code column} is NULL is malformed. */

@@ -18,6 +18,7 @@ import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.metadata.RecordLayout;
 import dev.keelson.connectors.kafka.metadata.RecordMetadata;
 import dev.keelson.formats.RecordGroup;
+import dev.keelson.formats.debezium.DebeziumFormat;
 import dev.keelson.spi.Changelog;
 import dev.keelson.spi.read.MalformedRecordHandler;
 import dev.keelson.spi.read.ReaderStatus;
@@ -36,6 +37,7 @@ final class RowAssembler implements RowDecoder {
   private final KafkaTable table;
   private final RecordLayout layout;
   private final RecordLayout.Mode mode;
+  private final boolean ignoresTombstones;
   private final List<Field> columns;
   private final MalformedRecordHandler handler;
   private final PartitionNames partitionNames;
@@ -68,6 +70,8 @@ final class RowAssembler implements RowDecoder {
     this.columns = columns;
     this.handler = handler;
     mode = layout.getMode();
+    ignoresTombstones =
+        layout.findChangeEventFormat().map(DebeziumFormat::ignoresTombstones).orElse(false);
     partitionNames = new PartitionNames(table);
     List<Field> keyColumns = columns.stream().filter(layout::isReadFromKey).toList();
     List<Field> valueColumns =
@@ -103,7 +107,9 @@ final class RowAssembler implements RowDecoder {
   }
 
   private boolean yieldsRow(RawRecord record) {
-    return record.hasValue() || record.hasKey() || mode == RecordLayout.Mode.UPSERTS;
+    return record.hasValue()
+        || (record.hasKey() && !ignoresTombstones)
+        || mode == RecordLayout.Mode.UPSERTS;
   }
 
   @Override
@@ -150,12 +156,9 @@ final class RowAssembler implements RowDecoder {
     for (int recordIndex = 0; recordIndex < groupCount; recordIndex++) {
       RawRecord record = group[recordIndex];
       if (keys != null && keys.findError(recordIndex) instanceof String reason) {
-        handler.handleRecord(name, record.offset, record.copyValue(), "in the key, " + reason);
+        rejectRecord(record, name, "in the key, " + reason);
       } else if (values.findError(recordIndex) instanceof String reason) {
-        // The keys of change events may have any format.
-        if (record.hasValue()) {
-          handler.handleRecord(name, record.offset, record.copyValue(), reason);
-        }
+        rejectRecord(record, name, reason);
       } else {
         addRow(record, recordIndex, name);
       }
@@ -167,6 +170,20 @@ final class RowAssembler implements RowDecoder {
         || batchByteCount >= RowBatch.TARGET_BYTE_COUNT) {
       flushRows();
     }
+  }
+
+  private void rejectRecord(RawRecord record, String partitionName, String reason) {
+    // As a dead letter, the tombstone would leave its row in the result.
+    if (!record.hasValue()
+        && layout.findChangeEventFormat().orElse(null) instanceof DebeziumFormat format) {
+      throw StrictDecoder.createRecordError(
+          table,
+          partitionName,
+          record.offset,
+          "the key of this tombstone cannot be decoded (%s), and compaction may have removed its deletion. %s"
+              .formatted(reason, format.describeTombstoneRemedy()));
+    }
+    handler.handleRecord(partitionName, record.offset, record.copyValue(), reason);
   }
 
   private void addRow(RawRecord record, int recordIndex, String partitionName) {
