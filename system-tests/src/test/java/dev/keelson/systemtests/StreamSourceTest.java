@@ -216,6 +216,58 @@ final class StreamSourceTest extends ServiceClusterFixture {
   }
 
   @Test
+  void waitsForVersionsWithoutDeclaredDelayAndFailsAtLateVersion() throws Exception {
+    kafka.createTopic("parcels", 1);
+    kafka.createTopic("rates", 2);
+    String tables = defineDelta("fees", "(cents INT)") + defineDelta("unbilled", "");
+    String script =
+        defineTopic(
+                "parcels",
+                "t TIMESTAMP_LTZ(3), depot AS EXTRACT(HOUR FROM t), WATERMARK FOR t AS t",
+                "")
+            + tables
+            + """
+            CREATE TABLE rates (depot BIGINT PRIMARY KEY NOT ENFORCED, cents INT, t TIMESTAMP_LTZ(3), WATERMARK FOR t AS t)
+            WITH ('connector' = 'upsert-kafka', 'topic' = 'rates', 'properties.bootstrap.servers' = '%s',
+              'key.format' = 'json', 'value.format' = 'json');
+            SET 'stream.dead-letter-table' = 'unbilled'; SET 'table.exec.source.idle-timeout' = '200 ms';
+            INSERT INTO fees SELECT cents FROM parcels p JOIN rates FOR SYSTEM_TIME AS OF p.t r ON p.depot = r.depot;
+            """
+                .formatted(kafka.getBootstrapServers());
+    String key = "{\"depot\":10}";
+    String version = "{\"cents\":%d,\"t\":\"2021-01-04 10:%d:00\"}";
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("rates", key, version.formatted(1, 10))).get();
+      sendTimedEvent(producer, "parcels", 0, "2021-01-04 10:30:00");
+      submitJob(script);
+      waitForStatus(status -> hasWaitCause(status, "stream.temporal-join.max-version-delay"));
+      producer.send(new ProducerRecord<>("rates", key, version.formatted(2, 20))).get();
+      waitForEvents(3);
+      client.stopJob(jobId);
+      assertThat(client.waitForJob(jobId, _ -> {}).state()).isEqualTo(JobState.STOPPED);
+      assertThat(readTable(tables, "fees")).isEmpty();
+
+      script += "SET 'stream.temporal-join.max-version-delay' = '1 h';";
+      jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+      waitForStatus(_ -> !readTable(tables, "fees").isEmpty());
+      producer.send(new ProducerRecord<>("rates", key, version.formatted(3, 25))).get();
+      String message = client.waitForJob(jobId, _ -> {}).error().message();
+      assertThat(message)
+          .contains(
+              "key (10) of table rates", "from 2021-01-04 10:25:00", "to 2021-01-04 10:30:00");
+
+      script += message.replaceFirst("(?s).* -D '([^=]+)=([^']+)'.*", "SET '$1' = '$2';");
+      jobId = client.submitJob(createRequest(script).withResumeJobId(jobId));
+      waitForEvents(4);
+      sendTimedEvent(producer, "parcels", 0, "2021-01-04 10:40:00");
+    }
+
+    waitForStatus(_ -> readTable(tables, "fees").size() > 1);
+    assertThat(readTable(tables, "fees")).map(List::getFirst).containsExactlyInAnyOrder("2", "3");
+    assertThat(readTable(tables, "unbilled")).isEmpty();
+  }
+
+  @Test
   void failsAtATombstoneWithAdviceThatAppliesTheDeletion() throws Exception {
     kafka.createTopic("deletions", 1);
     try (KafkaProducer<String, String> producer = createProducer(Map.of())) {

@@ -187,7 +187,8 @@ public final class StreamFragment implements AutoCloseable {
               new FinalizeOperator(specification, state, settings, () -> effectiveWatermarkMicros);
           case CHANGELOG -> new ChangelogOperator(specification, state, deadLetters);
           case TEMPORAL_JOIN ->
-              new TemporalJoinOperator(specification, state, deadLetters, () -> lastBarrier);
+              new TemporalJoinOperator(
+                  specification, state, settings, deadLetters, () -> lastBarrier);
           case SOURCE, DEAD_LETTER, KIND_NOT_SET ->
               throw new IllegalArgumentException(
                   "A %s node has inputs".formatted(node.getKindCase()));

@@ -9,6 +9,7 @@ import dev.keelson.columnar.BytesColumnBuilder;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.columnar.RowBatch;
@@ -23,26 +24,32 @@ import dev.keelson.execution.stream.schema.StoreNames;
 import dev.keelson.execution.stream.state.KeyedStateStore;
 import dev.keelson.execution.stream.state.RowCodec;
 import dev.keelson.protocol.control.Barrier;
+import dev.keelson.protocol.plan.StreamSettings;
 import dev.keelson.protocol.plan.TemporalJoinNode;
 import dev.keelson.spi.Changelog;
+import dev.keelson.spi.option.ResumeOptions;
+import dev.keelson.spi.option.StreamOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Joins each event with the version of its key and time; see {@code TemporalJoinNode} in {@code
  * changelog.proto}. An event waits only for the watermark of the versions, not for that of the
  * events.
  *
- * <p>Invariant: no accepted version would have changed an emitted row. One that might is a late
- * record.
+ * <p>Invariant: no accepted version would have changed an emitted row. One that might fails the
+ * job, unless the user has accepted it.
  */
 final class TemporalJoinOperator implements Operator {
   private static final int MAX_BUFFERED_ROW_COUNT = 16 * RowBatch.TARGET_ROW_COUNT;
   private static final long MAX_BUFFERED_BYTES = 8 << 20;
 
   private final TemporalJoinNode node;
+  private final StreamSettings settings;
   private final int timeColumn;
   private final List<DataType> versionTypes;
   private final List<DataType> keyTypes;
@@ -67,9 +74,11 @@ final class TemporalJoinOperator implements Operator {
   TemporalJoinOperator(
       OperatorSpecification specification,
       OperatorState state,
+      StreamSettings settings,
       DeadLetterWriter deadLetters,
       Supplier<Barrier> lastBarrier) {
     this.state = state;
+    this.settings = settings;
     this.deadLetters = deadLetters;
     this.lastBarrier = lastBarrier;
     node = specification.node().getStream().getTemporalJoin();
@@ -233,26 +242,46 @@ final class TemporalJoinOperator implements Operator {
       return;
     }
     long timeMicros = times.getLong(rowIndex);
-    if (timeMicros <= state.getJoinedTimeMicros()) {
+    boolean isAccepted =
+        settings.hasMaxLateVersionTimeMicros()
+            && timeMicros <= settings.getMaxLateVersionTimeMicros();
+    if (timeMicros <= state.getJoinedTimeMicros() && !isAccepted) {
       Map.Entry<Long, ByteString> current = contents.floorEntry(timeMicros);
       if (current == null
           || !current.getValue().equals(content)
           || (cancelsVersions && contents.higherKey(timeMicros) != null)) {
-        deadLetters.addChange(
-            node.getTableName(),
-            "late",
-            versionTypes,
-            rows,
-            rowIndex,
-            "the version's time is %s, but events up to %s are already joined; expected a later time, or a longer WATERMARK delay"
-                .formatted(formatTime(timeMicros), formatTime(state.getJoinedTimeMicros())));
-        return;
+        throw createLateVersionError(rows, rowIndex, timeMicros);
       }
     }
     if (cancelsVersions) {
       contents.tailMap(timeMicros).clear();
     }
     contents.put(timeMicros, content);
+  }
+
+  private KeelsonException createLateVersionError(RowBatch rows, int rowIndex, long timeMicros) {
+    String key =
+        IntStream.range(0, timeColumn)
+            .mapToObj(
+                index ->
+                    String.valueOf(
+                        ColumnValues.getText(keyTypes.get(index), rows.getColumn(index), rowIndex)))
+            .collect(Collectors.joining(", "));
+    // Other tasks may have joined later events, but none beyond the watermark.
+    long maxJoinedMicros = Math.max(state.getJoinedTimeMicros(), versionWatermarkMicros);
+    return ChangeRows.selectColumns(rows)
+        .createRowError(
+            rowIndex,
+            ("this version of key (%s) of table %s is late, so the events of that key from %s to %s may have been joined with an outdated version."
+                    + " To keep their rows and continue, resume with -D '%s=%s'. To wait longer for versions, raise the WATERMARK delay or '%s'")
+                .formatted(
+                    key,
+                    node.getTableName(),
+                    formatTime(timeMicros),
+                    formatTime(state.getJoinedTimeMicros()),
+                    ResumeOptions.ACCEPT_LATE_VERSIONS_UNTIL,
+                    formatTime(maxJoinedMicros),
+                    StreamOptions.MAX_VERSION_DELAY));
   }
 
   private String formatTime(long micros) {

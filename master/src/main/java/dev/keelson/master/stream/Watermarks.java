@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 /**
  * Computes a job's effective watermark, which never decreases. A source's watermark is the minimum
  * over its active partitions, and the job's is the minimum over its active sources. Where all
- * inputs are idle, the maximum replaces the minimum.
+ * inputs are idle, the maximum replaces the minimum. A versioned table is never idle, and only
+ * limits the effective watermark.
  */
 final class Watermarks {
   private static final long UNKNOWN = Long.MIN_VALUE;
@@ -60,12 +61,18 @@ final class Watermarks {
             .map(TaskSnapshot::getEventTime)
             .toList();
     List<Input> sources = new ArrayList<>();
+    List<Input> versionedSources = new ArrayList<>();
     readers.stream()
         .collect(Collectors.groupingBy(EventTimeProgress::getSourceId))
         .forEach(
-            (id, sourceReaders) -> sources.add(advanceSource(id, sourceReaders, previous, next)));
+            (id, sourceReaders) ->
+                (sourceReaders.getFirst().getHasVersions() ? versionedSources : sources)
+                    .add(advanceSource(id, sourceReaders, previous, next)));
     // An idle input limits the watermark too, because it was seen to be empty only up to some time.
-    long limitMicros = findLimit(readers);
+    long limitMicros =
+        versionedSources.stream()
+            .mapToLong(Input::watermarkMicros)
+            .reduce(findLimit(readers), Math::min);
     long effectiveWatermarkMicros =
         Math.max(
             previous.hasEffectiveWatermarkMicros()
@@ -123,8 +130,7 @@ final class Watermarks {
     boolean isIdle =
         readers.getFirst().getCanTableBeIdle() && partitions.stream().allMatch(Input::isIdle);
     if (readers.getFirst().getHasVersions()) {
-      next.putVersionWatermarks(
-          sourceId, Math.min(isIdle ? Long.MAX_VALUE : sourceMicros, findLimit(readers)));
+      next.putVersionWatermarks(sourceId, Math.min(sourceMicros, findLimit(readers)));
     }
     return new Input(sourceMicros, isIdle);
   }

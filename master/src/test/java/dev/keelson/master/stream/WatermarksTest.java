@@ -69,6 +69,21 @@ final class WatermarksTest {
   }
 
   @Test
+  void limitsButNeverAdvancesWatermarkByVersionedTable() {
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 50L, false),
+                createReader("b0", 20L, false).setHasVersions(true)))
+        .isEqualTo(20);
+    assertThat(
+            advanceWatermark(
+                createReader("a0", 50L, true).setCanTableBeIdle(true),
+                createReader("b0", 90L, false).setHasVersions(true)))
+        .isEqualTo(50);
+    assertThat(checkpoint.getVersionWatermarksOrThrow("b")).isEqualTo(90);
+  }
+
+  @Test
   void waitsForPartitionThatItsReaderHasNotDiscovered() {
     assertThat(
             advanceWatermark(

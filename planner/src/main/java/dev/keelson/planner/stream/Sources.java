@@ -164,12 +164,14 @@ final class Sources {
    * @param idleTimeout when a table without records stops holding the effective watermark back;
    *     zero for never
    * @param maxClockSkew how far a plausible event time may be ahead of a worker's clock
+   * @param maxVersionDelay how long after its time a version may be appended; zero for no bound
    */
   Map<String, LogicalNode> createSourceNodes(
       OptionalLong retentionMicros,
       boolean keepsLateRecords,
       Duration idleTimeout,
-      Duration maxClockSkew) {
+      Duration maxClockSkew,
+      Duration maxVersionDelay) {
     Map<String, LogicalNode> nodes = new LinkedHashMap<>();
     scansByTable.forEach(
         (name, scans) -> {
@@ -187,6 +189,7 @@ final class Sources {
           }
           source.setIsChanging(getUnboundedTable(name).emitsRetractions());
           source.setHasVersions(versionedTableNames.contains(name));
+          source.setMaxVersionDelayMillis(source.getHasVersions() ? maxVersionDelay.toMillis() : 0);
           if (retentionMicros.isPresent()
               && (source.getHasVersions()
                   || scans.stream().anyMatch(scan -> findEventTime(scan).isPresent()))) {

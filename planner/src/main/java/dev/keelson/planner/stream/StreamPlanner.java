@@ -93,6 +93,9 @@ public final class StreamPlanner {
               .formatted(StreamOptions.WATERMARK_RESET));
     }
     ResumeOptions.LAST_FINAL_TIME.getValue(options).ifPresent(settings::setLastFinalTimeMicros);
+    ResumeOptions.ACCEPT_LATE_VERSIONS_UNTIL
+        .getValue(options)
+        .ifPresent(settings::setMaxLateVersionTimeMicros);
     StreamPlan result =
         stages.buildPlan(
             settings
@@ -116,7 +119,8 @@ public final class StreamPlanner {
             retentionMicros,
             deadLetterSink.isPresent(),
             StreamOptions.IDLE_TIMEOUT.getValue(options).orElse(Duration.ZERO),
-            StreamOptions.MAX_CLOCK_SKEW.getValue(options));
+            StreamOptions.MAX_CLOCK_SKEW.getValue(options),
+            StreamOptions.MAX_VERSION_DELAY.getValue(options).orElse(Duration.ZERO));
     List<LogicalNode> upsertSinks =
         plan.roots().stream()
             .filter(

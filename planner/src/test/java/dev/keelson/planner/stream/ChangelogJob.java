@@ -60,6 +60,7 @@ final class ChangelogJob implements AutoCloseable {
 
   private final Path directory;
   private final String query;
+  private final String script;
   private final LocalStreamRunner runner;
   private final List<List<Object>> eventRows = new ArrayList<>();
   private final List<List<Object>> changeRows = new ArrayList<>();
@@ -68,7 +69,7 @@ final class ChangelogJob implements AutoCloseable {
   ChangelogJob(Path directory, Random random, String settings, String sinkColumns, String query) {
     this.directory = directory;
     this.query = query;
-    String script =
+    script =
         "%s%s CREATE TABLE sink (%s) WITH ('connector' = 'delta', 'path' = 'sink'); INSERT INTO sink %s"
             .formatted(defineTables(false), settings, sinkColumns, query);
     runner =
@@ -95,6 +96,10 @@ final class ChangelogJob implements AutoCloseable {
 
   LocalStreamRunner getRunner() {
     return runner;
+  }
+
+  void resumeJob(Map<String, String> options) {
+    runner.restart(LocalJobRunner.planScript(script, options, directory));
   }
 
   static LocalDateTime toTime(Long second) {

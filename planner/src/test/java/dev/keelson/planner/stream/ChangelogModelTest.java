@@ -251,7 +251,7 @@ final class ChangelogModelTest {
   }
 
   @Test
-  void rejectsOnlyLateVersionThatCouldChangeJoinedEvent() {
+  void failsAtVersionThatCouldChangeJoinedEventUntilAccepted() {
     try (ChangelogJob job =
         new ChangelogJob(
             directory, new Random(1), DEAD_LETTERS, JOIN_COLUMNS, JOIN_QUERY.formatted(""))) {
@@ -261,16 +261,32 @@ final class ChangelogModelTest {
       job.takeCheckpoint(45, 100);
       job.getRunner().restart(job.getRunner().getPlan());
 
-      job.addChanges(List.of(createVersion(10, 20), createVersion(99, 50), createVersion(20, 51)));
+      job.addChanges(List.of(createVersion(10, 20), createVersion(20, 51)));
+      job.takeCheckpoint(45, 100);
+
+      Runnable addLateVersion =
+          () -> {
+            job.addChanges(List.of(createVersion(99, 48)));
+            job.takeCheckpoint(45, 100);
+          };
+      String option = "stream.resume.accept-late-versions-until";
+      assertThatThrownBy(addLateVersion::run)
+          .hasMessageContainingAll(
+              "key (1) of table tariffs",
+              "from 2021-01-04 00:00:48 to 2021-01-04 00:00:50",
+              option + "=2021-01-04 00:01:40");
+      job.resumeJob(Map.of(option, "2021-01-04 00:00:47.999"));
+      assertThatThrownBy(addLateVersion::run).hasMessageContaining("is late");
+
+      job.resumeJob(Map.of(option, "2021-01-04 00:01:40"));
+      addLateVersion.run();
       job.addEvents(List.of(new Event(2, 1L, 50), new Event(3, 1L, 51)));
       job.takeCheckpoint(45, 100);
 
       assertThat(job.getStreamRows())
           .map(row -> row.subList(0, 2))
-          .containsExactlyInAnyOrder(List.of(1L, 10L), List.of(2L, 10L), List.of(3L, 20L));
-      assertThat(job.getRunner().getCommittedRows(1))
-          .map(row -> row.subList(0, 3))
-          .containsExactly(List.of("tariffs", "p0", 2L));
+          .containsExactlyInAnyOrder(List.of(1L, 10L), List.of(2L, 99L), List.of(3L, 20L));
+      assertThat(job.getRunner().getCommittedRows(1)).isEmpty();
     }
   }
 

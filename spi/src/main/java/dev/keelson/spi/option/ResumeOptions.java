@@ -42,6 +42,11 @@ public final class ResumeOptions {
   public static final JobOption<Boolean> ALLOW_CHANGED_INPUT =
       declareOption("stream.resume.allow-changed-input", STREAM, BOOLEAN, false).markTuning();
 
+  /** Accepts the late versions of a temporal join up to this time. Joined rows stay as they are. */
+  public static final JobOption<Optional<Long>> ACCEPT_LATE_VERSIONS_UNTIL =
+      declareOption("stream.resume.accept-late-versions-until", STREAM, TIMESTAMP_MICROS)
+          .markTuning();
+
   public static final JobOption<Optional<Long>> LAST_FINAL_TIME =
       declareOption("stream.resume.last-final-time", STREAM, TIMESTAMP_MICROS).markTuning();
 

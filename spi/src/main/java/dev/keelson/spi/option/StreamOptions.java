@@ -39,6 +39,11 @@ public final class StreamOptions {
   public static final JobOption<Optional<Duration>> IDLE_TIMEOUT =
       declareOption("table.exec.source.idle-timeout", STREAM, POSITIVE_DURATION).markTuning();
 
+  /** The user's bound on how long after its time a version of a temporal join is appended. */
+  public static final JobOption<Optional<Duration>> MAX_VERSION_DELAY =
+      declareOption("stream.temporal-join.max-version-delay", STREAM, POSITIVE_DURATION)
+          .markTuning();
+
   /** How far a plausible event time may be ahead of its arrival time in UTC. */
   public static final JobOption<Duration> MAX_CLOCK_SKEW =
       declareOption("stream.watermark.max-clock-skew", STREAM, SIGNED_DURATION, Duration.ZERO)

@@ -8,6 +8,7 @@ import dev.keelson.protocol.control.PartitionWatermarks;
 import dev.keelson.protocol.control.PendingEventTimes;
 import dev.keelson.protocol.control.WatermarkCause;
 import dev.keelson.protocol.plan.SourceNode;
+import dev.keelson.spi.option.StreamOptions;
 import dev.keelson.spi.read.ReaderStatus;
 import dev.keelson.spi.read.ReaderStatus.PartitionState;
 import dev.keelson.spi.read.RowOrigins;
@@ -38,6 +39,9 @@ public final class WatermarkTracker {
 
   /** An idle partition's reader looks at least this often whether it is still writable. */
   private static final long IDLE_DISCOVERY_INTERVAL_MILLIS = 1000;
+
+  /** A versioned table without records for less than this is not reported as a wait cause. */
+  private static final long MIN_REPORTED_SILENCE_MILLIS = 5000;
 
   private static final long MIN_CLOCK_STEP_MILLIS = 500;
 
@@ -240,8 +244,10 @@ public final class WatermarkTracker {
   }
 
   private boolean isIdle(Partition partition, long emptyTimeMillis) {
-    return emptyTimeMillis
-        >= LongMath.saturatedAdd(partition.activeTimeMillis, getIdleTimeoutMillis());
+    // A timeout must not decide which version an event gets.
+    return !source.getHasVersions()
+        && emptyTimeMillis
+            >= LongMath.saturatedAdd(partition.activeTimeMillis, getIdleTimeoutMillis());
   }
 
   private long getIdleTimeoutMillis() {
@@ -256,10 +262,15 @@ public final class WatermarkTracker {
           PartitionState state = status.partitions().get(name);
           long maxTimeMicros =
               partition.eventTimes.getConfirmedMicros(state == PartitionState.BACKLOGGED);
-          if (maxTimeMicros == NO_TIME || state == PartitionState.BEHIND_UNORDERED) {
+          if (state == PartitionState.BEHIND_UNORDERED) {
             return;
           }
-          long watermarkMicros = maxTimeMicros - source.getWatermarkDelayMicros();
+          long watermarkMicros =
+              Math.max(
+                  computeDeclaredWatermark(partition),
+                  maxTimeMicros == NO_TIME
+                      ? NO_TIME
+                      : maxTimeMicros - source.getWatermarkDelayMicros());
           if (watermarkMicros > partition.sampledWatermarkMicros) {
             partition.sampledEvent = partition.eventTimes.getLatestEvent();
             partition.sampledWatermarkMicros = watermarkMicros;
@@ -268,13 +279,21 @@ public final class WatermarkTracker {
         });
   }
 
+  /** Returns the time before which the declared version delay excludes unread versions. */
+  private long computeDeclaredWatermark(Partition partition) {
+    long emptyTimeMillis = Math.min(partition.emptyTimeMillis, completeTimeMillis);
+    return source.getMaxVersionDelayMillis() == 0 || emptyTimeMillis == NO_TIME
+        ? NO_TIME
+        : TimeUnit.MILLISECONDS.toMicros(emptyTimeMillis - source.getMaxVersionDelayMillis());
+  }
+
   public EventTimeProgress getProgress() {
     long nowMillis = clock.millis();
     EventTimeProgress.Builder progress =
         EventTimeProgress.newBuilder()
             .setSourceId(source.getSourceId())
             .setTablePartitionCount(tablePartitionCount)
-            .setCanTableBeIdle(source.getIdleTimeoutMillis() > 0 || source.getHasVersions())
+            .setCanTableBeIdle(source.getIdleTimeoutMillis() > 0)
             .setHasVersions(source.getHasVersions())
             .setClockMicros(toEventTimeMicros(source, nowMillis));
     if (completeTimeMillis != ReaderStatus.UNKNOWN_TIME) {
@@ -303,8 +322,29 @@ public final class WatermarkTracker {
     return progress.build();
   }
 
-  /** Names a partition whose latest events are well ahead of their arrival time. */
+  /** Names a partition that holds the watermark back although it is readable. */
   public Optional<String> findWaitCause() {
+    return source.getHasVersions() ? describeVersionWait() : describeDeferredEvents();
+  }
+
+  private Optional<String> describeVersionWait() {
+    if (source.getMaxVersionDelayMillis() > 0) {
+      return Optional.empty();
+    }
+    return partitions.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().emptyTimeMillis
+                    >= entry.getValue().activeTimeMillis + MIN_REPORTED_SILENCE_MILLIS)
+        .findFirst()
+        .map(
+            entry ->
+                "a temporal join holds its events until partition %s has a later version; write heartbeat rows to each partition, or set '%s' to the longest delay of the producer"
+                    .formatted(entry.getKey(), StreamOptions.MAX_VERSION_DELAY));
+  }
+
+  /** Names a partition whose latest events are well ahead of their arrival time. */
+  private Optional<String> describeDeferredEvents() {
     for (Map.Entry<String, Partition> entry : partitions.entrySet()) {
       long leadMicros = entry.getValue().eventTimes.getLeadMicros();
       if (leadMicros >= MIN_REPORTED_LEAD_MICROS) {

@@ -54,6 +54,43 @@ final class WatermarkTrackerTest {
     assertThat(tracker.findWaitCause()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000})
+  void waitsForVersionsWithoutTimeout(long idleTimeoutMillis) {
+    tracker =
+        createTracker(
+            SourceNode.newBuilder().setHasVersions(true).setIdleTimeoutMillis(idleTimeoutMillis));
+    addLiveEvents(900, 900);
+    assertThat(tracker.findWaitCause()).isEmpty();
+    nowSeconds += 100_000;
+
+    assertThat(recordStatus(PartitionState.CAUGHT_UP).getIsIdle()).isFalse();
+    assertThat(getWatermarkSeconds()).isEqualTo(898);
+    assertThat(tracker.findWaitCause().orElseThrow())
+        .contains(PARTITION, "heartbeat", "stream.temporal-join.max-version-delay");
+  }
+
+  @Test
+  void followsDeclaredVersionDelayOnlyWhileCaughtUp() {
+    tracker =
+        createTracker(
+            SourceNode.newBuilder().setHasVersions(true).setMaxVersionDelayMillis(300_000));
+    assertThat(recordStatus(PartitionState.BEHIND).hasWatermarkMicros()).isFalse();
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(700);
+
+    nowSeconds = 2000;
+    recordStatus(PartitionState.BEHIND);
+    recordStatus(PartitionState.UNWRITABLE);
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(700);
+
+    nowSeconds = 2010;
+    recordStatus(PartitionState.CAUGHT_UP);
+    assertThat(getWatermarkSeconds()).isEqualTo(1710);
+    assertThat(tracker.findWaitCause()).isEmpty();
+  }
+
   @Test
   void neverFollowsEventFarInTheFuture() {
     addEvents(900, 200_000);
@@ -344,12 +381,13 @@ final class WatermarkTrackerTest {
   }
 
   private WatermarkTracker createTracker(long skewSeconds) {
+    return createTracker(SourceNode.newBuilder().setMaxClockSkewMillis(skewSeconds * 1000));
+  }
+
+  private WatermarkTracker createTracker(SourceNode.Builder source) {
     WatermarkTracker created =
         new WatermarkTracker(
-            SourceNode.newBuilder()
-                .setWatermarkDelayMicros(2_000_000)
-                .setMaxClockSkewMillis(skewSeconds * 1000)
-                .build(),
+            source.setWatermarkDelayMicros(2_000_000).build(),
             () -> Instant.ofEpochSecond(nowSeconds),
             () -> TimeUnit.SECONDS.toNanos(nowSeconds - clockStepSeconds));
     created.setConfirmingEventCount(confirmingEventCount);

@@ -251,6 +251,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
               node.getStreamBuilder()
                   .getSourceBuilder()
                   .setIdleTimeoutMillis(source.getIdleTimeoutMillis())
+                  .setMaxVersionDelayMillis(source.getMaxVersionDelayMillis())
                   .setMaxClockSkewMillis(source.getMaxClockSkewMillis())
                   .getTableBuilder());
         } else if (scannedTablesByName.get(node.getScan().getTable().getName())
