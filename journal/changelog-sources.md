@@ -23,7 +23,23 @@ Debezium delivers at least once. After a restart it repeats changes, so a reader
 | An earlier position with a later time is rejected | After a restore of the database, all changes would be dropped as old. |
 | A change without a position is rejected in a second partition | Offsets of two partitions have no order. |
 | A placeholder takes the previous value | PostgreSQL does not log a large value that an update leaves unchanged. |
-| A tombstone that follows no deletion deletes the row, and clears its positions | Compaction can remove the deletion after a job has read the row. The first version skipped every tombstone, and would have kept that row forever. It still does if the record key is not JSON. |
+| A tombstone that follows no deletion deletes the row, and clears its positions | Compaction can remove the deletion after a job has read the row. The first version skipped every tombstone, and would have kept that row forever. |
+| A tombstone whose key cannot be decoded fails the job | The second version skipped it. A dead letter would also keep the row. Comparing its key with the preceding record's would fail only when a restart falls between the two, so the user declares the key's format or `tombstones` = `ignore`. |
+| A tombstone without its deletion is rejected in a second partition | It has no position, so its order is unknown. Once a key has had a deletion in another partition, all its tombstones outside the current one are still skipped. |
+
+## When versions are complete
+
+A temporal join must know that no earlier version will arrive, but a tariff topic can be silent for months.
+
+| Option | Result |
+|---|---|
+| The versioned table becomes idle after 60 s | The first version. A longer outage of Debezium billed events at the old tariff, and the new one became a dead letter. |
+| Obey `table.exec.source.idle-timeout` if it is set | Users set it for the partitions of the events, so it states nothing about the versions. Not built. |
+| Refuse a script without a declared bound | A busy topic, or one with heartbeats, is safer without any. Not built. |
+| Only records advance the watermark, unless the script declares a delay | Chosen. The status names the partition and both remedies. A violated declaration fails the job. |
+
+The declared delay counts from the last time at which a partition had no unread record. Record timestamps would advance it in the middle of the backlog that an outage leaves.
+A task stores one latest joined time, not one per key, which would cost a write per event. So a late version also fails the job if its own key had no event.
 
 ## Formats
 
