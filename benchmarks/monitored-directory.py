@@ -46,15 +46,15 @@ def measure_cpu_seconds(process_id):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def time_job(directory, event_count, worker_process_id, expected):
+def time_job(directory, arguments, worker_process_id, expected):
     """Returns the seconds and the worker's CPU seconds from the submission until a checkpoint has all events."""
     sink = f"""CREATE TABLE totals (depot_id INT, billing_date DATE, n BIGINT, cents BIGINT,
         PRIMARY KEY (depot_id, billing_date) NOT ENFORCED) WITH ('connector' = 'delta', 'path' = '{directory}/{uuid.uuid4()}');"""
     source = define_scans(directory, ", 'source.monitor-interval' = '1 s'")
-    script = f"SET 'execution.checkpointing.interval' = '1 s'; {source} {sink} INSERT INTO totals {TOTALS}"
+    script = f"SET 'execution.checkpointing.interval' = '{arguments.interval}'; {source} {sink} INSERT INTO totals {TOTALS}"
     start_seconds, start_cpu_seconds = time.monotonic(), measure_cpu_seconds(worker_process_id)
     job_path = "jobs/" + call_api("jobs", {"requestId": str(uuid.uuid4()), "script": script})["jobId"]
-    while ((job := call_api(job_path + "?waitMillis=10"))["stream"] or {}).get("eventCount", 0) < event_count:
+    while ((job := call_api(job_path + "?waitMillis=10"))["stream"] or {}).get("eventCount", 0) < arguments.events:
         if job["state"] not in ("QUEUED", "RUNNING"):
             raise RuntimeError(job["error"])
     timing = time.monotonic() - start_seconds, measure_cpu_seconds(worker_process_id) - start_cpu_seconds
@@ -71,7 +71,7 @@ def measure_jobs(directory, arguments, worker_process_id):
     expected = run_script(define_scans(directory) + CHECKSUM.format(f"({TOTALS})"))
     timings = []
     for _ in range(arguments.warmups + arguments.runs):
-        timings.append(time_job(directory, arguments.events, worker_process_id, expected))
+        timings.append(time_job(directory, arguments, worker_process_id, expected))
         print("{:.2f} s, CPU {:.2f} s".format(*timings[-1]), flush=True)
     medians = map(statistics.median, zip(*timings[arguments.warmups :], strict=True))
     print("Median after the warm-up: {:.2f} s, CPU {:.2f} s".format(*medians))
@@ -81,6 +81,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--keelson", default=Path(__file__).parents[1] / "keelson", help="the launcher of the build to time")
     parser.add_argument("--events", type=int, default=24_000_000)
+    parser.add_argument("--interval", default="1 s", help="the checkpoint interval; half of it is the resolution of the times")
     parser.add_argument("--warmups", type=int, default=2)
     parser.add_argument("--runs", type=int, default=5)
     arguments = parser.parse_args()
