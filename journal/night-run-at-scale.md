@@ -72,3 +72,5 @@ waiting for a remote store does read-ahead remove? Sixty workers are the smalles
 Two questions need these sizes. What are T and the time with the fault schedule at 600 workers, beside 6661d097 on the same machines? Most changes since then concern what appears only
 there: scan stragglers, late backups, and the recovery of lost partitions by the whole cluster. And do 1,000 machines keep the throughput per worker? A thousand workers of 176 MB
 do not fit into the 125 GB of one machine.
+
+No more than 500 machines were available, so neither size ran. The first question is asked of 435 workers instead, with the same 10 million scans per worker and 7.5 workers per storage node.
