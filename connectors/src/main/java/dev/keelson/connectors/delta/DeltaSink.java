@@ -2,7 +2,9 @@ package dev.keelson.connectors.delta;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.delta.command.CommandSource;
 import dev.keelson.connectors.delta.command.CommandWriter;
 import dev.keelson.connectors.delta.integrity.DetachedCommits;
@@ -134,7 +136,14 @@ record DeltaSink(DeltaTarget target, List<String> ignoredProperties) implements 
       TablePropertyCheck.checkDeclaredProperties(target.getDeclaredProperties(), snapshot);
       resolved = DeltaCompatibility.adoptStoredNames(snapshot, table);
     }
-    JsonNode schema = createMetadata(snapshot).schema();
+    DeltaMetadata metadata = createMetadata(snapshot);
+    if (table.getHasGeneratedKey() && metadata.isEnabled(DeltaMetadata.APPEND_ONLY)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "The rows of %s can be updated or deleted, so it cannot have '%s' = 'true'"
+              .formatted(table.getName(), DeltaMetadata.APPEND_ONLY));
+    }
+    JsonNode schema = metadata.schema();
     ColumnProperties.checkNestedConstraints(schema, target);
     return ColumnProperties.adoptLengths(schema, resolved);
   }

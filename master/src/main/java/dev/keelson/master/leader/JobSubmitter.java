@@ -277,6 +277,10 @@ public final class JobSubmitter {
             requester,
             refresh -> trySubmit(refresh, now, permit, requestEditor));
       }
+      if (planned.plan().getViewJob().hasRefreshedTableId()) {
+        return views.submitFullRefresh(
+            planned, requester, refresh -> trySubmit(refresh, now, permit, editor));
+      }
       return trySubmit(planned, now, permit, editor);
     }
   }

@@ -20,6 +20,7 @@ import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.StreamNode;
 import dev.keelson.protocol.plan.StreamPlan;
@@ -86,15 +87,18 @@ final class ViewRefresher {
             ViewRequests.createRefresh(name, isFull)
                 .withRequestId(request.requestId())
                 .withOptions(statement.getSettings().getOptionsMap());
-    Lock lock = locksByTableId.get(view.getTableId());
-    lock.lockInterruptibly();
+    boolean isContinuation = ViewRequests.isContinuation(request);
+    // A continuation maintains the current table while a new one is filled.
+    Lock lock = lockTable(view.getTableId(), !isContinuation, requester);
     try {
-      JobRecord job = awaitLastJob(view, requester).orElse(null);
-      boolean isContinuation = ViewRequests.isContinuation(request);
+      JobRecord job = awaitLastJob(view.getTableId(), requester).orElse(null);
       if (isContinuation
           && (job == null || !request.requestId().equals(ViewRequests.formatContinuationId(job)))) {
         throw new RequestRefusedException(
             Reason.INVALID_STATE, "Another job has continued materialized view " + name);
+      }
+      if (findEntry(name).filter(entry -> entry.getTableId() == view.getTableId()).isEmpty()) {
+        return Optional.of(createReplacementConflict(name));
       }
       if (job != null) {
         SubmitJobRequest resume =
@@ -103,9 +107,7 @@ final class ViewRefresher {
                 : requests.apply(false).withResumeJobId(job.getJobId());
         try (PlannedSubmission planned = planner.planEdit(resume, Instant.now(), requester)) {
           if (planned.plan().getViewJob().getTableId() != view.getTableId()) {
-            return Optional.of(
-                new CatalogConflict(
-                    "Other jobs keep replacing materialized view " + name, "", false));
+            return Optional.of(createReplacementConflict(name));
           }
           if (hasSameMeaning(planned.edit().orElseThrow())) {
             PlannedSubmission successor =
@@ -125,16 +127,55 @@ final class ViewRefresher {
     }
   }
 
+  /** Waits for the other refreshes, which the success of {@code planned} would cancel. */
+  Optional<CatalogConflict> submitFullRefresh(
+      PlannedSubmission planned, SubmissionRequester requester, Submitter submitter)
+      throws InterruptedException {
+    long tableId = planned.plan().getViewJob().getRefreshedTableId();
+    Lock lock = lockTable(tableId, true, requester);
+    try {
+      var _ = awaitLastJob(tableId, requester);
+      return submitter.trySubmit(planned);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static CatalogConflict createReplacementConflict(TableName name) {
+    return new CatalogConflict("Other jobs keep replacing materialized view " + name, "", false);
+  }
+
+  /** Returns the acquired lock. It is not held during the wait for a full refresh. */
+  private Lock lockTable(long tableId, boolean awaitsFullRefresh, SubmissionRequester requester)
+      throws InterruptedException {
+    Lock lock = locksByTableId.get(tableId);
+    while (true) {
+      lock.lockInterruptibly();
+      Optional<JobRecord> fullRefresh =
+          context.state().getJobs().listUnfinishedJobs().stream()
+              .filter(
+                  job ->
+                      job.getSubmission().getViewJob().hasRefreshedTableId()
+                          && job.getSubmission().getViewJob().getRefreshedTableId() == tableId)
+              .findFirst();
+      if (!awaitsFullRefresh || fullRefresh.isEmpty()) {
+        return lock;
+      }
+      lock.unlock();
+      pollRefresh(fullRefresh.get(), requester);
+    }
+  }
+
   /**
    * Waits for a running refresh, which may have begun before the changes that this one must show.
    */
-  private Optional<JobRecord> awaitLastJob(ViewJob view, SubmissionRequester requester)
+  private Optional<JobRecord> awaitLastJob(long tableId, SubmissionRequester requester)
       throws InterruptedException {
     JobStore jobs = context.state().getJobs();
-    while (!requester.isDisconnected()) {
+    while (true) {
       JobRecord job =
           jobs.listViewJobs().stream()
-              .filter(other -> other.getSubmission().getViewJob().getTableId() == view.getTableId())
+              .filter(other -> other.getSubmission().getViewJob().getTableId() == tableId)
               .findFirst()
               .orElse(null);
       if (job == null
@@ -144,12 +185,20 @@ final class ViewRefresher {
               && job.getSubmission().getViewJob().hasFreshnessMillis())) {
         return Optional.ofNullable(job);
       }
-      if (!jobs.awaitFinish(job.getJobId(), Duration.ofSeconds(1))) {
-        context.log().confirmLeadership();
-      }
+      pollRefresh(job, requester);
     }
-    throw new KeelsonException(
-        ErrorCode.CANCELLED, "The client has disconnected during an earlier refresh of the view");
+  }
+
+  /** Waits up to one second for {@code job} to finish. */
+  private void pollRefresh(JobRecord job, SubmissionRequester requester)
+      throws InterruptedException {
+    if (!context.state().getJobs().awaitFinish(job.getJobId(), Duration.ofSeconds(1))) {
+      context.log().confirmLeadership();
+    }
+    if (requester.isDisconnected()) {
+      throw new KeelsonException(
+          ErrorCode.CANCELLED, "The client has disconnected during an earlier refresh of the view");
+    }
   }
 
   private static boolean hasSameMeaning(PlannedResume resume) {
@@ -185,12 +234,12 @@ final class ViewRefresher {
         .collect(Collectors.toSet());
   }
 
+  private Optional<CatalogEntry> findEntry(TableName name) {
+    return context.state().getCatalog().getSnapshot().findEntry(name);
+  }
+
   private Optional<Long> findFreshnessMillis(TableName name) {
-    return context
-        .state()
-        .getCatalog()
-        .getSnapshot()
-        .findEntry(name)
+    return findEntry(name)
         .map(entry -> CatalogEntries.readPublicDefinition(entry).getView())
         .filter(ViewDefinition::hasFreshnessMillis)
         .map(ViewDefinition::getFreshnessMillis);

@@ -140,6 +140,10 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     View rows = analysis.getCatalog().getViews().resolveView(entry);
     if (statement.isFull()) {
       fillNewTable(TableName.ofEntry(entry), definition.toBuilder(), rows);
+      analysis.setViewJob(
+          analysis.findViewJob().orElseThrow().toBuilder()
+              .setRefreshedTableId(entry.getTableId())
+              .build());
     } else {
       addSink(entry, definition, rows);
     }
@@ -241,6 +245,11 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     for (LogicalNode node : plan.listNodes()) {
       TableDefinition table = node.getOperator().getScan().getTable();
       TableSource source = analysis.getScans().getSource(node);
+      if (node.getOperator().getStream().hasTemporalJoin()) {
+        throw new KeelsonException(
+            ErrorCode.UNSUPPORTED,
+            "A materialized view cannot use FOR SYSTEM_TIME AS OF, because it would lack the events that wait for versions; use a stream job");
+      }
       if (source instanceof EmptySource) {
         throw new KeelsonException(
             ErrorCode.UNSUPPORTED,

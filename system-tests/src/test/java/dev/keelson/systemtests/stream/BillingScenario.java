@@ -2,6 +2,7 @@ package dev.keelson.systemtests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.api.client.PartitionStatus;
 import dev.keelson.api.client.SubmitJobRequest;
@@ -79,8 +80,9 @@ END
     cluster.runJob(
         "CREATE SCHEMA %s;".formatted(schema)
             + declareTables(false)
+                .replace("FROM scans", "FROM %s.scans".formatted(schema))
                 .replaceAll(
-                    "CREATE TABLE (totals|bare_tariffs) ",
+                    "CREATE TABLE (totals|bare_tariffs|scans) ",
                     "CREATE TABLE %s.$1 ".formatted(schema)));
     cluster.runJob(
         "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW %1$s.revenue WITH ('freshness' = '1 s') AS SELECT SUM(amount) AS amount FROM %1$s.totals"
@@ -88,6 +90,12 @@ END
     cluster.runJob(
         "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW %1$s.rates AS SELECT depot, rate FROM %1$s.bare_tariffs"
             .formatted(schema));
+    assertThatThrownBy(
+            () ->
+                cluster.runJob(
+                    "CREATE MATERIALIZED VIEW %1$s.fees AS SELECT rate FROM %1$s.scans s JOIN %1$s.bare_tariffs FOR SYSTEM_TIME AS OF s.scan_time t ON s.depot = t.depot"
+                        .formatted(schema)))
+        .hasMessageContaining("cannot use FOR SYSTEM_TIME AS OF");
   }
 
   /** Adds a surcharge for later scans. */

@@ -3,14 +3,22 @@ package dev.keelson.systemtests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.systemtests.harness.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -177,6 +185,25 @@ class StreamLifecycleTest {
         .as("warnings about pinned files")
         .isEmpty();
     client.cancelJob(jobId);
+  }
+
+  @Test
+  void completesAllConcurrentRefreshes() throws Exception {
+    cluster.runJob("CREATE SCHEMA o; CREATE TABLE o.t AS SELECT 1 AS v");
+    cluster.runJob(
+        "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW o.total AS SELECT SUM(v) AS v FROM o.t");
+    cluster.runJob("INSERT INTO o.t VALUES (2)");
+    List<Callable<JobStatus>> refreshes = new ArrayList<>();
+    for (String mode : List.of("", "", "FULL", "", "", "FULL", "", "")) {
+      refreshes.add(() -> cluster.runJob("REFRESH MATERIALIZED VIEW o.total " + mode));
+    }
+
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<JobStatus> refresh : executor.invokeAll(refreshes)) {
+        assertThat(refresh.get().state()).isEqualTo(JobState.SUCCEEDED);
+      }
+    }
+    assertThat(cluster.runQuery("TABLE o.total")).containsExactly("3");
   }
 
   @Test

@@ -113,6 +113,20 @@ class StateEditTest extends ResumeTestSupport {
         .endsWith("NEW DROPPED DROPPED");
   }
 
+  /** The expected failure of edits-1 in docs/known-issues.md. Column a should keep its total. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"%1$s | %1$s, %2$s", "%1$s, %2$s | %1$s", "%1$s, %2$s | %2$s, %1$s"})
+  void refusesEditOfFilteredDistinctCountBesideUnfilteredOne(String before, String after) {
+    Object[] calls = {"COUNT(DISTINCT v) a", "COUNT(DISTINCT v) FILTER (WHERE w > 0) b"};
+
+    assertRefusal(
+        defineTotals(before.formatted(calls)),
+        defineTotals(after.formatted(calls)),
+        "would overwrite the totals in column totals.");
+  }
+
   @Test
   void keepsSequenceNumberOfSinkThatGetsAnotherIndex() throws IncompatibleResumeException {
     String before = defineTotals("SUM(v) a");
