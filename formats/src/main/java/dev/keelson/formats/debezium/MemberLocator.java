@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ByteWriter;
+import dev.keelson.columnar.LittleEndian;
 import dev.keelson.columnar.text.FastValueParser;
 import dev.keelson.columnar.text.JsonScanner;
 import dev.keelson.spi.TableColumns;
@@ -28,6 +29,12 @@ final class MemberLocator {
     /** The name in quotes, and a colon. */
     final byte[] prefix;
 
+    // The first 16 bytes of the prefix, and masks of those that it has.
+    final long firstWord;
+    final long secondWord;
+    final long firstMask;
+    final long secondMask;
+
     final int fieldIndex;
     final boolean isExact;
     @Nullable Member successor;
@@ -36,6 +43,18 @@ final class MemberLocator {
       this.prefix = prefix;
       this.fieldIndex = fieldIndex;
       this.isExact = isExact;
+      byte[] words = Arrays.copyOf(prefix, 2 * Long.BYTES);
+      firstWord = LittleEndian.getLong(words, 0);
+      secondWord = LittleEndian.getLong(words, Long.BYTES);
+      Arrays.fill(words, 0, Math.min(prefix.length, words.length), (byte) -1);
+      firstMask = LittleEndian.getLong(words, 0);
+      secondMask = LittleEndian.getLong(words, Long.BYTES);
+    }
+
+    boolean matchesPrefix(byte[] paddedBytes, int start) {
+      return (LittleEndian.getLong(paddedBytes, start) & firstMask) == firstWord
+          && (LittleEndian.getLong(paddedBytes, start + Long.BYTES) & secondMask) == secondWord
+          && (prefix.length <= 2 * Long.BYTES || startsWith(paddedBytes, start, prefix));
     }
   }
 
@@ -80,7 +99,7 @@ final class MemberLocator {
     }
     for (Member member = objectStart; ; offset = JsonScanner.skipSeparator(bytes, offset)) {
       Member next = member.successor;
-      if (next != null && startsWith(bytes, offset, next.prefix)) {
+      if (next != null && next.matchesPrefix(bytes, offset)) {
         offset = JsonScanner.skipWhitespace(bytes, offset + next.prefix.length);
       } else {
         int nameEnd = JsonScanner.skipString(bytes, offset);
