@@ -83,7 +83,16 @@ final class HoldOperator implements Operator {
     changes = new ChangeBuffer(types, scope);
   }
 
-  private void storeTotals(RowBatch totals) {
+  private void storeTotals(RowBatch allTotals) {
+    long[] allWeights = Changes.getWeights(allTotals);
+    int[] rowIndexes =
+        IntStream.range(0, allTotals.getRowCount())
+            .filter(index -> allWeights[index] != 0)
+            .toArray();
+    if (rowIndexes.length == 0) {
+      return;
+    }
+    RowBatch totals = allTotals.gather(rowIndexes, 0, rowIndexes.length);
     StateKeys keys =
         StateKeys.encodeRoutedKeys(totals.selectColumns(keyColumns), routingColumnCount);
     long[] counts = RowCounts.readCounts(store, keys);

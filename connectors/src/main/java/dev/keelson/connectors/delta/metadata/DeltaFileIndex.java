@@ -69,6 +69,13 @@ public final class DeltaFileIndex implements AutoCloseable {
     return commitActionCount;
   }
 
+  /** Returns false only if the table has no file. It makes no storage request. */
+  public boolean mayHaveFiles() {
+    return commitActionCount > 0
+        || !storedFiles.isEmpty()
+        || cachedFiles.stream().anyMatch(file -> !file.actions.isEmpty());
+  }
+
   /** Emits the live files and the tombstones, oldest first. */
   public void forEachAction(Consumer<FileAction> output) {
     replayActions(storedFiles, output);

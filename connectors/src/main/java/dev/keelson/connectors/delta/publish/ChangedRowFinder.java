@@ -73,13 +73,16 @@ final class ChangedRowFinder implements AutoCloseable {
   private final BitSet keyFilter = new BitSet();
 
   private final RoaringBitmap foundOrdinals = new RoaringBitmap();
-  private Map<ByteString, SearchedKey> keys = new HashMap<>();
+  private Map<HashedKey, SearchedKey> keys = new HashMap<>();
 
   private volatile @Nullable String repeatedKey;
   private long keyBytes;
   private long resultBytes;
 
   record ChangedFile(FileAction file, FileEditor.Removal removal) {}
+
+  /** The hash code of a ByteString is equal for many integers, so that of the row is added. */
+  private record HashedKey(long hash, ByteString bytes) {}
 
   private record SearchedKey(int ordinal, AtomicBoolean isFound) {}
 
@@ -109,7 +112,9 @@ final class ChangedRowFinder implements AutoCloseable {
     long[] hashes = RowHasher.hashRows(rows, keyIndexes);
     for (int row = 0; row < rows.getRowCount(); row++) {
       ByteString key = keyEncoder.encodeKey(rows, row);
-      keys.put(key, new SearchedKey(ordinals.applyAsInt(row), new AtomicBoolean()));
+      keys.put(
+          new HashedKey(hashes[row], key),
+          new SearchedKey(ordinals.applyAsInt(row), new AtomicBoolean()));
       keyFilter.set(getFilterBit(hashes[row]));
       keyBytes += KEY_OVERHEAD_BYTES + key.size();
     }
@@ -220,7 +225,8 @@ final class ChangedRowFinder implements AutoCloseable {
             long[] hashes = RowHasher.hashRows(batch, keyColumns);
             for (int row = 0; row < batch.getRowCount(); row++) {
               if (keyFilter.get(getFilterBit(hashes[row]))
-                  && keys.get(encoder.encodeKey(batch, row)) instanceof SearchedKey key) {
+                  && keys.get(new HashedKey(hashes[row], encoder.encodeKey(batch, row)))
+                      instanceof SearchedKey key) {
                 if (key.isFound.getAndSet(true) && repeatedKey == null) {
                   repeatedKey = formatKey(batch, row);
                 }

@@ -47,7 +47,7 @@ final class DeltaMerger implements AutoCloseable {
   private final ChangedRowFinder finder;
   private final FileEditor editor;
   private final int[] jobColumns;
-  private final boolean hasStoredRows;
+  private final boolean mayHaveStoredRows;
 
   /**
    * The layout of {@code writers} has the job's columns, followed by those that only the table has.
@@ -71,7 +71,7 @@ final class DeltaMerger implements AutoCloseable {
             rewrittenFiles.getVectorDirectoryUri(),
             new TaskServices(target.context()::createMemoryReservation, () -> {}));
     jobColumns = IntStream.range(0, target.layout().columns().size()).toArray();
-    hasStoredRows = snapshot.exists();
+    mayHaveStoredRows = snapshot.getFiles().mayHaveFiles();
   }
 
   /** Reads all that {@link #mergeChanges} would, because a file may be missing or corrupt. */
@@ -134,7 +134,7 @@ final class DeltaMerger implements AutoCloseable {
   }
 
   private List<ChangedRowFinder.ChangedFile> findChangedFiles() {
-    if (hasStoredRows) {
+    if (mayHaveStoredRows) {
       readChanges(
           finder::addKeys,
           numberedRows -> {
