@@ -53,6 +53,11 @@ final class EarlyElection {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       logger.debug("Cannot start an election before the timeout", e);
+    } catch (IllegalStateException e) {
+      // A member that stops during the probes closes its log.
+      if (member.getInfo().isAlive()) {
+        throw e;
+      }
     }
   }
 

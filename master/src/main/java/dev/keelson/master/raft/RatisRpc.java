@@ -52,6 +52,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private static final long WRITE_PROBE_INTERVAL_MILLIS = 200;
 
+  /** Long enough for the other members to detect the leader's silence and repeat a split vote. */
+  private static final long CAMPAIGN_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final RaftPeers peers;
   private final VoteGateDriver gate;
   private final Map<String, RaftMember> members = new ConcurrentHashMap<>();
@@ -68,6 +71,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   private final VoteConfirmation voteConfirmation = new VoteConfirmation();
   private volatile @Nullable RaftServer localServer;
   private volatile long mutedTerm;
+  private volatile long suspensionEndNanos = System.nanoTime();
 
   RatisRpc(RaftPeers peers, VoteGateDriver gate) {
     this.peers = peers;
@@ -76,6 +80,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (System.nanoTime() - suspensionEndNanos < 0) {
+      throw new IOException("this master has resigned after a fault and does not campaign yet");
+    }
     gate.checkVote(request);
     // This precedes the call, because Ratis interrupts the call when the timeout expires.
     RatisSettings.endFirstElectionTimeout(requireNonNull(localServer));
@@ -221,6 +228,11 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   /** Sends no more heartbeats in {@code term}. Unlike a step-down, this does not need the disk. */
   void muteTerm(long term) {
     mutedTerm = term;
+  }
+
+  /** Lets another member win the election after this one has resigned for a fault of its own. */
+  void suspendCampaigns() {
+    suspensionEndNanos = System.nanoTime() + CAMPAIGN_SUSPENSION_NANOS;
   }
 
   /** During a change, counts the members of both configurations. */

@@ -282,9 +282,12 @@ public final class ReplicatedLog implements AutoCloseable {
     } else if (getMembers().size() > 1 && appendMillis > MAX_APPEND_MILLIS) {
       resignAfterHungAppend(leaderLog != null ? leaderLog.getEpoch() : report.getTerm(), leaderLog);
     } else if (leaderLog != null) {
-      reachability.checkLeader(
-          leaderLog,
-          getMembers().stream().filter(other -> !other.nodeId().equals(nodeId)).toList());
+      if (reachability.shouldLeaderResign(
+          getMembers().stream().filter(other -> !other.nodeId().equals(nodeId)).toList())) {
+        logger.warn("Resigning, because workers reach a follower and none reaches this master");
+        rpc.suspendCampaigns();
+        leaderLog.close();
+      }
     } else if (report.getLeaderSilenceMillis() >= timeoutMillis) {
       member.getLeaderId().ifPresent(earlyElection::handleSilence);
     }
@@ -295,6 +298,7 @@ public final class ReplicatedLog implements AutoCloseable {
         "Resigning, because an append has taken over {} ms; check this master's disk",
         MAX_APPEND_MILLIS);
     appendMillis = 0;
+    rpc.suspendCampaigns();
     rpc.muteTerm(term);
     if (log != null) {
       log.close();

@@ -1,10 +1,12 @@
 package dev.keelson.master.raft;
 
+import static com.google.common.io.Files.fileTraverser;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.keelson.protocol.raft.RaftCall;
@@ -12,9 +14,9 @@ import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
 import dev.keelson.testservices.LoopbackPorts;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,10 +71,7 @@ class ReplicatedLogTest {
     for (RaftMember member : group) {
       startMember(member);
     }
-    // A member whose gate is still closed counts as down, so a test's first fault would be the
-    // second.
-    waitUntil(
-        () -> running.values().stream().allMatch(member -> member.log.getWaitCause().isEmpty()));
+    waitUntilAllAreReady();
   }
 
   @AfterEach
@@ -374,8 +373,10 @@ class ReplicatedLogTest {
     leader.log.setMembers(newGroup);
     newGroup.add(createMember("d"));
 
-    startMember(newGroup.getLast(), newGroup, false);
+    TestMember added = startMember(newGroup.getLast(), newGroup, false);
     leader.log.setMembers(newGroup);
+    // The change commits without the added member.
+    waitUntil(() -> added.log.getMembers().contains(added.identity));
     stopMember(leader.identity);
     appendRecords(5);
 
@@ -450,6 +451,7 @@ class ReplicatedLogTest {
     for (RaftMember member : fiveMembers) {
       startMember(member, fiveMembers, false);
     }
+    waitUntilAllAreReady();
     appendRecords(5);
     assertConverged();
     stopMember(waitForLeader().identity);
@@ -584,6 +586,15 @@ class ReplicatedLogTest {
     assertThat(leader.failure).isEmpty();
   }
 
+  /**
+   * A member with a closed gate or an empty log has no vote, so the next fault would be the second.
+   */
+  private void waitUntilAllAreReady() throws InterruptedException {
+    for (TestMember member : running.values()) {
+      waitUntilReady(member);
+    }
+  }
+
   private static void waitUntilReady(TestMember member) throws InterruptedException {
     waitUntil(() -> member.log.findUnreadyCause().isEmpty());
   }
@@ -688,11 +699,11 @@ class ReplicatedLogTest {
     return target;
   }
 
+  /** Unlike {@link Files#walk}, tolerates that a running member renames and deletes files. */
   private static List<Path> listFiles(Path directory, String namePrefix) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix)).toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Streams.stream(fileTraverser().depthFirstPreOrder(directory.toFile()))
+        .filter(file -> file.getName().startsWith(namePrefix))
+        .map(File::toPath)
+        .toList();
   }
 }

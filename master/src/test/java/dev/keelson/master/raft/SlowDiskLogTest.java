@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SlowDiskLogTest {
@@ -53,9 +55,11 @@ class SlowDiskLogTest {
     assertThat(findLeaderLog()).containsSame(log);
   }
 
-  @Test
-  void electsFirstLeaderIfVotesAreSlow(@TempDir Path root) throws Exception {
-    startGroup(root, 160).append(ByteString.copyFromUtf8("first")).get();
+  /** Both delays exceed the short election timeout after a start. */
+  @ParameterizedTest
+  @ValueSource(longs = {160, 400})
+  void electsFirstLeaderIfVotesAreSlow(long voteDelayMillis, @TempDir Path root) throws Exception {
+    startGroup(root, voteDelayMillis).append(ByteString.copyFromUtf8("first")).get();
 
     assertThat(members).anyMatch(member -> member.records.equals(List.of("first")));
   }
