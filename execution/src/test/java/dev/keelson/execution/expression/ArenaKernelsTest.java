@@ -152,6 +152,42 @@ class ArenaKernelsTest {
     assertThat(quotients).isEqualTo(Arrays.stream(values).map(value -> value / divisor).toArray());
   }
 
+  @Property(tries = 1000, seed = "5", shrinking = ShrinkingMode.OFF)
+  void quotientsAndRemaindersOfConstantDivisorsMatchTheOperators(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Long> bounds =
+        List.of(1L, 2L, 3L, (1L << 31) - 1, 1L << 31, (1L << 32) - 1, 1L << 32, Long.MAX_VALUE);
+    long divisor =
+        random.nextBoolean()
+            ? RandomTable.chooseElement(random, bounds)
+            : Math.max(1, random.nextLong() >>> random.nextInt(1, 64));
+    // Operands of up to 32 bits take another path.
+    long mask = -1L >>> -RandomTable.chooseElement(random, List.of(8, 32, 32, 33, 48, 63, 64));
+    Supplier<Object> dividends =
+        () ->
+            switch (random.nextInt(6)) {
+              case 0 -> null;
+              case 1 -> mask;
+              case 2 -> Long.MIN_VALUE & mask;
+              case 3 -> ((random.nextLong() & mask) / divisor * divisor - random.nextInt(2)) & mask;
+              default -> random.nextLong() & mask;
+            };
+    RandomTable table =
+        RandomTable.generate(
+            List.of(DataType.BIGINT, DataType.BIGINT), List.of(dividends, () -> divisor), 50);
+    Expression dividend = createColumn(0, DataType.BIGINT);
+    Expression constant = createConstant(DataType.BIGINT, divisor);
+
+    verifyRows(
+        table,
+        createCall("divide", DataType.BIGINT, dividend, constant),
+        (Long left, Long right) -> left / right);
+    verifyRows(
+        table,
+        createCall("modulo", DataType.BIGINT, dividend, constant),
+        (Long left, Long right) -> left % right);
+  }
+
   @SuppressWarnings("unchecked") // The model's parameters have the classes of the table's columns.
   private static <L, R> void verifyRows(
       RandomTable table, Expression expression, BiFunction<L, R, Object> model) {

@@ -44,7 +44,12 @@ public final class ArithmeticFunctions {
       return CastFunctions.castArguments(call, type, new FloatArithmeticKernel(operator, type));
     }
     if (Types.isInteger(type) && Types.isInteger(left) && Types.isInteger(right)) {
-      return new IntegerArithmeticKernel(operator, type);
+      return operator.isDivision()
+              && Types.getMaxValue(type) >= Types.getMaxValue(left)
+              && call.findConstant(1) instanceof LongColumn divisor
+              && divisor.getValues()[0] > 0
+          ? new ConstantDivisorKernel(operator, divisor.getValues()[0])
+          : new IntegerArithmeticKernel(operator, type);
     }
     if (Types.isExactNumeric(type) && Types.isExactNumeric(left) && Types.isExactNumeric(right)) {
       return new DecimalArithmeticKernel(operator, call);

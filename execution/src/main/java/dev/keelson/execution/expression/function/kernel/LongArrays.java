@@ -74,6 +74,27 @@ public final class LongArrays {
     }
   }
 
+  /** Computes remainders that have the signs of {@code values}. */
+  public static void computeRemaindersByConstant(
+      long[] values, long positiveDivisor, int count, long[] result) {
+    long operandBits = positiveDivisor;
+    for (int index = 0; index < count; index++) {
+      operandBits |= values[index];
+    }
+    if (operandBits >>> Integer.SIZE == 0) {
+      // The wrapped product is the quotient's fraction, with enough bits for 32-bit operands.
+      long reciprocal = Long.divideUnsigned(-1, positiveDivisor) + 1;
+      for (int index = 0; index < count; index++) {
+        result[index] = Math.unsignedMultiplyHigh(values[index] * reciprocal, positiveDivisor);
+      }
+      return;
+    }
+    divideByConstant(values, positiveDivisor, count, result);
+    for (int index = 0; index < count; index++) {
+      result[index] = values[index] - result[index] * positiveDivisor;
+    }
+  }
+
   public static boolean divideArrays(long[] left, long[] right, int count, long[] result) {
     boolean isExact = true;
     for (int index = 0; index < count; index++) {
