@@ -16,7 +16,7 @@ public final class TypeCodec {
         .setKind(type.kind().name())
         .setPrecision(type.precision())
         .setScale(type.scale())
-        .addAllFields(encodeFields(type.fields()))
+        .addAllFields(type.fields().isEmpty() ? List.of() : encodeFields(type.fields()))
         .build();
   }
 
@@ -25,7 +25,7 @@ public final class TypeCodec {
         TypeKind.valueOf(type.getKind()),
         type.getPrecision(),
         type.getScale(),
-        decodeFields(type.getFieldsList()));
+        type.getFieldsCount() == 0 ? List.of() : decodeFields(type.getFieldsList()));
   }
 
   public static List<TypeDescriptor> encodeTypes(List<DataType> types) {

@@ -40,7 +40,24 @@ public final class QueryParser {
       if (Thread.currentThread().isInterrupted()) {
         throw new CancellationException("The parser was interrupted");
       }
-      return super.read(buffer, offset, length);
+      int count = super.read(buffer, offset, length);
+      if (count < 0) {
+        throw new EndOfTextException();
+      }
+      return count;
+    }
+  }
+
+  /**
+   * The generated lexer takes any {@link IOException} for the end of the text. Its own have stack
+   * traces, which take a third of the time to parse a short query.
+   */
+  private static final class EndOfTextException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
     }
   }
 

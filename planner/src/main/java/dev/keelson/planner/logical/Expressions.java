@@ -114,6 +114,9 @@ public final class Expressions {
 
   /** Returns whether every evaluation on the same row gives the same value. */
   public static boolean isDeterministic(Expression expression) {
+    if (!expression.hasCall()) {
+      return true;
+    }
     Call call = expression.getCall();
     return FunctionLibrary.isDeterministic(call)
         && call.getArgumentsList().stream().allMatch(Expressions::isDeterministic);

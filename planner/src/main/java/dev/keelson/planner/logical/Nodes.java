@@ -161,11 +161,17 @@ public final class Nodes {
 
   /** Returns whether every run of {@code operator} on the same rows gives the same rows. */
   public static boolean isDeterministic(PlanNode operator) {
-    return listExpressions(operator.getProject()).stream().allMatch(Expressions::isDeterministic)
-        && Expressions.isDeterministic(operator.getJoin().getResidualCondition())
-        && operator.getAggregate().getCallsList().stream()
-            .allMatch(call -> call.getClassName().isEmpty())
-        && operator.getWindow().getCallsList().stream()
-            .allMatch(call -> call.getFunction().getClassName().isEmpty());
+    return switch (operator.getKindCase()) {
+      case PROJECT ->
+          listExpressions(operator.getProject()).stream().allMatch(Expressions::isDeterministic);
+      case JOIN -> Expressions.isDeterministic(operator.getJoin().getResidualCondition());
+      case AGGREGATE ->
+          operator.getAggregate().getCallsList().stream()
+              .allMatch(call -> call.getClassName().isEmpty());
+      case WINDOW ->
+          operator.getWindow().getCallsList().stream()
+              .allMatch(call -> call.getFunction().getClassName().isEmpty());
+      default -> true;
+    };
   }
 }

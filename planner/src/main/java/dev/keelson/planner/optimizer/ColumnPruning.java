@@ -15,6 +15,7 @@ import dev.keelson.protocol.plan.WindowCall;
 import dev.keelson.protocol.plan.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +118,7 @@ final class ColumnPruning {
           inputs.get(0, firstInputCount),
           inputs.get(firstInputCount, Math.max(firstInputCount, inputs.length())));
     }
-    return node.getInputs().stream().map(_ -> inputs).toList();
+    return Collections.nCopies(node.getInputs().size(), inputs);
   }
 
   /** Returns the operator with only {@code outputs}, and its input columns mapped. */
@@ -242,6 +243,9 @@ final class ColumnPruning {
   }
 
   private static <T> List<T> select(List<T> elements, BitSet indexes) {
+    if (indexes.length() == elements.size() && indexes.cardinality() == elements.size()) {
+      return List.copyOf(elements);
+    }
     return indexes.stream().mapToObj(elements::get).toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.worker.batch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
@@ -40,7 +41,6 @@ import dev.keelson.worker.shuffle.OutputStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -228,15 +228,14 @@ final class TaskExecution implements AttemptBody {
     // The padded task index makes the names of files sort in the order of an ORDER BY.
     String name =
         WriterNames.createUniqueName(
-            String.format(
-                Locale.ROOT,
-                "s%d-t%06d-e%d-a%d-r%d-n%d",
-                id.getStage().getStageId(),
-                id.getTaskIndex(),
-                id.getEpoch(),
-                id.getSequenceNumber(),
-                runIndex,
-                specification.nodeIndex()));
+            String.join(
+                "-",
+                "s" + id.getStage().getStageId(),
+                "t" + Strings.padStart(Integer.toString(id.getTaskIndex()), 6, '0'),
+                "e" + id.getEpoch(),
+                "a" + id.getSequenceNumber(),
+                "r" + runIndex,
+                "n" + specification.nodeIndex()));
     return switch (node.getKindCase()) {
       case SINK -> {
         TableSink sink = services.connectors().createSink(node.getSink().getSink());
