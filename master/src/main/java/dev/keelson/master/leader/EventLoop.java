@@ -1,6 +1,9 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.raft.LeadershipLostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -25,6 +28,11 @@ public final class EventLoop implements Executor {
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Map<Thread, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
   private final Runnable wakeup;
+  private final List<Runnable> delayedEvents = new ArrayList<>();
+
+  /** The earliest deadline of the {@code delayedEvents}. */
+  private long deadlineMillis = Long.MAX_VALUE;
+
   private volatile boolean started;
   private volatile boolean stopped;
 
@@ -63,6 +71,32 @@ public final class EventLoop implements Executor {
   public void executeLazily(Runnable event) {
     if (!stopped) {
       events.add(event);
+    }
+  }
+
+  /**
+   * Queues {@code event} after {@code maxDelay}, together with all other delayed events and in the
+   * order of these calls. Only an iteration or a further call notices that the delay has elapsed.
+   */
+  void executeBatched(Runnable event, Duration maxDelay) {
+    synchronized (delayedEvents) {
+      delayedEvents.add(event);
+      deadlineMillis = Math.min(deadlineMillis, getNowMillis() + maxDelay.toMillis());
+    }
+    if (queueDueEvents()) {
+      wakeup.run();
+    }
+  }
+
+  private boolean queueDueEvents() {
+    synchronized (delayedEvents) {
+      if (getNowMillis() < deadlineMillis) {
+        return false;
+      }
+      delayedEvents.forEach(this::executeLazily);
+      delayedEvents.clear();
+      deadlineMillis = Long.MAX_VALUE;
+      return true;
     }
   }
 
@@ -110,6 +144,7 @@ public final class EventLoop implements Executor {
 
   /** Runs one group of events, and returns the longest time in milliseconds until the next call. */
   public long runIteration(LongSupplier iterationEnd) {
+    var _ = queueDueEvents();
     Runnable event;
     for (int eventCount = 0;
         eventCount < MAX_EVENTS_PER_ITERATION && (event = events.poll()) != null;

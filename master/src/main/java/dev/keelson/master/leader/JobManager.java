@@ -16,6 +16,7 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -176,24 +177,33 @@ public final class JobManager {
     return new JobHandover(context, machines, streamJobs, jobId, steps);
   }
 
-  /** Starts a query whose submission is not in the log yet. Any thread may call it. */
-  public void startDeferredJob(DeferredSubmission submission, JobPlan plan, List<PlanStep> steps) {
+  /**
+   * Starts a query whose submission is not in the log yet. Any thread may call it.
+   *
+   * @param maxDelay how long the query may wait to share a scheduler pass and the messages to the
+   *     workers with others
+   */
+  public void startDeferredJob(
+      DeferredSubmission submission, JobPlan plan, List<PlanStep> steps, Duration maxDelay) {
     String jobId = submission.getJobId();
-    loop.execute(
+    loop.executeBatched(
         () -> {
           sessions.trackBatchJob(jobId);
           batchJobs.addJob(jobId, new BatchJobManager.BatchJob(plan, steps, List.of()));
-        });
+        },
+        maxDelay);
+    // This event must follow the one above, so it takes the same queue.
     submission.addListener(
         () ->
-            loop.execute(
+            loop.executeBatched(
                 () -> {
                   // No outcome is reported for a job that the log has refused, or has added as
                   // finished.
                   if (batchJobs.hasJob(jobId) && !context.state().getJobs().isJobLive(jobId)) {
                     removeQuery(jobId);
                   }
-                }));
+                },
+                Duration.ZERO));
   }
 
   private void removeQuery(String jobId) {

@@ -64,6 +64,7 @@ public final class JobSubmitter {
   private final LoadKeys loadKeys;
   private final StreamAdmission streamAdmission;
   private final CatalogAdmission catalogAdmission;
+  private final PlanningSupervisor planning;
   private final SubmissionPlanner planner;
   private final StreamEditor streamEditor;
   private final ViewRefresher views;
@@ -82,6 +83,7 @@ public final class JobSubmitter {
     this.loadKeys = new LoadKeys(context);
     this.loop = loop;
     this.jobs = jobs;
+    this.planning = planning;
     this.catalogAdmission = new CatalogAdmission(context);
     this.streamAdmission = new StreamAdmission(context);
     this.planner =
@@ -357,8 +359,9 @@ public final class JobSubmitter {
                 planned.jobId(),
                 submission,
                 builder ->
-                    planner.storePlan(planned.jobId(), planned.plan(), planned.steps(), builder));
-    jobs.startDeferredJob(deferred, planned.plan(), planned.steps());
+                    planner.storePlan(planned.jobId(), planned.plan(), planned.steps(), builder),
+                planning::getBatchingDelay);
+    jobs.startDeferredJob(deferred, planned.plan(), planned.steps(), planning.getBatchingDelay());
     PlanStep step = planned.steps().getFirst();
     double taskSeconds =
         step.getRemainingCost()

@@ -57,6 +57,7 @@ public final class Leader {
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("leader-job-", 0).daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final PlanningSupervisor planning;
   private final LeaderCore core;
   private final JobManager jobs;
   private final LogRollbackDetector rollbackDetector;
@@ -74,7 +75,7 @@ public final class Leader {
     long epoch = context.epoch();
     loop = EventLoop.createForThread(epoch, loopThread);
     streamLoop = EventLoop.createForThread(epoch, streamThread);
-    PlanningSupervisor planning = new PlanningSupervisor(settings.planningLimits());
+    planning = new PlanningSupervisor(settings.planningLimits());
     LeaderEnvironment environment =
         new LeaderEnvironment(
             loop,
@@ -215,7 +216,7 @@ public final class Leader {
 
   /** Blocks until a quorum has confirmed that no later leader preceded this call. */
   public void confirmLeadership() {
-    context.log().confirmLeadership();
+    context.log().confirmLeadership(planning.getBatchingDelay());
   }
 
   /** Returns whether {@link #confirmLeadership} succeeds within {@code timeout}. */

@@ -94,7 +94,9 @@ public final class LeadershipManager implements LeadershipListener, AutoCloseabl
 
   @Override
   public void handleLeadershipGained(LeaderLog leaderLog) {
-    DecisionLog log = new DecisionLog(leaderLog::append, InstantSource.system());
+    DecisionLog log =
+        new DecisionLog(
+            (record, maxDelay) -> leaderLog.append(record, maxDelay), InstantSource.system());
     if (!storageVerifier.beginEpoch(log)) {
       leaderLog.close();
       return;

@@ -12,6 +12,7 @@ import dev.keelson.master.commit.ReadIsolation;
 import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.migration.stream.PlannedResume;
 import dev.keelson.master.planning.ConcurrentWriters;
+import dev.keelson.master.planning.FirstStepPlanner;
 import dev.keelson.master.planning.PlanSizes;
 import dev.keelson.master.planning.PlanningSupervisor;
 import dev.keelson.master.state.BlobStore;
@@ -46,6 +47,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +143,15 @@ final class SubmissionPlanner {
         request.resumeJobId() == null
             ? null
             : planResume(request, script, checkpoint, pins, requester);
-    JobPlan plan = resume == null ? planAndPinInputs(script, pins, requester) : resume.plan();
+    FirstStepPlanner stepPlanner = new FirstStepPlanner(planning, shape.orElse(ASSUMED_SHAPE));
+    Consumer<JobPlan> stepPreparer =
+        planned -> {
+          if (shape.isPresent() && isSmallQuery(planned, jobId)) {
+            stepPlanner.prepareStep(planned.getBatchPlannerState());
+          }
+        };
+    JobPlan plan =
+        resume == null ? planAndPinInputs(script, pins, requester, stepPreparer) : resume.plan();
     CatalogTransaction transaction = plan.getCatalogTransaction();
     plan = plan.toBuilder().clearCatalogTransaction().build();
     if (!plan.hasStream()) {
@@ -153,11 +163,7 @@ final class SubmissionPlanner {
         plan.hasBatchPlannerState() && (shape.isPresent() || refersToJobDirectory(plan, jobId));
     List<PlanStep> steps =
         needsStep
-            ? planning
-                .planNextStep(
-                    plan.getBatchPlannerState(), List.of(), shape.orElse(ASSUMED_SHAPE), requester)
-                .stream()
-                .toList()
+            ? stepPlanner.planStep(plan.getBatchPlannerState(), requester).stream().toList()
             : List.of();
     long planBytes = PlanBudget.computePlanBytes(plan, steps);
     if (!planBudget.reserveJob(jobId, planBytes, !plan.hasStream()) || shape.isEmpty()) {
@@ -263,6 +269,13 @@ final class SubmissionPlanner {
         && steps.getFirst().getStagesList().stream().noneMatch(Stage::getIsNondeterministic);
   }
 
+  private boolean isSmallQuery(JobPlan plan, String jobId) {
+    return plan.hasBatchPlannerState()
+        && plan.getSinksCount() == 0
+        && plan.getSerializedSize() <= MAX_DEFERRED_PLAN_BYTES
+        && !refersToJobDirectory(plan, jobId);
+  }
+
   private Optional<ClusterShape> findClusterShape() {
     long nowMillis = loop.getNowMillis();
     if (recentShape instanceof RecentShape recent && nowMillis < recent.expiryMillis()) {
@@ -310,14 +323,19 @@ final class SubmissionPlanner {
           ResumeContext resume =
               new ResumeContext(
                   operatorIds, sourceIds, isScriptUnchanged, rules, columns, conditions);
-          return planAndPinInputs(script.withResume(resume), pins, requester);
+          return planAndPinInputs(script.withResume(resume), pins, requester, _ -> {});
         });
   }
 
+  /** {@code planListener} runs on the planner's thread, in each attempt. */
   private JobPlan planAndPinInputs(
-      ScriptRequest script, TablePins pins, SubmissionRequester requester)
+      ScriptRequest script,
+      TablePins pins,
+      SubmissionRequester requester,
+      Consumer<JobPlan> planListener)
       throws InterruptedException {
-    return inputPinner.pinInputs(session -> planJob(script, session, pins, requester), requester);
+    return inputPinner.pinInputs(
+        session -> planJob(script, session, pins, requester, planListener), requester);
   }
 
   private static JobPlan addRandomSeed(JobPlan plan) {
@@ -360,7 +378,8 @@ final class SubmissionPlanner {
       ScriptRequest script,
       ReadIsolation.ReadSession session,
       TablePins pins,
-      SubmissionRequester requester)
+      SubmissionRequester requester,
+      Consumer<JobPlan> planListener)
       throws InterruptedException {
     ConnectorContext shared = context.connectorContext();
     ConnectorContext observed =
@@ -369,6 +388,12 @@ final class SubmissionPlanner {
             shared.storageUri(),
             shared.environment(),
             session.observePins(pins));
-    return planning.runPlanner(() -> plans.planScript(script, observed), requester);
+    return planning.runPlanner(
+        () -> {
+          JobPlan plan = plans.planScript(script, observed);
+          planListener.accept(plan);
+          return plan;
+        },
+        requester);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +35,8 @@ public final class PlanningSupervisor {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
   private static final int START_PERMIT_COUNT = 4;
   private static final int EXPENSIVE_PERMIT_COUNT = 2;
+  private static final long MIN_PLANNING_MILLIS = 1;
+  private static final long MAX_BATCHING_DELAY_MILLIS = 25;
 
   /** The client on whose behalf a planner runs. One thread at a time calls each method. */
   public interface Requester {
@@ -68,6 +71,7 @@ public final class PlanningSupervisor {
   private final Map<String, Semaphore> startPermitsByQueue = new ConcurrentHashMap<>();
   private final Semaphore expensivePermits = new Semaphore(EXPENSIVE_PERMIT_COUNT, true);
   private final Set<PlanningAttempt<?>> attempts = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger queuedPlannerCount = new AtomicInteger();
 
   public PlanningSupervisor(PlanningLimits limits) {
     this(limits, HeapGauge.createForProcess());
@@ -100,10 +104,25 @@ public final class PlanningSupervisor {
       ClusterShape cluster,
       Requester requester)
       throws InterruptedException {
-    Optional<PlanStep> step =
-        runPlanner(() -> StagePlanner.planNextStep(plannerState, statistics, cluster), requester);
+    return runPlanner(() -> planCheckedStep(plannerState, statistics, cluster), requester);
+  }
+
+  /** Like {@link #planNextStep}, for a planner that is already supervised. */
+  static Optional<PlanStep> planCheckedStep(
+      ByteString plannerState, Collection<ExchangeStatistics> statistics, ClusterShape cluster) {
+    Optional<PlanStep> step = StagePlanner.planNextStep(plannerState, statistics, cluster);
     step.ifPresent(planned -> PlanSizes.checkStep(planned, cluster.workerCount()));
     return step;
+  }
+
+  /**
+   * Returns how long a client's request may wait to share a log batch with others. It is zero
+   * unless planners wait for start permits, and ends about when the last of them starts, so the
+   * leader does not become idle. See journal/query-batching.md.
+   */
+  public Duration getBatchingDelay() {
+    return Duration.ofMillis(
+        Math.min(MAX_BATCHING_DELAY_MILLIS, queuedPlannerCount.get() * MIN_PLANNING_MILLIS));
   }
 
   /** Watches one attempt, and owns the permits that it holds. */
@@ -125,8 +144,14 @@ public final class PlanningSupervisor {
           startPermitsByQueue.computeIfAbsent(
               requester.getQueueName(), _ -> new Semaphore(START_PERMIT_COUNT, true));
       Semaphore permits = tier == Tier.FIRST ? startPermits : expensivePermits;
-      while (!permits.tryAcquire(getPermitCount(), 1, TimeUnit.SECONDS)) {
-        checkConnection();
+      int queuedCount = tier == Tier.FIRST ? 1 : 0;
+      queuedPlannerCount.addAndGet(queuedCount);
+      try {
+        while (!permits.tryAcquire(getPermitCount(), 1, TimeUnit.SECONDS)) {
+          checkConnection();
+        }
+      } finally {
+        queuedPlannerCount.addAndGet(-queuedCount);
       }
       heldPermits.add(permits);
       attempt = new PlanningAttempt<>(planner, heap.usedBytes().getAsLong(), heap.maxBytes() / 32);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.raft.RecordBatch;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,10 @@ public final class LeaderLog {
   private final Queue<PendingRecord> queuedRecords = new ArrayDeque<>();
   private List<PendingRecord> recordsInFlight = List.of();
   private long batchStartNanos;
+
+  /** The earliest deadline of the {@code queuedRecords}. */
+  private long nextBatchNanos;
+
   private boolean closed;
 
   /** {@code replicator} completes with whether the batch was committed and applied. */
@@ -46,6 +51,14 @@ public final class LeaderLog {
    * on disk and this member has applied it, or fail with {@link LeadershipLostException}.
    */
   public CompletableFuture<Void> append(ByteString record) {
+    return append(record, Duration.ZERO);
+  }
+
+  /**
+   * Like {@link #append(ByteString)}, but {@code record} starts no batch before {@code maxDelay}
+   * has elapsed. It joins any earlier batch, so it never delays another record.
+   */
+  public CompletableFuture<Void> append(ByteString record, Duration maxDelay) {
     if (record.size() > MAX_RECORD_BYTES) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -53,13 +66,24 @@ public final class LeaderLog {
               .formatted(record.size(), MAX_RECORD_BYTES));
     }
     PendingRecord pending = new PendingRecord(record, new CompletableFuture<>());
+    long deadlineNanos = System.nanoTime() + maxDelay.toNanos();
+    boolean hasEarliestDeadline;
     synchronized (this) {
       if (closed) {
         return CompletableFuture.failedFuture(new LeadershipLostException(epoch));
       }
+      hasEarliestDeadline = queuedRecords.isEmpty() || deadlineNanos - nextBatchNanos < 0;
+      if (hasEarliestDeadline) {
+        nextBatchNanos = deadlineNanos;
+      }
       queuedRecords.add(pending);
     }
-    sendNextBatch();
+    if (maxDelay.isZero()) {
+      sendNextBatch();
+    } else if (hasEarliestDeadline) {
+      CompletableFuture.delayedExecutor(maxDelay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(this::sendNextBatch);
+    }
     return pending.applied();
   }
 
@@ -72,7 +96,9 @@ public final class LeaderLog {
     RecordBatch.Builder batch = RecordBatch.newBuilder().setEpoch(epoch);
     List<PendingRecord> records = new ArrayList<>();
     synchronized (this) {
-      if (!recordsInFlight.isEmpty() || queuedRecords.isEmpty()) {
+      if (!recordsInFlight.isEmpty()
+          || queuedRecords.isEmpty()
+          || System.nanoTime() - nextBatchNanos < 0) {
         return;
       }
       for (int batchBytes = 0; batchBytes < MAX_RECORD_BYTES && !queuedRecords.isEmpty(); ) {

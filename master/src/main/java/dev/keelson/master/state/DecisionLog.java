@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,13 +26,22 @@ import java.util.function.Supplier;
  * durable and applied to the {@link ReplicatedState}, or throws {@link LeadershipLostException}.
  */
 public final class DecisionLog {
-  private final Function<ByteString, CompletableFuture<Void>> appender;
+  private final BiFunction<ByteString, Duration, CompletableFuture<Void>> appender;
   private final InstantSource clock;
   private final Map<String, DeferredSubmission> deferredSubmissionsByJobId =
       new ConcurrentHashMap<>();
 
-  /** {@code appender} behaves as {@link dev.keelson.master.raft.LeaderLog#append}. */
+  /** Creates a log that delays no record. */
   public DecisionLog(Function<ByteString, CompletableFuture<Void>> appender, InstantSource clock) {
+    this((record, _) -> appender.apply(record), clock);
+  }
+
+  /**
+   * {@code appender} behaves as {@link dev.keelson.master.raft.LeaderLog#append(ByteString,
+   * Duration)}.
+   */
+  public DecisionLog(
+      BiFunction<ByteString, Duration, CompletableFuture<Void>> appender, InstantSource clock) {
     this.appender = appender;
     this.clock = clock;
   }
@@ -50,15 +60,24 @@ public final class DecisionLog {
    * Lets a query run before {@code submission} is appended.
    *
    * @param planWriter adds the plan to the submission, without blocking
+   * @param maxResultDelay returns how long a record with the result may wait for a batch
    */
   public DeferredSubmission deferSubmission(
-      String jobId, Submission submission, Consumer<Submission.Builder> planWriter) {
+      String jobId,
+      Submission submission,
+      Consumer<Submission.Builder> planWriter,
+      Supplier<Duration> maxResultDelay) {
     DeferredSubmission deferred =
         new DeferredSubmission(
             jobId,
             submission.toBuilder().setStartTimeMillis(clock.millis()).build(),
             planWriter,
-            this::sendRecord);
+            record ->
+                sendRecord(
+                    record,
+                    record.getSubmission().hasImmediateCommit()
+                        ? maxResultDelay.get()
+                        : Duration.ZERO));
     deferredSubmissionsByJobId.put(jobId, deferred);
     deferred.addListener(() -> deferredSubmissionsByJobId.remove(jobId));
     return deferred;
@@ -111,13 +130,18 @@ public final class DecisionLog {
 
   /** Blocks until a quorum has confirmed that the state was up to date at the time of the call. */
   public void confirmLeadership() {
-    awaitAppend(appender.apply(ByteString.EMPTY));
+    confirmLeadership(Duration.ZERO);
+  }
+
+  /** Like {@link #confirmLeadership()}, but waits up to {@code maxDelay} to share a batch. */
+  public void confirmLeadership(Duration maxDelay) {
+    awaitAppend(appender.apply(ByteString.EMPTY, maxDelay));
   }
 
   /** Returns whether {@link #confirmLeadership} succeeds within {@code timeout}. */
   public boolean tryConfirmLeadership(Duration timeout) {
     return appender
-        .apply(ByteString.EMPTY)
+        .apply(ByteString.EMPTY, Duration.ZERO)
         .handle((_, error) -> error == null)
         .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
         .join();
@@ -126,16 +150,17 @@ public final class DecisionLog {
   private CompletableFuture<Void> submitRecord(LogRecord.Builder record) {
     return deferredSubmissionsByJobId.get(record.getJobId()) instanceof DeferredSubmission deferred
         ? deferred.appendRecord(record)
-        : sendRecord(record);
+        : sendRecord(record, Duration.ZERO);
   }
 
-  private CompletableFuture<Void> sendRecord(LogRecord.Builder record) {
+  private CompletableFuture<Void> sendRecord(LogRecord.Builder record, Duration maxDelay) {
     return appender.apply(
         record
             .setFormatVersion(ReplicatedState.FORMAT_VERSION)
             .setTimeMillis(clock.millis())
             .build()
-            .toByteString());
+            .toByteString(),
+        maxDelay);
   }
 
   static void awaitAppend(CompletableFuture<Void> append) {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -205,6 +206,41 @@ final class PlanningSupervisorTest {
         .allSatisfy(
             result -> assertThat(result.exceptionNow()).hasMessageContaining("disconnected"));
     assertThat(runningPlannerCount).hasValue(0);
+  }
+
+  @Test
+  void delaysBatchesOnlyWhilePlannersWaitForStartPermits() throws InterruptedException {
+    // A supervisor that blocks in its first sample keeps its start permit.
+    CompletableFuture<Long> heapSample = new CompletableFuture<>();
+    CountDownLatch heldPermits = new CountDownLatch(4);
+    PlanningSupervisor supervisor =
+        new PlanningSupervisor(
+            new PlanningLimits(LONG_TIME, LONG_TIME),
+            new HeapGauge(
+                HEAP_BYTES,
+                () -> {
+                  heldPermits.countDown();
+                  return heapSample.join();
+                }));
+    Callable<String> client = () -> supervisor.runPlanner(() -> "plan", requester);
+    List<Future<String>> results = new ArrayList<>();
+
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      try {
+        Collections.nCopies(4, client).forEach(task -> results.add(clients.submit(task)));
+        heldPermits.await();
+        assertThat(supervisor.getBatchingDelay()).isZero();
+        Collections.nCopies(3, client).forEach(task -> results.add(clients.submit(task)));
+        while (supervisor.getBatchingDelay().toMillis() != 3) {
+          Thread.sleep(1);
+        }
+      } finally {
+        heapSample.complete(0L);
+      }
+    }
+
+    assertThat(results).extracting(Future::resultNow).containsOnly("plan");
+    assertThat(supervisor.getBatchingDelay()).isZero();
   }
 
   /** Ends only by an interrupt. */

@@ -2,6 +2,7 @@ package dev.keelson.master.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +25,29 @@ class QuerySimulationTest {
 
     assertThat(query.loggedRecordCount).isOne();
     waitUntilWorkersAreEmpty(cluster);
+  }
+
+  @Test
+  void startsDelayedQueriesOnAnIdleLeader() {
+    Duration delay = Duration.ofMillis(25);
+    SimulatedJob first = cluster.submitQuery(JobShape.createChain(2, 2, 5), 60_000, delay);
+    SimulatedJob second = cluster.submitQuery(JobShape.createChain(2, 2, 5), 60_000, delay);
+
+    cluster.waitForSuccess(first);
+    cluster.waitForSuccess(second);
+
+    assertThat(List.of(first.loggedRecordCount, second.loggedRecordCount)).containsOnly(1);
+    waitUntilWorkersAreEmpty(cluster);
+  }
+
+  @Test
+  void startsDelayedQueryOnceItIsLogged() {
+    SimulatedJob query = cluster.submitQuery(JobShape.createChain(2, 2, 5), 0, Duration.ofDays(1));
+
+    cluster.advanceTime(5_000);
+
+    assertThat(query.hasEnded()).isTrue();
+    cluster.waitForSuccess(query);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.control.Assignment;
 import dev.keelson.protocol.plan.JobPlan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -87,6 +88,10 @@ final class SimulatedCluster {
 
   /** Submits a job without sinks, which is logged after at most {@code deferralMillis}. */
   SimulatedJob submitQuery(JobShape shape, long deferralMillis) {
+    return submitQuery(shape, deferralMillis, Duration.ZERO);
+  }
+
+  SimulatedJob submitQuery(JobShape shape, long deferralMillis, Duration maxStartDelay) {
     SimulatedJob job =
         new SimulatedJob("job-" + jobs.size(), shape, Map.of(), events.getNowMillis());
     job.isQuery = true;
@@ -94,7 +99,8 @@ final class SimulatedCluster {
     leader.submitQuery(
         job.id,
         JobPlan.newBuilder().setBatchPlannerState(job.encodePlannerState(0)).build(),
-        deferralMillis);
+        deferralMillis,
+        maxStartDelay);
     return job;
   }
 

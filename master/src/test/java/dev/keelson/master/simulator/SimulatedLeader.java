@@ -219,15 +219,16 @@ final class SimulatedLeader extends SimulatedProcess {
     mainThread.loop.execute(() -> core.getJobs().startJob(jobId, plan, List.of(), checkpoint));
   }
 
-  void submitQuery(String jobId, JobPlan plan, long deferralMillis) {
+  void submitQuery(String jobId, JobPlan plan, long deferralMillis, Duration maxStartDelay) {
     DeferredSubmission submission =
         context
             .log()
             .deferSubmission(
                 jobId,
                 Submission.newBuilder().setRequestId(jobId).build(),
-                builder -> builder.setPlan(context.blobs().writeEncryptedBlob(jobId, plan)));
-    core.getJobs().startDeferredJob(submission, plan, List.of());
+                builder -> builder.setPlan(context.blobs().writeEncryptedBlob(jobId, plan)),
+                () -> Duration.ZERO);
+    core.getJobs().startDeferredJob(submission, plan, List.of(), maxStartDelay);
     postAction(deferralMillis, submission::appendSubmission);
   }
 
