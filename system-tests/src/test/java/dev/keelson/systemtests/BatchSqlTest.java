@@ -20,6 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,25 @@ class BatchSqlTest {
 
   private static List<List<String>> runQuery(String script) {
     return cluster.getRunner().runQuery(SubmitJobRequest.forScript(NUMBERS + script));
+  }
+
+  /** The clients outnumber the planners, so the leader batches their records and starts. */
+  @Test
+  void givesEachOfManyConcurrentQueriesItsOwnResult() throws InterruptedException {
+    List<Callable<List<List<String>>>> queries = new ArrayList<>();
+    List<List<List<String>>> expectedResults = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      String script =
+          "CREATE TABLE few WITH ('connector' = 'range', 'end' = '100'); SELECT SUM(id) + %d FROM few"
+              .formatted(index);
+      queries.add(() -> runQuery(script));
+      expectedResults.add(List.of(List.of(Integer.toString(4950 + index))));
+    }
+
+    try (ExecutorService clients = Executors.newFixedThreadPool(20)) {
+      assertThat(clients.invokeAll(queries).stream().map(Future::resultNow).toList())
+          .isEqualTo(expectedResults);
+    }
   }
 
   @Test
