@@ -15,6 +15,11 @@
 
 A query need not have a unique key, but an upsert needs one. A hash of the row could collide and would scatter over all files. `RowIdOperator` instead stores an id and a count for each distinct row, and the table has the id and the copy's index as hidden columns. This costs one more copy of the view in state. A view that only appends has neither.
 
+## Concurrent refreshes
+
+The success of a `FULL` refresh drops the old table, which cancelled an incremental refresh that still wrote it. Refreshes of one table now wait for each other. The continuation of a view with a freshness does not wait, so the view stays current during a fill.
+Neither does `OR REPLACE`, because it is the remedy for a query whose refresh never ends. Submitting the statements one after another did not reproduce the bug; eight concurrent clients did.
+
 ## A wrong guess
 
 A fill of 1 million groups from 10 million rows took 37 s on 4 cores of a loaded machine. Its partial checkpoints seemed to be the cause, since each emits all changed groups. Deferring them while the sources read gave 33 s, within the noise, and was not kept. The profile has 27% in the stream aggregate, 19% in holding, numbering and writing the changes, and 17% in the publisher, which is one thread. A fill therefore costs much more than the batch query.

@@ -8,6 +8,7 @@ import dev.keelson.api.client.JobStatus;
 import dev.keelson.api.client.KeelsonClient;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.systemtests.harness.Conditions;
+import dev.keelson.testservices.KafkaServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,15 @@ class StreamLifecycleTest {
   @MethodSource("listSeeds")
   void keepsTotalsExactThroughRandomEdits(long seed) throws Exception {
     new EditScenario(cluster, seed).runEdits(Integer.getInteger("keelson.test.edits", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aggregatesRandomChangelogsUnderNodeFaults(long seed) throws Exception {
+    try (KafkaServer kafka = KafkaServer.start()) {
+      new ChangelogScenario(cluster, kafka, seed)
+          .runRounds(Integer.getInteger("keelson.test.rounds", 2));
+    }
   }
 
   @ParameterizedTest
