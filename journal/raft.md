@@ -171,3 +171,33 @@ The guess that disk stalls explained all such failures was wrong: they recurred 
   first vote costs about 1 s more. With a one-way delay of 400 ms, the whole random range of the timeout, the group still elected nobody in 60 s.
 - For an append without a previous entry, Ratis commits one index too many. A member that had led term 1 for a moment committed its own entry 0 on the next
   leader's heartbeat, and then refused that leader's entries forever. `RatisMember` now limits the commit index.
+
+## Slow votes on an idle machine
+
+That fix ended the short timeout when the first reply arrived. Ratis interrupts its vote requests at the timeout, so with votes slower than 150 ms no reply
+arrived. The test, with a delay of 160 ms, passed only if a busy machine postponed an interrupt by 10 ms. The timeout now ends before the first request.
+The guess that stale requests queue behind each other was wrong: no group got beyond the pre-vote, which writes nothing.
+
+| Delay of a vote request | Groups without a leader after 15 s, before | Time to the first leader now |
+|---|---|---|
+| 0 | 0 of 8 | 0.12-0.17 s |
+| 160 ms | 6 of 8 | 0.42-0.50 s |
+| 250 ms | 8 of 8 | 0.62-0.67 s |
+| 800 ms | Not measured | 1.7-1.8 s |
+
+A harder case makes all members candidates first, with three or five members, all or a bare majority running, and delays of 0 to 800 ms. All 90 groups
+had a leader within two terms and 6.2 s. With 160 ms and a random delay of every `fsync`, all 20 groups were ready within 5.7 s at a mean of 0.3 s, and within 15 s at 0.8 s.
+At 1.5 s, which exceeds the election timeout, 6 of 20 were. Ratis reads that timeout once, so it cannot grow after a failed round.
+
+Rejected: a candidate withdraws if it grants a pre-vote to a lower id during its own. 16 of the 90 groups then needed a second term, against 18.
+
+## Repeated runs of the log's tests
+
+Four JVMs shared four cores, and two of them had a delayed `fsync`.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Replacing a leader with a hung disk took 40 s instead of 23 s, in 6 of 15 runs | It won the next election | It does not campaign for 5 s |
+| No leader after the first fault | A follower knew the leader but had no entry yet, and Ratis ignores the votes of empty logs | Tests wait until all members are ready |
+| A member refused its log | Probably after a second election, the log had a closed segment, which a snapshot purged. The test deleted that snapshot. | That member takes no snapshot |
+| An append fails, or a joining member stops | The overloaded JVM stalled for about an election timeout; one collection took 1.1 s | None |

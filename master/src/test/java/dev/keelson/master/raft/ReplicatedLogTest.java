@@ -341,16 +341,20 @@ class ReplicatedLogTest {
 
   @Test
   void memberJoinsWithALogThatEndsAfterTheLeadersSnapshot() throws Exception {
+    // This member takes no snapshot, so it keeps its whole log.
+    RaftMember removed = listFollowers().getFirst();
+    stopMember(removed);
+    running.put(
+        removed,
+        new TestMember(removed, group, directories.get(removed), false, Integer.MAX_VALUE));
+    waitUntilAllAreReady();
     appendRecords(SNAPSHOT_INTERVAL_ENTRIES + 10);
     TestMember leader = waitForLeader();
     var _ = waitForSnapshotFiles(leader.identity);
     appendRecords(5);
     assertConverged();
-    RaftMember removed = listFollowers().getFirst();
     stopMember(removed);
-    for (Path file : listFiles(directories.get(removed), "snapshot.")) {
-      Files.delete(file);
-    }
+    assertThat(listFiles(directories.get(removed), "snapshot.")).isEmpty();
     List<RaftMember> newGroup = new ArrayList<>(running.keySet());
     leader.log.setMembers(newGroup);
     newGroup.add(createMember("d"));

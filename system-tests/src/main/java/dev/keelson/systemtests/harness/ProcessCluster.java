@@ -128,7 +128,7 @@ public final class ProcessCluster implements FaultInjector, AutoCloseable {
     return DiskImage.copyFiles(cluster.getProcess(nodeId).getDataDirectory());
   }
 
-  /** Starts every node that is not running, and returns when all nodes are alive. */
+  /** Starts every node that is not running, and returns when all are alive and all masters vote. */
   public void restoreAllNodes() throws IOException {
     for (NodeDefinition node : cluster.getDefinition().nodes()) {
       if (silencedIds.contains(node.id())
@@ -137,6 +137,7 @@ public final class ProcessCluster implements FaultInjector, AutoCloseable {
       }
     }
     cluster.waitUntilAlive(cluster.getDefinition().nodes());
+    MasterReadiness.waitUntilAllAreReady(cluster);
   }
 
   @Override
