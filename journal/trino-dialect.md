@@ -32,9 +32,26 @@ The engine corrected these guesses, none of which its documentation settles:
 - A repeated local time is the earlier instant in a cast from a string, but depends on the zone's side of UTC in a cast from a timestamp.
 - The difference of two instants rounds their fractions of a millisecond separately.
 
+## The sign of zero
+
+Keelson's columns have no negative zero, so `1 / (-1 * 0e0)` was positive infinity. Only division, `power`, `atan2` and text can show the sign.
+
+| Option | Result |
+|---|---|
+| Store `-0.0` in this dialect | Not built. Hashing, sorting, joins and nested values all compare the stored bits. |
+| Fail at each zero that reaches such a call | Not built. It refuses `CAST(0e0 AS varchar)`, and dbt's surrogate keys of a column with a zero. |
+| Derive the sign in the logical plan | Constants are already folded there, and lambdas serialized. |
+| Derive it in the bound query | Chosen. |
+
+`ZeroSigns` builds a Boolean expression for the sign, and `ZeroSignRewriter` passes it to those calls. A call whose zeros are all positive keeps its kernel.
+Only a constant sign crosses an operator or a lambda, because any other would need a hidden column. Where the sign is unknown, the kernel computes both
+results and fails if they differ. The first version folded the `-0.0` for a text into a literal, which lost the sign again.
+
+`TrinoReferenceTest` compares the sign that each function gives to a zero with the engine's. That found one wrong rule, for `floor`.
+
 ## Remaining differences
 
-- Keelson's columns have no negative zero, so `1 / (-1 * 0e0)` is positive infinity.
+- A `-0.0` in a file of another engine is read as `0.0`, so its text has no sign.
 - Sums, moments and trigonometric functions of floating-point numbers can differ in the last digit. Trino's depend on the order of the rows
   and on the processor, and Keelson's must not.
 - `IN` and `ANY` with a subquery follow the standard's rules for NULL, as Trino documents. Its engine departs from them for rows with a NULL field.

@@ -148,9 +148,10 @@ public final class SyntaxNodes {
         position, value, new SqlDataTypeSpec(type, position));
   }
 
-  /** A negative number is one literal, so the least INT has the type INT. */
+  /** A negative number is one literal, so the least INT has the type INT. No literal is -0E0. */
   public static SqlNode createNegation(SqlParserPos position, SqlNode value) {
     return value instanceof SqlNumericLiteral number
+            && (number.isExact() || number.getValueAs(Double.class) != 0)
         ? SqlLiteral.createNegative(number, position.plus(value.getParserPosition()))
         : SqlStdOperatorTable.UNARY_MINUS.createCall(position, value);
   }

@@ -19,6 +19,7 @@ import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * operand is that body, serialized, so that no optimizer rule can move a part of it. The body's
  * columns are the lambda's parameters, and then the captured values, which are the last operands.
  */
-final class ClosureEvaluator extends Evaluator {
+public final class ClosureEvaluator extends Evaluator {
   private static final Set<ErrorCode> CAUGHT_CODES =
       Set.of(
           ErrorCode.DIVISION_BY_ZERO,
@@ -62,10 +63,18 @@ final class ClosureEvaluator extends Evaluator {
     this.memory = compiler.getMemory();
     ExpressionCompiler bodyCompiler = compiler.createBodyCompiler();
     this.bodyMemory = bodyCompiler.getMemory();
+    this.body = bodyCompiler.compileExpression(findBody(call).orElseThrow());
+  }
+
+  /** Returns the decoded first operand of {@code call}, if that is a serialized expression. */
+  public static Optional<Expression> findBody(Call call) {
+    BuiltInScalar function = BuiltInScalar.getFunction(call);
     try {
-      this.body =
-          bodyCompiler.compileExpression(
-              Expression.parseFrom(call.getArguments(0).getLiteral().getBytesValue()));
+      return switch (function) {
+        case TRY, ARRAY_TRANSFORM, ARRAY_FILTER, ARRAY_REDUCE ->
+            Optional.of(Expression.parseFrom(call.getArguments(0).getLiteral().getBytesValue()));
+        default -> Optional.empty();
+      };
     } catch (InvalidProtocolBufferException e) {
       throw new KeelsonException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -22,6 +22,7 @@ import dev.keelson.protocol.client.ClientType;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.TableDefinition;
+import dev.keelson.spi.option.SqlDialect;
 import java.util.List;
 import java.util.Optional;
 
@@ -153,11 +154,11 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     CatalogDefinition definition = analysis.getCatalog().getEditor().readDefinition(entry);
     if (entry.getKind() == CatalogEntry.Kind.VIEW) {
       return View.createText(
-          List.of("Create View"), List.of(List.of(DdlText.formatView(entry, definition))));
+          List.of("Create View"), List.of(List.of(formatView(entry, definition))));
     }
     String text =
         definition.hasView()
-            ? DdlText.formatView(entry, definition)
+            ? formatView(entry, definition)
             : DdlText.formatTable(name, analysis.describeEntry(entry), definition.getTable());
     if (Warehouse.isManaged(entry)) {
       // Another engine that is given the location must find a table there.
@@ -169,5 +170,15 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     return View.createText(
         List.of(definition.hasView() ? "Create Materialized View" : "Create Table"),
         List.of(List.of(text)));
+  }
+
+  /** Names the view's dialect, unless both it and the script have Keelson's. */
+  private String formatView(CatalogEntry entry, CatalogDefinition definition) {
+    String dialect = definition.getView().getDialect();
+    String text = DdlText.formatView(entry, definition);
+    return dialect.equals(SqlDialect.KEELSON.getName())
+            && analysis.getScope().getDialect() == SqlDialect.KEELSON
+        ? text
+        : "-- Dialect: %s\n%s".formatted(dialect, text);
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.trino.StrictCasts;
 import dev.keelson.execution.expression.function.trino.TemporalText;
 import dev.keelson.execution.expression.function.trino.TimeZones;
+import dev.keelson.spi.function.BuiltInScalar;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -100,9 +101,12 @@ record TrinoLiterals(Calls calls) {
       }
       default -> {
         DataType type = DataType.of(TypeKind.valueOf(kind.name()));
-        long value =
-            ColumnValues.encodeLong(
-                type, StrictCasts.parseValue(type.kind(), text, 0, TimeZones.UTC));
+        Object parsedValue = StrictCasts.parseValue(type.kind(), text, 0, TimeZones.UTC);
+        if (parsedValue.equals(-0.0) || parsedValue.equals(-0.0f)) {
+          yield calls.createCall(
+              BuiltInScalar.NEGATE, TrinoType.createSimple(kind), parseLiteral(kind, "0"));
+        }
+        long value = ColumnValues.encodeLong(type, parsedValue);
         yield kind.isInteger()
             ? Calls.createNumber(BigDecimal.valueOf(value), TrinoType.createSimple(kind))
             : createStoredValue(value, TrinoType.createSimple(kind));

@@ -6,16 +6,26 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.execution.expression.function.trino.TimeZones;
+import dev.keelson.planner.dialect.ZeroSignRewriter.Consumers;
 import dev.keelson.planner.expression.Coercions;
 import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.logical.Nodes;
+import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.script.QueryText;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TypeDescriptor;
 import dev.keelson.spi.function.BuiltInScalar;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexNode;
@@ -28,9 +38,15 @@ public final class TrinoSession {
   /** The release of Trino whose values the dialect gives. */
   public static final String VERSION = "476";
 
+  /** A table or a view. {@code dialectView} is the node of a view in this dialect. */
+  public record ScanInput(int columnCount, Optional<LogicalNode> dialectView) {}
+
   private final String zone;
   private final TrinoCasts casts;
   private final Set<String> outputZones = new HashSet<>();
+
+  /** The signs of the zeros in each column of the queries that have been translated. */
+  private final Map<LogicalNode, Map<Consumers, List<RexNode>>> outputSigns = new HashMap<>();
 
   public TrinoSession(String zoneName) {
     zone = TimeZones.parseZone(zoneName).getId();
@@ -44,6 +60,49 @@ public final class TrinoSession {
 
   public RexNode bindExpression(SqlNode expression, QueryScope scope) {
     return new TrinoBinder(zone, scope).bindNode(expression, Frame.EMPTY);
+  }
+
+  /** Applies {@code translator} to {@code query}, once its calls have the signs of their zeros. */
+  public LogicalNode translateQuery(
+      BoundRelation query,
+      Function<BoundRelation.Scan, ScanInput> inputs,
+      Function<BoundRelation, LogicalNode> translator) {
+    BoundRelation relation = query;
+    Map<Consumers, List<RexNode>> signs = new EnumMap<>(Consumers.class);
+    for (Consumers consumers : Consumers.values()) {
+      ZeroSignRewriter.SignedRelation result =
+          new ZeroSignRewriter(consumers, scan -> listZeroSigns(inputs.apply(scan), consumers))
+              .rewriteRelation(relation, List.of());
+      relation = result.relation();
+      signs.put(consumers, result.signs());
+    }
+    LogicalNode node = translator.apply(relation);
+    outputSigns.put(node, signs);
+    return node;
+  }
+
+  /**
+   * The text of a table's zero has no sign, but arithmetic does not assume that it was positive.
+   */
+  private List<RexNode> listZeroSigns(ScanInput input, Consumers consumers) {
+    RexNode storedSign = consumers == Consumers.TEXT ? ZeroSigns.POSITIVE : ZeroSigns.UNKNOWN;
+    return input
+        .dialectView()
+        .map(node -> listOutputSigns(node, consumers))
+        .orElse(Collections.nCopies(input.columnCount(), storedSign));
+  }
+
+  private List<RexNode> listOutputSigns(LogicalNode node, Consumers consumers) {
+    if (outputSigns.getOrDefault(node, Map.of()).get(consumers) instanceof List<RexNode> signs) {
+      return signs;
+    }
+    if (!Nodes.isColumnSelection(node)) {
+      return Collections.nCopies(node.getColumnCount(), ZeroSigns.UNKNOWN);
+    }
+    return node.getOperator().getProject().getProjectionsList().stream()
+        .map(Expression::getColumnIndex)
+        .map(listOutputSigns(node.getInput(0), consumers)::get)
+        .toList();
   }
 
   public RelDataType getCommonType(List<RelDataType> types) {

@@ -26,7 +26,8 @@ public final class Simplifier {
 
   public static Expression simplifyExpression(Expression original) {
     Expression expression = Expressions.mapArguments(original, Simplifier::simplifyExpression);
-    if (!expression.hasCall()) {
+    // A literal cannot hold the negative zero that SIGNED_ZERO returns.
+    if (!expression.hasCall() || Expressions.isCall(expression, BuiltInScalar.SIGNED_ZERO)) {
       return expression;
     }
     if (Expressions.getArguments(expression).stream().allMatch(Expression::hasLiteral)) {

@@ -3,6 +3,7 @@ package dev.keelson.planner.logical;
 import dev.keelson.columnar.ColumnValues;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.ClosureEvaluator;
 import dev.keelson.execution.expression.Literals;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.AggregateCall;
@@ -133,10 +134,22 @@ public final class PlanPrinter {
       return type.kind() == TypeKind.VARCHAR ? "'" + text + "'" : text;
     }
     String name = expression.getCall().getFunctionName();
+    List<Expression> arguments = Expressions.getArguments(expression);
+    if (ClosureEvaluator.findBody(expression.getCall()).orElse(null) instanceof Expression body) {
+      // Within the braces, $n is a parameter of the lambda or one of the later arguments.
+      return "%s({%s}%s)"
+          .formatted(
+              name,
+              printExpression(body),
+              arguments.stream()
+                  .skip(1)
+                  .map(argument -> ", " + printExpression(argument))
+                  .collect(Collectors.joining()));
+    }
     return "%s(%s%s)"
         .formatted(
             name,
-            joinElements(Expressions.getArguments(expression), PlanPrinter::printExpression),
+            joinElements(arguments, PlanPrinter::printExpression),
             name.endsWith("cast") ? " AS " + type : "");
   }
 

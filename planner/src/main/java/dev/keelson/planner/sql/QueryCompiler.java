@@ -15,6 +15,7 @@ import dev.keelson.planner.expression.ExpansionLimit;
 import dev.keelson.planner.expression.RexTranslator;
 import dev.keelson.planner.expression.TypeMapping;
 import dev.keelson.planner.logical.LogicalNode;
+import dev.keelson.planner.relational.BoundRelation;
 import dev.keelson.planner.script.QueryText;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,15 @@ public final class QueryCompiler {
         streamFindings.errors.add(
             new QueryCompiler(query).createCurrentTimeError(currentTimeCalls.getFirst()));
       }
-      LogicalNode node = translator.translateQuery(bound.relation(), name);
+      LogicalNode node =
+          dialect.isPresent()
+              ? dialect
+                  .get()
+                  .translateQuery(
+                      bound.relation(),
+                      scan -> describeScan(scan, scriptScope),
+                      relation -> translator.translateQuery(relation, name))
+              : translator.translateQuery(bound.relation(), name);
       streamFindings.mixesTextWithNumbers |= expressions.mixesTextWithNumbers();
       List<RelDataType> types = bound.columns().stream().map(column -> column.getType()).toList();
       dialect.ifPresent(session -> session.recordOutput(types));
@@ -77,6 +86,15 @@ public final class QueryCompiler {
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       throw new QueryCompiler(query).translateError(e);
     }
+  }
+
+  private static TrinoSession.ScanInput describeScan(BoundRelation.Scan scan, ScriptScope scope) {
+    Relation latest = scope.findRelation(scan.name()).orElseThrow();
+    return new TrinoSession.ScanInput(
+        scan.version().map(latest::getVersion).orElse(latest).getColumns().size(),
+        latest instanceof Relation.View view && !view.dialectTypes().isEmpty()
+            ? Optional.of(view.node())
+            : Optional.empty());
   }
 
   /** The caller keeps no reference to the tree, which is then garbage during the translation. */

@@ -87,6 +87,23 @@ class CatalogStatementTest {
   }
 
   @Test
+  void showsDialectOfViewAndBodiesOfClosures() {
+    String trino = "SET 'sql.dialect' = 'trino';";
+    catalog.runScript("CREATE VIEW s.k AS SELECT id FROM s.t");
+    catalog.runScript(
+        trino
+            + "CREATE VIEW s.v AS SELECT TRY(1 / id) AS a, transform(ARRAY[id], x -> -x) AS b FROM s.t");
+
+    assertThat(catalog.runScript("SHOW CREATE VIEW s.k").getFirst()).startsWith("CREATE VIEW");
+    assertThat(catalog.runScript(trino + "SHOW CREATE VIEW s.k").getFirst())
+        .startsWith("-- Dialect: keelson\nCREATE VIEW");
+    assertThat(catalog.runScript("SHOW CREATE VIEW s.v").getFirst())
+        .startsWith("-- Dialect: trino\nCREATE VIEW");
+    assertThat(String.join("\n", catalog.runScript("EXPLAIN SELECT * FROM s.v")))
+        .contains("try({divide(1, $0)}, $0)", "array_transform({negate($0)}, array($0))");
+  }
+
+  @Test
   void recreatesTableFromShowCreate() {
     catalog.runScript(
         """

@@ -382,6 +382,8 @@ public enum BuiltInScalar implements BuiltInFunction {
   VALUE_TO_JSON(declareInternal()),
   MAP_OF_FIRST_ENTRIES(declareInternal()),
   RAISE_INVALID(declareInternal().setProperties(PARTIAL)),
+  SIGNED_MATH(declareInternal().setProperties(PARTIAL, ACCEPTS_NULL)),
+  SIGNED_ZERO(declareInternal().setProperties(PARTIAL, ACCEPTS_NULL)),
   STRICT_PARSE(declareInternal().setProperties(PARTIAL)),
   WRITTEN_ZONE(declareInternal().setProperties(PARTIAL)),
   ZONED_LOCAL(declareInternal().setProperties(PARTIAL)),

@@ -56,7 +56,7 @@ public final class StrictCasts {
 
   static String formatNumber(DecimalFormat format, double value) {
     if (value == 0) {
-      return "0E0";
+      return 1 / value > 0 ? "0E0" : "-0E0";
     }
     return Double.isFinite(value) ? format.format(value) : Double.toString(value);
   }

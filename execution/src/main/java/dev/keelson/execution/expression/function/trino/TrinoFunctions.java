@@ -18,6 +18,8 @@ public final class TrinoFunctions {
     return switch (call.function()) {
       case IEEE_MATH -> IeeeFunctions.bindMath(call);
       case IEEE_COMPARE -> IeeeFunctions.bindComparison(call);
+      case SIGNED_MATH -> SignedZeros.bindMath(call);
+      case SIGNED_ZERO -> SignedZeros.bindTextOperand(call);
       case STRICT_FORMAT -> StrictCasts.bindFormatter(call);
       case STRICT_PARSE -> StrictCasts.bindParser(call);
       case WRITTEN_ZONE -> StrictCasts.bindZoneReader(call);
