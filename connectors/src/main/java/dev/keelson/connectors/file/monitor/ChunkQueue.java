@@ -55,15 +55,6 @@ final class ChunkQueue {
     end = new TextPrefix(startPosition.getOffset(), startPosition.getContentChecksum(), true);
   }
 
-  /** Emits all blocks that {@code reader} returns. It precedes the other methods. */
-  void emitBlocks(ParallelLineReader reader) {
-    for (ParallelLineReader.Block block; (block = reader.readNextBlock().orElse(null)) != null; ) {
-      advanceBounds(block.bytes(), block.length(), block.endOffset());
-      output.accept(
-          new Chunk(block.bytes(), block.length(), block.lineEnds(), end, block.hashes()));
-    }
-  }
-
   /** Consumes the buffered text of {@code input} before {@code endIndex}. */
   void addChunk(TextInput input, int endIndex) {
     Supplier<Chunk> chunk = takeText(input, endIndex);
@@ -91,22 +82,20 @@ final class ChunkQueue {
     }
   }
 
-  private void advanceBounds(byte[] bytes, int length, long endOffset) {
-    if (start == null) {
-      verifier.verifyFirstChunk(unread.key(), unread.file(), startPosition);
-    }
-    start = end;
-    end = new TextPrefix(endOffset, TextPrefix.extendChecksum(end.checksum(), bytes, length), true);
-  }
-
   /** Any thread may call the result. */
   private Supplier<Chunk> takeText(TextInput input, int endIndex) {
     int length = endIndex - input.getOffset();
     byte[] bytes = input.takeBytes(endIndex);
     TextPrefix previousStart = start;
     TextPrefix previousEnd = end;
-    advanceBounds(bytes, length, input.getPosition());
-    TextPrefix chunkEnd = end;
+    TextPrefix chunkEnd =
+        new TextPrefix(
+            input.getPosition(), TextPrefix.extendChecksum(end.checksum(), bytes, length), true);
+    start = previousEnd;
+    end = chunkEnd;
+    if (previousStart == null) {
+      verifier.verifyFirstChunk(unread.key(), unread.file(), startPosition);
+    }
     return () -> {
       if (previousStart != null) {
         verifier.verifyLaterChunk(unread.file(), previousStart, previousEnd);

@@ -219,14 +219,14 @@ final class DirectoryScanner {
     }
     FilePosition.Builder position =
         start.toBuilder().clearCompletedVersion().clearIncompleteVersion();
-    ChunkQueue chunks =
-        new ChunkQueue(
-            unread, position.build(), verifier, chunk -> emitChunk(unread, head, chunk, position));
-    if (ParallelLineReader.isApplicable(file, start.getOffset())) {
-      chunks.emitBlocks(new ParallelLineReader(directory.store(), file, start.getOffset()));
-    }
-    try (TextInput input = file.openText(position.getOffset(), Long.MAX_VALUE)) {
+    try (TextInput input = file.openText(start.getOffset(), Long.MAX_VALUE)) {
       input.skipByteOrderMark();
+      ChunkQueue chunks =
+          new ChunkQueue(
+              unread,
+              position.build(),
+              verifier,
+              chunk -> emitChunk(unread, head, chunk, position));
       boolean hasFinalLineFeed = false;
       while (input.findLineEnd() < input.getLimit()) {
         int end = input.getLimit();
