@@ -59,4 +59,24 @@ so only the ratios mean anything. CPU time excludes the JIT threads. The events 
 | `upsert-kafka`, 10,000 keys, 3M changes, one job, Keelson under a profiler | 333 | 121 | 2.8 |
 | Temporal join, 1,000 keys, 4M records, under a profiler; first and second job | 226; 412 | Not measured | |
 
-Protobuf, `avro-confluent`, `debezium-json` and large state are not measured. The target of 2x is therefore shown only for warm Avro jobs with small state.
+That harness was not kept. `benchmarks/stream-operators` now has these cases, and [performance.md](../docs/performance.md#formats-changelogs-and-temporal-joins) has the method. The commit is ecccecb3 unless noted.
+Cases that ran later on the same cluster had warmer JVMs, which is probably why `avro-confluent` seems cheaper than `avro`.
+
+| CPU-seconds of three consecutive jobs | Keelson, 1,000 keys | Flink SQL | Keelson, up to 2M keys | Flink SQL |
+|---|---|---|---|---|
+| `avro` | 3.08; 2.67; 2.67 | 12.31; 8.87; 8.96 | 5.83; 4.09; 4.67 | 29.68; 24.16; 28.29 |
+| `avro-confluent` | 2.11; 1.72; 1.82 | 8.42; 9.12; 8.14 | 3.90; 3.89; 3.79 | 19.39; 16.62; 15.50 |
+| `protobuf` | 1.56; 1.23; 1.13 | 5.32; 4.44; 5.23 | 3.83; 4.12; 3.21 | 16.14; 16.55; 15.23 |
+| `upsert-kafka` | 5.82; 2.90; 2.55 | 20.79; 15.53; 13.60 | 8.50; 6.18; 6.40 | 42.74; 31.05; 25.62 |
+| `debezium-json` | 10.35; 9.68; 8.88 | 31.57; 24.57; 25.35 | 17.37; 11.77; 9.79 | 55.64; 37.32; 36.17 |
+| `debezium-json`, at f4cbeb1c | 7.77; 7.60; 7.18 | 33.65; 30.29; 24.36 | 12.67; 11.45; 8.38 | 57.15; 42.45; 37.60 |
+| The same, if Flink does not drop repeated changes | 8.14; 7.49; 7.90 | 28.69; 26.53; 26.04 | 13.89; 12.13; 12.27 | 30.84; 25.94; 24.10 |
+| `debezium-json` with schemas, 2M events | 7.85; 5.54; 5.60 | 38.01; 37.29; 33.11 | 7.78; 7.68; 6.13 | 54.87; 43.81; 41.07 |
+| Changelog aggregation with `SUM`, `COUNT` and `MAX` | 2.78; 2.72; 2.16 | 12.15; 10.76; 9.31 | 12.62; 9.45; 8.38 | 55.04; 61.57; 49.10 |
+| Temporal join | 6.07; 3.56; 3.76 | 29.76; 24.13; 18.57 | 14.99; 7.57; 6.73 | 124.97; 108.13; 92.94 |
+
+- `debezium-json` had the worst ratio, 2.5. Its decoder had 24% of the samples with large state, and a sixth of that was `Arrays.equals` on member names. Two masked word comparisons replace it. The later runs used 3% to 27% less CPU time, but on another machine and not alternately, so the gain of that change alone is not established.
+- Flink runs with `table.exec.source.cdc-events-duplicate`, since Keelson always drops repeated changes. The row without it compares a job that stores every key with one that stores none.
+- Half of the keys are uniform and half Zipf-like, so 4M events have only about two thirds of the 2M keys. The temporal join has a version of each.
+- With mini-batches, Flink's temporal join with an `upsert-kafka` table returned 16,491 of 50,000 rows. With a versioned view over the same topic it returned all.
+- Flink's `avro-confluent` needs Confluent's client, which could not be resolved from Maven Central. Plain `avro` spares Flink the header and the schema lookup.

@@ -55,6 +55,27 @@ and 2.83, 2.59 and 2.71 s at 6661d097, with equal sums. That is still 1.7 times 
 because two buffers of nearly equal size made it read twice the chunk. 46c08d08 has the fix for that. At 5fb4ea7e the other threads verify too. On an otherwise idle machine, that took 2.67, 2.72 and 2.69 s against 2.22, 2.20 and 2.21 s, or 1.2 times as long.
 One worker still bounds the rate, whereas 6661d097 could use up to 16 readers.
 
+### Two attempts that did not close the gap
+
+`benchmarks/monitored-directory.py` repeats that measurement. A job's time ends at a checkpoint, so it is 2.2 or 2.7 s and hides smaller differences. Each figure is the median of three warm jobs, and the commits alternated.
+
+| Seconds (CPU-seconds) | 24 cores | 6 cores |
+|---|---|---|
+| 6661d097 | 2.23, 2.22, 2.21 (12.3, 10.1, 10.4) | 2.72, 2.19, 2.21 (10.6, 8.8, 9.4) |
+| ecccecb3, kept | 2.73, 2.72, 2.71 (9.9, 8.4, 9.5) | 2.72, 2.70, 2.71 (9.2, 8.9, 7.9) |
+| 6661d097, on another machine | 2.21, 2.20, 2.22 (11.3, 9.7, 10.6) | 2.73, 2.70, 2.23 (10.6, 9.9, 9.4) |
+| With 988137f2, removed | 7.29, 2.92, 2.70 (13.1, 10.5, 9.5) | 6.32, 3.13, 2.71 (12.5, 10.3, 9.5) |
+
+In a profile, the scanner's thread spent a quarter of its time in the concatenation check, whose Bloom filter set one bit per head, and a sixth on copying chunks. Of all samples, 12% verified chunks by reading them again, and 11% searched for line ends, twice.
+ecccecb3 sets four bits, hands the buffer over, searches once, and reads a chunk again only if the file's version has changed. 988137f2 also read the blocks of an unchanged file on other threads. It gained nothing, and its first run, for which the host withheld CPU time, was far slower.
+
+So the guess that the scanner's CPU time was the limit was wrong. Two causes remain, and neither is measured alone:
+
+- `RecordLimitPolicy` allows each source task 250,000 records in each of a job's first two checkpoints, which take 0.45 s. One reader has then read 0.5M events, and four would have read 2M. That is a cost of the start only.
+- Each chunk passes between four threads, in order, and the pipeline drains at the end of each file. In a wall-clock profile of 988137f2 on 4 busy cores, the scanner waited for 75% of its time and the source task for 80%.
+
+### Silent cases
+
 An independent model tester checked the cases that stay silent against the contract:
 
 | Case | Verdict |
