@@ -29,7 +29,7 @@ A fill of 1 million groups from 10 million rows took 37 s on 4 cores of a loaded
 In a fill of 10 million groups from 100 million rows at f4cbeb1c, the job stayed at its initial 4 tasks on 24 slots. It read 4.2 million rows per checkpoint of 5 s, its state reached 4 GiB, and the run was ended after 120 s, at 99 million rows.
 With uniform keys nearly every row changes another group, so the aggregate emits a deletion and an insertion per row. At each partial checkpoint, `HoldOperator` looks up and rewrites all of them in a store that exceeds memory.
 
-| CPU-seconds of a fill of 3 million groups from 30 million rows, one profile each, on 4 busy cores | 988137f2 | f4cbeb1c |
+| CPU-seconds of a fill of 3 million groups from 30 million rows, one profile each, on 4 busy cores | 988137f2 | Shortly after f4cbeb1c |
 |---|---|---|
 | `HoldOperator`, mostly its lookups | 46 | 39 |
 | The aggregate, the writing of state files and the rest | 45 | 46 |
