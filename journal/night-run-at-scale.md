@@ -10,6 +10,42 @@ machines. Against that earlier run, the gains are 1.53x without faults and 1.72x
 The comparison of a sample with DuckDB was stopped to save machine time. Instead, the row count and the sum of row hashes of all four tables were compared between the run of 35cae6ea with faults
 and that of f316c2a without them, and were equal.
 
+## Totals
+
+Eight storage nodes served about 770 MB/s and accepted about 390 MB/s.
+
+| Seconds | 598 workers: 35cae6ea | f316c2a | 60 workers: 35cae6ea | f316c2a |
+|---|---|---|---|---|
+| Scans; partitions; storage nodes | 6 billion; 2,000; 80 | | 600M; adaptive; 8 | |
+| First job, cold, without the stream | 138.0 | 233.0 | 74.8, 70.2 | 106.5, 100.1 |
+| T, without faults | 93.8 | 163.8 | 62.7, 65.9 | 93.9, 85.7 |
+| With the fault schedule | **108.2** | 200.3 | 71.3, 74.1 | 119.8, 92.2 |
+| Recomputed task time | 1,973 | 2,628 | 215, 167 | 310, 184 |
+| Stream lag p99, without faults | 1.12 | 1.10 | 0.97, 0.84 | 1.03, 0.85 |
+| With faults | 3.15 | 3.08 | 2.44, 2.46 | 3.05, 6.27 |
+| Small job latency p95, without faults | 0.16 | 0.25 | 0.14, 0.22 | 0.30, 0.29 |
+| With faults | 0.24 | 0.22 | 0.21, 0.27 | 0.21, 0.41 |
+
+In every run the stream's totals were exact, the invoice totals agreed with the input, and the tables' digests were equal with and without faults. At 598 workers
+they were also equal between the two commits. Both cold jobs there met two machines with broken links.
+
+| Measure, at 598 workers unless noted | Measured | Target |
+|---|---|---|
+| With the fault schedule, against f316c2a | 1.85x | 1.65x: met |
+| T, against f316c2a | 1.75x | 1.6x: met |
+| Time that the faults add | 14.4 s | 0.1 T + 12 s: met |
+| The rack's pause and the leader's isolation together | About 4 s | 5 s for the pause: met |
+| Stall after the loss of 60 workers | 8.9 s | 10 s: met |
+| Stream lag p99 with faults | 3.15 s | 3 s: **MISSED** |
+| Throughput per worker, against 60 workers | 69% | 80%: **MISSED** |
+| 60 workers, cold, against Spark 4.3's 505.7 s on an earlier set of such machines | 7.0x | 7x: not run side by side |
+| 1,000 workers | [Not run again](first-release-figures.md#separate-machines) | 3x faster than 60 |
+
+The roofline is the sum of reading the input at the store's rate, sending the shuffled bytes, the shuffles' requests, and 0.7 microseconds per scan:
+31 + 5 + 4 + 7 s at 598 workers and 31 + 5 + 1 + 7 s at 60. T is 2.0 and 1.5 times that.
+
+Four workers of 8 cores took 131.5 s for 320M scans, and 189.5 s with faults that each hit a quarter of the cluster, which **misses** the bound.
+
 ## Phases without faults
 
 | Wall seconds | f316c2a | 35cae6ea | Its task time per worker | What changed |
@@ -74,3 +110,21 @@ there: scan stragglers, late backups, and the recovery of lost partitions by the
 do not fit into the 125 GB of one machine.
 
 No more than 500 machines were available, so neither size ran. The first question is asked of 435 workers instead, with the same 10 million scans per worker and 7.5 workers per storage node.
+
+aef4f791 ran first and 6661d097 second, once each; [performance](../docs/performance.md#separate-machines) has the totals. The gain of 1.08x is so far from 1.4x that further runs would not have changed the answer.
+
+| Without faults | 6661d097 | aef4f791 |
+|---|---|---|
+| Tasks | 51,610 | 31,020 |
+| Leader CPU-seconds | 44.0 | 32.3 |
+| Task-seconds: scan | 8,551 | 8,261 |
+| Deduplication, with its table | 1,151 | 947 |
+| Window | 1,466 | 1,406 |
+| Invoice lines and their files | 1,517 | 606 |
+| All stages | 15,228 | 13,610 |
+
+- The scan is 61% of the task time and did not change. At 10 million scans per worker a partition fits in memory, so sub-partitions and ranges, the main changes, have nothing to gain here.
+- Tasks fill 31 of the 63 s per worker, so half of the run is still idle. The submission alone took 4.6 s.
+- The faults added 20.6 s against 18.8 s, and 1,192 against 838 task-seconds were recomputed. The cause of that difference was not traced.
+- The leader was cut off at 0 s and replaced at 1.8 s. Its successor had read the stream job and its queued messages at 3.8 s, and published the next checkpoint at 6.7 s. That is the stream's lag p99.
+- No worker was excluded in the cold job, where one reported 83 runnable threads of its own. One was excluded in the third job; its probes were as slow after the job had ended, so that was probably right.
