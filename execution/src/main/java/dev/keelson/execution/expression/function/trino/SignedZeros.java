@@ -105,7 +105,8 @@ final class SignedZeros {
 
   private static boolean containsZero(@Nullable Object value) {
     return switch (value) {
-      case Double _, Float _ -> ((Number) value).doubleValue() == 0;
+      case Double number -> number == 0;
+      case Float number -> number == 0;
       case Collection<?> components -> components.stream().anyMatch(SignedZeros::containsZero);
       case Map<?, ?> map -> containsZero(map.keySet()) || containsZero(map.values());
       case null, default -> false;
