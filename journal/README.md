@@ -92,6 +92,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [The catalog in the replicated log](catalog.md)
 - [Exporting a result as CSV](csv-export.md)
 - [Trino's client protocol](trino-protocol.md)
+- [Named users and grants](users.md)
 
 ## Connectors and commits
 

@@ -1,5 +1,6 @@
 package dev.keelson.master;
 
+import dev.keelson.master.access.Authenticator;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.PlannerWarmup;
@@ -11,6 +12,7 @@ import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.trino.StatementService;
 import dev.keelson.master.trino.TicketStore;
+import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.log.LeaderDescriptor;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.ProtocolVersions;
@@ -116,8 +118,12 @@ public final class MasterNode implements AutoCloseable {
                 key, connectorContext.objectStore(), connectorContext.storageUri(), clusterId),
             options.abandonTimeout,
             configuration.credentials().tlsFiles());
+    Authenticator authenticator =
+        new Authenticator(new BearerTokens(configuration.credentials()), options.identityProvider);
     RestServer restServer =
-        addResource(new RestServer(configuration, log, state, leadership, statementSettings));
+        addResource(
+            new RestServer(
+                configuration, log, state, leadership, authenticator, statementSettings));
     restPort = restServer.getPort();
     leadership.setDescriptor(
         LeaderDescriptor.newBuilder()

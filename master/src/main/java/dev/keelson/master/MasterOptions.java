@@ -2,22 +2,29 @@ package dev.keelson.master;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.access.IdentityProvider;
 import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.master.admission.ResourceGroups;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeaderSettings;
 import dev.keelson.master.membership.MembershipSettings;
 import dev.keelson.master.planning.PlanningLimits;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The parsed form of {@link MasterConfiguration#options()}; see docs/configuration.md. */
 public final class MasterOptions {
   private static final Pattern GROUP_KEY = Pattern.compile("groups\\.([a-z][a-z0-9_-]{0,62})\\..*");
+
+  private static final String UNSET = "none";
 
   private final Map<String, String> values;
   private final Map<String, String> defaultValues = new TreeMap<>();
@@ -27,6 +34,7 @@ public final class MasterOptions {
   final boolean skipsVoteGate;
   final Duration activationDelay;
   final Duration abandonTimeout;
+  final Optional<IdentityProvider> identityProvider;
 
   MasterOptions(Map<String, String> values) {
     this.values = values;
@@ -50,6 +58,7 @@ public final class MasterOptions {
                         "planning.timeout-millis", PlanningLimits.DEFAULT.timeout().toMillis()))));
     snapshotIntervalEntries = parseInteger("log.snapshot-interval-entries", 2048);
     abandonTimeout = Duration.ofMillis(parseInteger("clients.abandon-timeout-millis", 300_000));
+    identityProvider = parseIdentityProvider();
     skipsVoteGate = parseBoolean("log.skip-vote-gate");
     activationDelay = Duration.ofMillis(parseInteger("upgrade.activation-delay-millis", 600_000));
     for (String key : values.keySet()) {
@@ -60,6 +69,34 @@ public final class MasterOptions {
                 .formatted(key, defaultValues.keySet()));
       }
     }
+  }
+
+  private Optional<IdentityProvider> parseIdentityProvider() {
+    // Whoever can replace the keys in transit can sign any token.
+    String jwksUrl =
+        getValue(
+            "jwt.jwks-url",
+            UNSET,
+            "none|(https://\\w|file:///|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?/)([\\w.~:/?&=+,@-]|%\\p{XDigit}{2})*+",
+            "an https:// or file:/// URL, or an http:// URL on loopback");
+    String issuer = parseText("jwt.issuer", UNSET);
+    String audience = parseText("jwt.audience", UNSET);
+    String userClaim = parseText("jwt.user-claim", "sub");
+    String rolesClaim = parseText("jwt.roles-claim", "roles");
+    if (Stream.of(jwksUrl, issuer, audience).allMatch(UNSET::equals)) {
+      return Optional.empty();
+    }
+    if (List.of(jwksUrl, issuer, audience).contains(UNSET)) {
+      throw new KeelsonException(
+          ErrorCode.INVALID_OPTION,
+          "An identity provider needs all of the master options jwt.jwks-url, jwt.issuer and jwt.audience");
+    }
+    return Optional.of(
+        new IdentityProvider(URI.create(jwksUrl), issuer, audience, userClaim, rolesClaim));
+  }
+
+  private String parseText(String key, String defaultValue) {
+    return getValue(key, defaultValue, "\\S.*", "a text that is not blank");
   }
 
   private ResourceGroups parseGroups() {

@@ -504,6 +504,12 @@ class MasterNodeTest {
         .hasMessageContaining("'groups.a.share' is unknown");
     assertThatThrownBy(() -> new MasterOptions(Map.of("groups.default.max-percent", "1")))
         .hasMessageContaining("is unknown");
+    assertThatThrownBy(
+            () -> new MasterOptions(Map.of("jwt.jwks-url", "file:///jwks.json", "jwt.issuer", "a")))
+        .hasMessageContaining("needs all of");
+    assertThatThrownBy(
+            () -> new MasterOptions(Map.of("jwt.jwks-url", "http://localhost.invalid/keys")))
+        .hasMessageContaining("expected an https://");
     String documentation = Files.readString(Path.of("../docs/configuration.md"));
     new MasterOptions(Map.of())
         .getDefaultValues()

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The response to {@code GET /api/v1/jobs/{id}}. Times are milliseconds since the Unix epoch.
  *
  * @param name the {@code pipeline.name}, or else the tables that the job writes, or {@code query}
+ * @param user the submitter; null if that had a shared token
  * @param progress the estimated completed fraction of a batch job, from 0 to 1; null for a stream
  *     job
  * @param endTimeMillis null until {@code state} is terminal
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record JobStatus(
     String id,
     String name,
+    @Nullable String user,
     JobState state,
     @Nullable Double progress,
     long submitTimeMillis,

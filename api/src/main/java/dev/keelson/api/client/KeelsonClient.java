@@ -81,8 +81,8 @@ public final class KeelsonClient implements AutoCloseable {
   }
 
   /**
-   * Returns the jobs whose id, name, tables, group or error contain {@code searchText}, oldest
-   * first.
+   * Returns the jobs whose id, name, tables, group, user or error contain {@code searchText},
+   * oldest first.
    *
    * @param state null for all states
    */

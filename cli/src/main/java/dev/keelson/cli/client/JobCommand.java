@@ -45,7 +45,8 @@ public final class JobCommand {
               names = "--search",
               paramLabel = "TEXT",
               defaultValue = "",
-              description = "Only jobs with this text in their id, name, tables, group or error.")
+              description =
+                  "Only jobs with this text in their id, name, tables, group, user or error.")
           String searchText,
       @Option(
               names = "--state",

@@ -47,6 +47,7 @@ class ClientFailureTest {
       new JobStatus(
           "job-1",
           "query",
+          null,
           JobState.SUCCEEDED,
           null,
           0,

@@ -35,9 +35,11 @@ class ShellScriptTest {
         "UPDATE t SET id = id + 1;",
         "TRUNCATE TABLE t;",
         "INSERT INTO t REPLACE WHERE id = 1 VALUES (1);",
-        "INSERT OVERWRITE t PARTITION (day = 1) VALUES (1);"
+        "INSERT OVERWRITE t PARTITION (day = 1) VALUES (1);",
+        "GRANT ALL ON SCHEMA s TO USER ann;",
+        "SHOW GRANTS;"
       })
-  void runsCorrectionOnlyOnce(String statement) {
+  void runsStatementOnlyOnce(String statement) {
     ShellScript script = new ShellScript(Map.of());
     assertThat(script.buildRequest(statement).orElseThrow().script()).isEqualTo(statement);
 

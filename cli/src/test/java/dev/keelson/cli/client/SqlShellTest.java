@@ -140,6 +140,7 @@ class SqlShellTest {
           new JobStatus(
               "job-1",
               "t",
+              null,
               JobState.SUCCEEDED,
               null,
               0,

@@ -10,6 +10,8 @@ import dev.keelson.master.commit.SinkProfiles;
 import dev.keelson.master.raft.LeaderLog;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.access.Users;
+import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.CatalogSnapshot;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
@@ -20,6 +22,7 @@ import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
+import dev.keelson.protocol.plan.Privilege;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -125,6 +128,13 @@ public record CatalogAdmission(LeaderContext context) {
     }
     Submission.Builder result =
         submission.toBuilder().setCatalogTransaction(content).setHasDdl(transaction.getHasDdl());
+    if (submission.hasUser()) {
+      result.addAllChangeDescriptions(
+          ChangeDescriptions.describeChanges(transaction.getChangesList(), before));
+    }
+    if (submission.getIsStream() && Users.isRestricted(submission.getUser())) {
+      addRequiredPrivileges(transaction, after, result);
+    }
     if (submission.getIsStream()) {
       transaction
           .getReadsList()
@@ -133,6 +143,18 @@ public record CatalogAdmission(LeaderContext context) {
                   result.addCatalogDependencies(createDependency(TableName.ofRead(read), after)));
     }
     return result.build();
+  }
+
+  private static void addRequiredPrivileges(
+      CatalogTransaction transaction, CatalogSnapshot snapshot, Submission.Builder submission) {
+    submission.putAllRequiredPrivileges(transaction.getRequiredPrivilegesMap());
+    transaction.getReadsList().stream()
+        .flatMap(read -> snapshot.findEntry(TableName.ofRead(read)).stream())
+        .filter(CatalogEntries::hasTable)
+        .forEach(table -> submission.putPrivilegesByTableId(table.getTableId(), Privilege.SELECT));
+    transaction
+        .getWrittenTableIdsList()
+        .forEach(tableId -> submission.putPrivilegesByTableId(tableId, Privilege.MODIFY));
   }
 
   /**
@@ -155,6 +177,7 @@ public record CatalogAdmission(LeaderContext context) {
         snapshot.findEntry(name).orElse(CatalogEntry.getDefaultInstance()).toBuilder()
             .clearVersion()
             .clearNeedsCreation()
+            .clearGrants()
             .build();
     return CatalogDependency.newBuilder()
         .setSchemaName(name.schemaName())

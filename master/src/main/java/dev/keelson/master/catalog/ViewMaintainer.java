@@ -7,9 +7,11 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.FailureCodec;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
@@ -45,7 +47,7 @@ public final class ViewMaintainer {
 
   /** Submits a job and returns its id. A repeated request id gives the same job. Blocks. */
   public interface Submitter {
-    String submitJob(SubmitJobRequest request) throws InterruptedException;
+    String submitJob(SubmitJobRequest request, UserIdentity user) throws InterruptedException;
   }
 
   private final LeaderContext context;
@@ -85,7 +87,7 @@ public final class ViewMaintainer {
       } else if (JobRecords.isLive(job)
           && submission.getViewJob().hasFreshnessMillis()
           && !new CatalogAdmission(context).hasUnchangedDependencies(submission)) {
-        startRefresh(job, view, "keelson-view-change-" + job.getJobId(), nowMillis);
+        startRefresh(job, view, ViewRequests.ID_PREFIX + "change-" + job.getJobId(), nowMillis);
       }
     }
   }
@@ -113,8 +115,8 @@ public final class ViewMaintainer {
           try {
             refreshView(
                 job,
-                ViewRequests.createRefresh(TableName.ofEntry(view), false)
-                    .withRequestId(requestId));
+                ViewRequests.createRefresh(TableName.ofEntry(view), false).withRequestId(requestId),
+                CatalogEntries.readPublicDefinition(view).getView().getOwner());
           } catch (InterruptedException | LeadershipLostException _) {
             // The next leader repeats the request.
           } catch (RuntimeException e) {
@@ -128,12 +130,14 @@ public final class ViewMaintainer {
         });
   }
 
-  private void refreshView(JobRecord job, SubmitJobRequest request) throws InterruptedException {
+  /** The refresh runs as the view's {@code owner}, so it reads nothing that this user could not. */
+  private void refreshView(JobRecord job, SubmitJobRequest request, UserIdentity owner)
+      throws InterruptedException {
     try {
       context
           .state()
           .getJobs()
-          .findJob(submitter.submitJob(request))
+          .findJob(submitter.submitJob(request, owner))
           .filter(
               refresh ->
                   JobRecords.isFinished(refresh) && refresh.getOutcome() != JobOutcome.SUCCEEDED)
@@ -144,9 +148,10 @@ public final class ViewMaintainer {
                       "job %s, which was to fill it again, is %s"
                           .formatted(refresh.getJobId(), refresh.getOutcome())));
     } catch (KeelsonException e) {
-      if (!JobRecords.isLive(job)
-          || e.getErrorCode().getCategory() != ErrorCode.Category.REQUEST
-          || isBeingReplaced(job)) {
+      boolean isPermanent =
+          e.getErrorCode().getCategory() == ErrorCode.Category.REQUEST
+              || (e.getErrorCode() == ErrorCode.ACCESS_DENIED && Users.isRestricted(owner));
+      if (!JobRecords.isLive(job) || !isPermanent || isBeingReplaced(job)) {
         throw e;
       }
       failJob(job, String.valueOf(e.getMessage()));

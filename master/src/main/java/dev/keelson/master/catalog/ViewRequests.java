@@ -8,7 +8,9 @@ import java.util.stream.Collectors;
 
 /** Creates the submissions with which the leader maintains a materialized view. */
 public final class ViewRequests {
-  private static final String CONTINUATION_PREFIX = "keelson-view-continuation-";
+  public static final String ID_PREFIX = "keelson-view-";
+
+  private static final String CONTINUATION_PREFIX = ID_PREFIX + "continuation-";
 
   private ViewRequests() {}
 

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.api.client.JobState;
+import dev.keelson.master.access.Caller;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.protocol.log.JobRecord;
 import java.util.Comparator;
@@ -15,11 +16,12 @@ import java.util.stream.Stream;
  * @param page if present, the order is unfinished jobs first and then newest first; otherwise
  *     oldest first
  */
-public record JobFilter(String searchText, Optional<JobState> state, Optional<Page> page) {
+public record JobFilter(
+    Caller caller, String searchText, Optional<JobState> state, Optional<Page> page) {
   public record Page(long offset, long limit) {}
 
   boolean matchesJob(JobRecord job, JobState jobState) {
-    if (state.orElse(jobState) != jobState) {
+    if (state.orElse(jobState) != jobState || !caller.canViewJob(job)) {
       return false;
     }
     return searchText.isEmpty()
@@ -28,6 +30,8 @@ public record JobFilter(String searchText, Optional<JobState> state, Optional<Pa
                     job.getJobId(),
                     JobRecords.getName(job),
                     job.getSubmission().getGroupName(),
+                    JobRecords.getUserName(job),
+                    String.join("\n", job.getSubmission().getChangeDescriptionsList()),
                     job.getFailure().getCode(),
                     job.getFailure().getMessage()),
                 job.getSubmission().getSinksList().stream().map(sink -> sink.getTable().getName()))

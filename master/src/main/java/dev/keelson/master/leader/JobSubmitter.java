@@ -19,9 +19,11 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.CatalogConflict;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.DeferredSubmission;
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.analysis.ScriptOptions;
 import dev.keelson.planner.job.TablePaths;
 import dev.keelson.planner.script.CreatedColumns;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobEvent;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
@@ -102,20 +104,29 @@ public final class JobSubmitter {
    * @throws LeadershipLostException if it is unknown whether the job exists
    */
   public String submitJob(
-      SubmitJobRequest request, OptionalLong generation, BooleanSupplier isClientDisconnected)
+      SubmitJobRequest request,
+      UserIdentity user,
+      OptionalLong generation,
+      BooleanSupplier isClientDisconnected)
       throws InterruptedException {
     long digest = digests.computeRequestDigest(request);
     JobRecord job =
         gate.runAttempt(
             request.requestId(),
             generation,
-            () -> createJob(request, digest, isClientDisconnected));
+            () -> createJob(request, user, digest, isClientDisconnected));
+    if (!JobRecords.getUserName(job).equals(user.getName())) {
+      throw new RequestRefusedException(
+          Reason.INVALID_REQUEST,
+          "Request id '%s' belongs to a job of another user".formatted(request.requestId()));
+    }
     checkSameRequest(request, digest, job);
     return job.getJobId();
   }
 
   /** Returns what {@code request} would do with the job that it replaces or resumes. */
-  public EditReport checkEdit(SubmitJobRequest request, BooleanSupplier isClientDisconnected)
+  public EditReport checkEdit(
+      SubmitJobRequest request, UserIdentity user, BooleanSupplier isClientDisconnected)
       throws InterruptedException {
     try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options());
         PlannedSubmission planned =
@@ -124,6 +135,7 @@ public final class JobSubmitter {
                 Instant.now(),
                 new SubmissionRequester(
                     context,
+                    user,
                     request.requestId(),
                     digests.computeRequestDigest(request),
                     permit.getGroup().name(),
@@ -161,12 +173,20 @@ public final class JobSubmitter {
   }
 
   private Optional<JobRecord> createJob(
-      SubmitJobRequest request, long digest, BooleanSupplier isClientDisconnected)
+      SubmitJobRequest request,
+      UserIdentity user,
+      long digest,
+      BooleanSupplier isClientDisconnected)
       throws InterruptedException {
     try (SubmissionLimiter.Permit permit = limiter.acquirePermit(request.options())) {
       SubmissionRequester requester =
           new SubmissionRequester(
-              context, request.requestId(), digest, permit.getGroup().name(), isClientDisconnected);
+              context,
+              user,
+              request.requestId(),
+              digest,
+              permit.getGroup().name(),
+              isClientDisconnected);
       requester.refuseRetryAfterLeaderFailure();
       String loadKey =
           ScriptOptions.findValue(BatchOptions.LOAD_KEY, request.script(), request.options())
@@ -202,6 +222,10 @@ public final class JobSubmitter {
       return Optional.empty();
     }
     String description = "Load key '%s' belongs to job %s".formatted(loadKey, holder.jobId());
+    // Otherwise a user could make the load of another one succeed without its rows.
+    if (!holder.userName().equals(requester.user().getName())) {
+      throw new KeelsonException(ErrorCode.SINK_CONFLICT, description + " of another user");
+    }
     if (holder.outcome() == JobOutcome.SUCCEEDED) {
       SubmitJobRequest emptyRequest =
           new SubmitJobRequest(
@@ -314,6 +338,12 @@ public final class JobSubmitter {
         "Job {} is submitted after {} ms",
         planned.jobId(),
         ChronoUnit.MILLIS.between(now, Instant.now()));
+    context
+        .state()
+        .getJobs()
+        .findJob(planned.jobId())
+        .flatMap(JobRecords::describeSubmitter)
+        .ifPresent(description -> logger.info("Job {}: {}", planned.jobId(), description));
     return Optional.empty();
   }
 

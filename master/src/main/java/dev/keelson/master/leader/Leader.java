@@ -1,5 +1,6 @@
 package dev.keelson.master.leader;
 
+import dev.keelson.master.access.GrantEnforcer;
 import dev.keelson.master.catalog.CatalogMaintainer;
 import dev.keelson.master.catalog.ViewMaintainer;
 import dev.keelson.master.commit.LeaderContext;
@@ -113,7 +114,7 @@ public final class Leader {
     core.subscribeToLog();
     loopThread.start();
     garbageThread.start();
-    jobThreads.execute(this::maintainViews);
+    jobThreads.execute(this::maintainStreamJobs);
   }
 
   void stop() {
@@ -170,15 +171,18 @@ public final class Leader {
         DELETION_THREAD_COUNT, Thread.ofVirtual().name("leader-deletion-", 0).factory());
   }
 
-  private void maintainViews() {
+  private void maintainStreamJobs() {
+    GrantEnforcer grants = new GrantEnforcer(context);
     ViewMaintainer views =
         new ViewMaintainer(
             context,
-            request -> submitter.submitJob(request, OptionalLong.empty(), () -> false),
+            (request, user) ->
+                submitter.submitJob(request, user, OptionalLong.empty(), () -> false),
             jobThreads);
     try {
       while (true) {
         Thread.sleep(VIEW_INTERVAL);
+        grants.failUnauthorizedJobs();
         views.maintainViews(loop.getNowMillis());
       }
     } catch (InterruptedException | LeadershipLostException | RejectedExecutionException _) {

@@ -1,8 +1,10 @@
 package dev.keelson.master.leader;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.GroupList;
 import dev.keelson.api.client.GroupStatus;
@@ -214,6 +216,7 @@ public final class StatusReporter {
     return new JobStatus(
         job.getJobId(),
         JobRecords.getName(job),
+        Strings.emptyToNull(JobRecords.getUserName(job)),
         state,
         isStream ? null : Double.valueOf(state == JobState.SUCCEEDED ? 1 : summary.progress()),
         job.getSubmitTimeMillis(),
@@ -261,7 +264,16 @@ public final class StatusReporter {
     JobRecord job = getJob(jobId);
     long endMillis = JobRecords.isFinished(job) ? job.getEndTimeMillis() : Long.MAX_VALUE;
     return createLog(
-        Stream.concat(
+        Streams.concat(
+            JobRecords.describeSubmitter(job)
+                .map(
+                    message ->
+                        JobEvent.newBuilder()
+                            .setTimeMillis(job.getSubmitTimeMillis())
+                            .setLevel("INFO")
+                            .setMessage(message)
+                            .build())
+                .stream(),
             job.getEventsList().stream(),
             timeline.listEvents().stream()
                 .filter(

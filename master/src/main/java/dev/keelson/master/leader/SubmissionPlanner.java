@@ -22,6 +22,7 @@ import dev.keelson.planner.ClusterShape;
 import dev.keelson.planner.ResumeContext;
 import dev.keelson.planner.ScriptRequest;
 import dev.keelson.planner.Session;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.job.PlanCache;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -135,7 +136,7 @@ final class SubmissionPlanner {
         new ScriptRequest(
             jobId,
             request.script(),
-            new Session(request.options(), getBaseDirectory(request)),
+            new Session(request.options(), getBaseDirectory(request), requester.user()),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             Optional.empty(),
             new Catalog(context.state().getCatalog().getSnapshot(), context.blobs().getKey()));
@@ -180,6 +181,12 @@ final class SubmissionPlanner {
             .setPlanBytes(planBytes)
             .putAllPinMillis(pins.getPinMillisByTable())
             .addAllResults(plan.getResultsList());
+    if (!requester.user().equals(Users.UNNAMED)) {
+      submission.setUser(
+          plan.hasStream()
+              ? requester.user()
+              : requester.user().toBuilder().clearRoleNames().build());
+    }
     if (plan.hasViewJob()) {
       submission.setViewJob(plan.getViewJob());
     }

@@ -4,6 +4,7 @@ import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.planning.PlanningSupervisor;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.LargePlanning;
 import dev.keelson.protocol.log.LogRecord;
 import java.util.function.BooleanSupplier;
@@ -15,6 +16,7 @@ import java.util.function.BooleanSupplier;
  */
 record SubmissionRequester(
     LeaderContext context,
+    UserIdentity user,
     String requestId,
     long requestDigest,
     String groupName,

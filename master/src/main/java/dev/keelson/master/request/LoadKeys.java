@@ -17,7 +17,7 @@ public final class LoadKeys {
   private static final int LOCK_COUNT = 1 << 20;
 
   /** {@code outcome} is UNDECIDED until the job has finished. */
-  public record Holder(String jobId, JobOutcome outcome) {}
+  public record Holder(String jobId, String userName, JobOutcome outcome) {}
 
   private final LeaderContext context;
   private final Striped<Lock> locks = Striped.lazyWeakLock(LOCK_COUNT);
@@ -41,11 +41,15 @@ public final class LoadKeys {
             job ->
                 new Holder(
                     job.getJobId(),
+                    JobRecords.getUserName(job),
                     JobRecords.isFinished(job) ? job.getOutcome() : JobOutcome.UNDECIDED))
         .or(
             () ->
                 new RequestArchive(context)
                     .findRequest(RequestStore.getLoadRequestId(loadKey))
-                    .map(request -> new Holder(request.getJobId(), request.getOutcome())));
+                    .map(
+                        request ->
+                            new Holder(
+                                request.getJobId(), request.getUserName(), request.getOutcome())));
   }
 }

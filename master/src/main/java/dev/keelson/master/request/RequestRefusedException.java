@@ -17,6 +17,7 @@ public final class RequestRefusedException extends RuntimeException {
     NOT_LEADER(421),
     TOO_MANY_JOBS(429),
     NO_QUORUM(503),
+    IDENTITY_PROVIDER_UNAVAILABLE(503),
     /** The one exception: the request may have had a part of its effect. */
     OUTCOME_UNKNOWN(504);
 

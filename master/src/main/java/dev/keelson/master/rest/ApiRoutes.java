@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Strings;
 import dev.keelson.api.client.ClusterStatus;
 import dev.keelson.api.client.EditReport;
 import dev.keelson.api.client.JobList;
@@ -14,6 +15,8 @@ import dev.keelson.api.client.ResultPage;
 import dev.keelson.api.client.SessionStatus;
 import dev.keelson.api.client.SubmitJobRequest;
 import dev.keelson.api.client.SubmitJobResponse;
+import dev.keelson.master.access.Caller;
+import dev.keelson.master.catalog.ViewRequests;
 import dev.keelson.master.leader.JobFilter;
 import dev.keelson.master.leader.JobSubmitter;
 import dev.keelson.master.leader.Leader;
@@ -22,8 +25,10 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.result.ResultReader;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.RequestStore;
+import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerResponse;
+import dev.keelson.protocol.log.JobRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -37,6 +42,7 @@ import java.util.OptionalLong;
 /** The operations under {@code /api/v1}, all of which the leader serves; see openapi.yaml. */
 final class ApiRoutes {
   private static final long MAX_WAIT_MILLIS = 30_000;
+  private static final String JOB_PATH = "/api/v1/jobs/{id}";
 
   private final MasterGroup masters;
 
@@ -45,6 +51,42 @@ final class ApiRoutes {
   }
 
   List<Route> listRoutes() {
+    return listUncheckedRoutes().stream()
+        .map(route -> route.pathTemplate().startsWith(JOB_PATH) ? addJobCheck(route) : route)
+        .toList();
+  }
+
+  /**
+   * Returns a route that refuses the job of another user, unless a viewer only reads its status.
+   */
+  private Route addJobCheck(Route route) {
+    return new Route(
+        route.method(),
+        route.pathTemplate(),
+        route.requiredRole(),
+        request -> {
+          checkJobAccess(request.caller(), request.id(), route.requiredRole());
+          return route.handler().handleRequest(request);
+        });
+  }
+
+  private void checkJobAccess(Caller caller, String jobId, Role requiredRole) {
+    if (!Users.isRestricted(caller.user())) {
+      return;
+    }
+    // A job's user never changes, so only the absence of a job needs the leader's confirmation.
+    JobRecord job =
+        masters
+            .state()
+            .getJobs()
+            .findJob(jobId)
+            .orElseGet(() -> masters.getLeader().getStatusReporter().getJob(jobId));
+    if (requiredRole != Role.VIEWER || !caller.canViewJob(job)) {
+      caller.checkOwnership(JobRecords.getUserName(job));
+    }
+  }
+
+  private List<Route> listUncheckedRoutes() {
     return List.of(
         new Route("POST", "/api/v1/jobs", Role.SUBMITTER, this::submitJob),
         new Route("POST", "/api/v1/edit-checks", Role.SUBMITTER, this::checkEdit),
@@ -85,7 +127,11 @@ final class ApiRoutes {
             "GET",
             "/api/v1/session",
             Role.VIEWER,
-            request -> new SessionStatus(request.role().name(), masters.log().listRestUrls())),
+            request ->
+                new SessionStatus(
+                    request.caller().role().name(),
+                    Strings.emptyToNull(request.caller().user().getName()),
+                    masters.log().listRestUrls())),
         new Route(
             "GET",
             "/api/v1/groups",
@@ -104,10 +150,13 @@ final class ApiRoutes {
   private EditReport checkEdit(Request request) throws IOException, InterruptedException {
     SubmitJobRequest body = readSubmission(request);
     checkRequest(body.resumeJobId() != null, "resumeJobId is missing");
-    return masters.getLeader().getSubmitter().checkEdit(body, request.http()::isDisconnected);
+    return masters
+        .getLeader()
+        .getSubmitter()
+        .checkEdit(body, request.caller().user(), request.http()::isDisconnected);
   }
 
-  private static SubmitJobRequest readSubmission(Request request) throws IOException {
+  private SubmitJobRequest readSubmission(Request request) throws IOException {
     SubmitJobRequest body = request.readBody(SubmitJobRequest.class);
     // JSON can omit any property, whatever the record's annotations say.
     String requestId = Objects.requireNonNullElse(body.requestId(), "");
@@ -127,6 +176,13 @@ final class ApiRoutes {
     checkRequest(
         body.resumeJobId() != null || !body.replacesRunningJob(),
         "replace is true, but resumeJobId is missing");
+    checkRequest(
+        !Users.isRestricted(request.caller().user())
+            || !requestId.startsWith(ViewRequests.ID_PREFIX),
+        "requestId starts with %s, which the leader reserves".formatted(ViewRequests.ID_PREFIX));
+    if (body.resumeJobId() instanceof String jobId) {
+      checkJobAccess(request.caller(), jobId, Role.SUBMITTER);
+    }
     return body.withOptions(options);
   }
 
@@ -135,7 +191,9 @@ final class ApiRoutes {
     OptionalLong generation = parseGeneration(request);
     JobSubmitter submitter = masters.getLeader().getSubmitter();
     try {
-      String jobId = submitter.submitJob(body, generation, request.http()::isDisconnected);
+      String jobId =
+          submitter.submitJob(
+              body, request.caller().user(), generation, request.http()::isDisconnected);
       return new SubmitJobResponse(
           jobId,
           masters
@@ -187,7 +245,11 @@ final class ApiRoutes {
         .getLeader()
         .getStatusReporter()
         .listJobs(
-            new JobFilter(request.http().findParameter("search").orElse("").strip(), state, page));
+            new JobFilter(
+                request.caller(),
+                request.http().findParameter("search").orElse("").strip(),
+                state,
+                page));
   }
 
   private JobStatus getJobStatus(Request request) throws InterruptedException {

@@ -45,7 +45,10 @@ final class MonitoringRoutes {
             "GET",
             "/metrics",
             Role.VIEWER,
-            _ -> ServerResponse.createText(HTTP_OK, formatMetrics())));
+            request -> {
+              request.caller().checkCanViewAllJobs();
+              return ServerResponse.createText(HTTP_OK, formatMetrics());
+            }));
   }
 
   private ServerResponse checkReadiness() {

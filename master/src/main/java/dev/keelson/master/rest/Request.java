@@ -3,9 +3,9 @@ package dev.keelson.master.rest;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.keelson.api.client.ApiJson;
+import dev.keelson.master.access.Caller;
 import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
-import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerRequest;
 import java.io.IOException;
 
@@ -15,7 +15,7 @@ import java.io.IOException;
  * @param id the job or node id in the path
  * @param memory holds the body until the request has been handled
  */
-record Request(ServerRequest http, Role role, String id, RequestMemory.Reservation memory) {
+record Request(ServerRequest http, Caller caller, String id, RequestMemory.Reservation memory) {
 
   byte[] readBytes() throws IOException {
     long maxLength = http.findHeader("Content-Length").map(Long::parseLong).orElse(Long.MAX_VALUE);

@@ -8,6 +8,8 @@ import dev.keelson.api.client.ApiError;
 import dev.keelson.api.client.ApiJson;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.access.Authenticator;
+import dev.keelson.master.access.Caller;
 import dev.keelson.master.configuration.MasterConfiguration;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.raft.LeadershipLostException;
@@ -18,7 +20,6 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.master.trino.LeaderProxy;
 import dev.keelson.master.trino.StatementService;
-import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.HttpServer;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerRequest;
@@ -46,7 +47,7 @@ public final class RestServer implements AutoCloseable {
   private static final Duration REQUEST_MEMORY_TIMEOUT = Duration.ofSeconds(30);
 
   private final MasterGroup masters;
-  private final BearerTokens tokens;
+  private final Authenticator authenticator;
   private final LeaderProxy proxy;
   private final StatementService statements;
   private final List<Route> routes;
@@ -62,6 +63,7 @@ public final class RestServer implements AutoCloseable {
       ReplicatedLog log,
       ReplicatedState state,
       LeadershipManager leadership,
+      Authenticator authenticator,
       StatementService.Settings statementSettings)
       throws IOException {
     masters =
@@ -71,7 +73,7 @@ public final class RestServer implements AutoCloseable {
             log,
             state,
             leadership);
-    tokens = new BearerTokens(configuration.credentials());
+    this.authenticator = authenticator;
     proxy = new LeaderProxy(masters, configuration.credentials().tlsFiles());
     statements = new StatementService(masters, state, proxy, statementSettings);
     routes = listRoutes();
@@ -92,7 +94,7 @@ public final class RestServer implements AutoCloseable {
                 .listRoutes().stream()
                     .map(new BrowserRoutes(masters, proxy)::addForwarding)
                     .toList(),
-            new TrinoRoutes(statements, tokens).listRoutes(),
+            new TrinoRoutes(statements, authenticator).listRoutes(),
             new MonitoringRoutes(masters).listRoutes(),
             StaticFiles.listRoutes())
         .flatMap(List::stream)
@@ -138,11 +140,14 @@ public final class RestServer implements AutoCloseable {
     for (Route route : routes) {
       Optional<String> id = route.matchRequest(request.getMethod(), request.getPath());
       if (id.isPresent()) {
-        Role role = tokens.getRole(request);
-        Authorizer.checkRole(role, route.requiredRole());
+        Caller caller =
+            route.requiredRole() == Role.ANONYMOUS
+                ? Caller.ANONYMOUS
+                : authenticator.authenticateCaller(request.findHeader("Authorization").orElse(""));
+        caller.checkRole(route.requiredRole());
         Object result;
         try (RequestMemory.Reservation memory = requestMemory.createReservation()) {
-          result = route.handler().handleRequest(new Request(request, role, id.get(), memory));
+          result = route.handler().handleRequest(new Request(request, caller, id.get(), memory));
         }
         return result instanceof ServerResponse response
             ? response

@@ -2,9 +2,11 @@ package dev.keelson.master.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.master.access.Authenticator;
+import dev.keelson.master.access.Caller;
+import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.trino.StatementService;
 import dev.keelson.planner.dialect.TrinoSession;
-import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
@@ -14,7 +16,7 @@ import java.util.Base64;
 import java.util.List;
 
 /** The operations of Trino's client protocol, which every master serves. */
-record TrinoRoutes(StatementService statements, BearerTokens tokens) {
+record TrinoRoutes(StatementService statements, Authenticator authenticator) {
   private static final String BASIC_PREFIX = "Basic ";
 
   private record NodeVersion(String version) {}
@@ -38,8 +40,8 @@ record TrinoRoutes(StatementService statements, BearerTokens tokens) {
   }
 
   private ServerResponse storeStatement(Request request) throws IOException {
-    checkToken(request.http());
-    return statements.storeStatement(request.http(), request.readBytes());
+    Caller caller = checkToken(request.http());
+    return statements.storeStatement(request.http(), caller.user(), request.readBytes());
   }
 
   private ServerResponse continueStatement(Request request) throws InterruptedException {
@@ -50,17 +52,22 @@ record TrinoRoutes(StatementService statements, BearerTokens tokens) {
   /** The JDBC driver does not send its extra credentials with this request. */
   private ServerResponse validateConnection(Request request) {
     if (request.http().findHeader("Authorization").isPresent()) {
-      checkToken(request.http());
+      var _ = checkToken(request.http());
     }
     return ServerResponse.createText(HttpURLConnection.HTTP_OK, "");
   }
 
-  private void checkToken(ServerRequest request) {
-    Role role = tokens.getRole(getAuthorization(request));
-    if (role == Role.ANONYMOUS) {
-      request.setResponseHeader("WWW-Authenticate", "Bearer realm=\"Keelson\"");
+  private Caller checkToken(ServerRequest request) {
+    try {
+      Caller caller = authenticator.authenticateCaller(getAuthorization(request));
+      caller.checkRole(Role.SUBMITTER);
+      return caller;
+    } catch (RequestRefusedException e) {
+      if (e.getReason() == RequestRefusedException.Reason.UNAUTHENTICATED) {
+        request.setResponseHeader("WWW-Authenticate", "Bearer realm=\"Keelson\"");
+      }
+      throw e;
     }
-    Authorizer.checkRole(role, Role.SUBMITTER);
   }
 
   /** A token may also be the password, or the extra credential {@code token}. */

@@ -6,6 +6,7 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,6 +40,30 @@ public final class JobRecords {
         : job.getSubmission().getSinksList().stream()
             .map(sink -> sink.getTable().getName())
             .collect(Collectors.joining(", "));
+  }
+
+  /** Returns the empty string for the job of a shared token. */
+  public static String getUserName(JobRecord job) {
+    return job.getSubmission().getUser().getName();
+  }
+
+  /** Returns one line with the job's user, if it has one, and the changes that it requests. */
+  public static Optional<String> describeSubmitter(JobRecord job) {
+    Submission submission = job.getSubmission();
+    if (!submission.hasUser()) {
+      return Optional.empty();
+    }
+    String changes =
+        Stream.concat(
+                submission.getChangeDescriptionsList().stream(),
+                submission.getSinksList().stream()
+                    .map(sink -> "write " + sink.getTable().getName()))
+            .collect(Collectors.joining("; "));
+    return Optional.of(
+        "Submitted by user '%s'%s"
+            .formatted(
+                getUserName(job),
+                changes.isEmpty() ? "" : ": " + changes.replaceAll("\\p{Cc}", "?")));
   }
 
   /** Returns all names of a job's sinks. Two jobs write the same table if they share one. */

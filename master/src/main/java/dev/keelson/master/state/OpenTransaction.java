@@ -28,7 +28,7 @@ record OpenTransaction(
         ImmutableSet.copyOf(Lists.transform(transaction.getChangesList(), TableName::ofEntry));
     return new OpenTransaction(
         jobId,
-        transaction.toBuilder().clearReads().build(),
+        transaction.toBuilder().clearReads().clearRequiredPrivileges().build(),
         changedNames,
         ImmutableSet.copyOf(Iterables.transform(changedNames, TableName::schemaName)),
         listDroppedSchemaNames(transaction));

@@ -78,6 +78,7 @@ public final class RequestStore implements StateComponent {
             .setJobId(job.getJobId())
             .setOutcome(job.getOutcome())
             .setIsQuery(JobRecords.isQuery(job))
+            .setUserName(JobRecords.getUserName(job))
             .build();
     addExpiredRequest(request);
     if (JobRecords.holdsLoadKey(job)) {

@@ -29,10 +29,11 @@ record ClientSession(
     Map<String, String> preparedStatements) {
   static final String HEADER_PREFIX = "X-Trino-";
 
-  static ClientSession parseHeaders(ServerRequest request) {
+  /** The user of a JWT, {@code verifiedUserName}, overrides the header unless it is empty. */
+  static ClientSession parseHeaders(ServerRequest request, String verifiedUserName) {
     Map<String, String> properties = parsePairs(request, "Session");
     return new ClientSession(
-        findHeader(request, "User").orElse(""),
+        verifiedUserName.isEmpty() ? findHeader(request, "User").orElse("") : verifiedUserName,
         findHeader(request, "Catalog").orElse(TableName.CATALOG_NAME),
         findHeader(request, "Schema").orElse(""),
         properties.getOrDefault(

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Utf8;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.master.access.Caller;
 import dev.keelson.master.leader.Leader;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.request.RequestRefusedException;
@@ -13,6 +14,7 @@ import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.protocol.client.StatementTicket;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
 import dev.keelson.protocol.transport.TlsFiles;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,10 +79,11 @@ public final class StatementService implements AutoCloseable {
   }
 
   /** Answers an authorized POST. */
-  public ServerResponse storeStatement(ServerRequest request, byte[] body) throws IOException {
+  public ServerResponse storeStatement(ServerRequest request, UserIdentity user, byte[] body)
+      throws IOException {
     String queryId = UUID.randomUUID().toString().replace("-", "");
     String baseUrl = getBaseUrl(request);
-    ClientSession session = ClientSession.parseHeaders(request);
+    ClientSession session = ClientSession.parseHeaders(request, user.getName());
     QueryResponse response = new QueryResponse(queryId, baseUrl);
     try {
       JobStatements statements = new JobStatements(session);
@@ -90,10 +94,12 @@ public final class StatementService implements AutoCloseable {
         StatementTicket.Builder ticket =
             StatementTicket.newBuilder()
                 .setQueryId(queryId)
+                .setUserName(user.getName())
                 .setIssueTimeMillis(System.currentTimeMillis())
                 .setNeedsToken(request.findHeader("Authorization").isPresent())
                 .setGeneration(state.getRequests().getGeneration());
         statements.describeStatement(statement, ticket);
+        ticket.getStatementBuilder().setUser(user);
         response.setUnfinished("QUEUED", tickets.createPath(ticket.build()));
       }
     } catch (KeelsonException e) {
@@ -118,10 +124,11 @@ public final class StatementService implements AutoCloseable {
    * @param tokenCheck throws unless the request has a valid token
    */
   public ServerResponse continueStatement(
-      ServerRequest request, String ticketText, Runnable tokenCheck) throws InterruptedException {
+      ServerRequest request, String ticketText, Supplier<Caller> tokenCheck)
+      throws InterruptedException {
     StatementTicket ticket = tickets.readTicket(ticketText);
     if (ticket.getNeedsToken()) {
-      tokenCheck.run();
+      tokenCheck.get().checkOwnership(ticket.getUserName());
     }
     String baseUrl = getBaseUrl(request);
     boolean isForwarded = request.findHeader(LeaderProxy.BASE_URL_HEADER).isPresent();

@@ -159,6 +159,7 @@ final class StatementStarter implements AutoCloseable {
               .getSubmitter()
               .submitJob(
                   request,
+                  statement.getUser(),
                   ticket.getIsReadOnly()
                       ? OptionalLong.empty()
                       : OptionalLong.of(ticket.getGeneration()),

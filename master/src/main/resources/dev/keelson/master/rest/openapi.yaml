@@ -33,7 +33,7 @@ paths:
       summary: List the jobs in the history, oldest first, without their stages.
       x-role: VIEWER
       parameters:
-        - { name: search, in: query, description: "Text in the id, name, tables, group or error, in any letter case.", schema: { type: string } }
+        - { name: search, in: query, description: "Text in the id, name, tables, group, user, catalog changes or error, in any letter case.", schema: { type: string } }
         - { name: state, in: query, schema: { type: string } }
         - { name: limit, in: query, description: "Returns one page, with the unfinished jobs first and then the newest first.", schema: { type: integer, minimum: 0 } }
         - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
@@ -212,7 +212,7 @@ paths:
       responses: { "200": { description: The metrics. } }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer }
+    token: { type: http, scheme: bearer, description: "A shared token, or a JWT of the identity provider, whose user may be limited to its own jobs." }
   parameters:
     Id: { name: id, in: path, required: true, schema: { type: string } }
   responses:
@@ -276,6 +276,7 @@ components:
       type: object
       properties:
         role: { enum: [VIEWER, SUBMITTER, OPERATOR] }
+        user: { type: [string, "null"], description: Null for a shared token. }
         masterUrls: { type: array, items: { type: string } }
     GroupList:
       type: object
@@ -296,6 +297,7 @@ components:
       properties:
         id: { type: string }
         name: { type: string, description: "The pipeline.name, or else the tables that the job writes." }
+        user: { type: [string, "null"], description: The submitter; null if that had a shared token. }
         state: { enum: [QUEUED, RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED, STOPPED, ABANDONED] }
         progress: { type: [number, "null"], description: From 0 to 1; null for a stream job. }
         submitTimeMillis: { type: integer }

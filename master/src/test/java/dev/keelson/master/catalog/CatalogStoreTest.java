@@ -16,11 +16,14 @@ import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.ReplicatedState;
 import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.Session;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.Catalog;
 import dev.keelson.planner.catalog.CatalogExport;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.planner.catalog.Warehouse;
 import dev.keelson.planner.job.ScriptPlanner;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.Commit;
 import dev.keelson.protocol.log.CommitDecision;
 import dev.keelson.protocol.log.JobEnd;
@@ -41,6 +44,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -316,10 +320,30 @@ class CatalogStoreTest {
             new JobIds("cluster"));
   }
 
+  @Test
+  void refusesPlanFromBeforeARevocation() {
+    runScript("GRANT SELECT ON SCHEMA s TO USER ann");
+    JobPlan plan = planScript("TABLE s.v", UserIdentity.newBuilder().setName("ann").build());
+    assertThat(state.getJobs().findJob(submitPlan(plan))).isPresent();
+
+    runScript("REVOKE SELECT ON SCHEMA s FROM USER ann");
+
+    assertRefused(plan, "s has changed");
+  }
+
   private JobPlan planScript(String script) {
+    return planScript(script, Users.UNNAMED);
+  }
+
+  private JobPlan planScript(String script, UserIdentity user) {
     return ScriptPlanner.planScript(
-        new ScriptRequest("job", script, Map.of(), "/", 0)
-            .withCatalog(new Catalog(state.getCatalog().getSnapshot(), context.blobs().getKey())),
+        new ScriptRequest(
+            "job",
+            script,
+            new Session(Map.of(), "/", user),
+            0,
+            Optional.empty(),
+            new Catalog(state.getCatalog().getSnapshot(), context.blobs().getKey())),
         context.connectorContext());
   }
 

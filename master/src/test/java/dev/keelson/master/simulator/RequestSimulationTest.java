@@ -205,7 +205,7 @@ class RequestSimulationTest {
 
     assertThat(new LoadKeys(cluster.leader.context).findHolder("key"))
         .isEqualTo(
-            Optional.of(new LoadKeys.Holder("first", outcome))
+            Optional.of(new LoadKeys.Holder("first", "", outcome))
                 .filter(_ -> outcome == JobOutcome.SUCCEEDED || outcome == JobOutcome.ABANDONED));
   }
 

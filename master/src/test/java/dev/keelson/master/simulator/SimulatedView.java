@@ -39,7 +39,7 @@ final class SimulatedView {
       ViewMaintainer maintainer =
           new ViewMaintainer(
               leader.context,
-              request -> continueView(leader, request),
+              (request, _) -> continueView(leader, request),
               task -> leader.postAction(10, task));
       leader.repeatAction(
           50,

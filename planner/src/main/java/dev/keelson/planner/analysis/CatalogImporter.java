@@ -2,6 +2,7 @@ package dev.keelson.planner.analysis;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.CatalogExport;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
  */
 record CatalogImporter(ScriptAnalysis analysis) {
   void importCatalog(String location) {
+    Users.checkUnrestricted(analysis.getRequest().session().user(), "import a catalog");
     CatalogEditor editor = analysis.getCatalog().getEditor();
     CatalogExport export =
         new CatalogExport(

@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.DroppedTable;
+import dev.keelson.protocol.plan.Privilege;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -107,7 +108,7 @@ final class CatalogRelations {
               table ->
                   analysis
                       .getInformationScans()
-                      .createRelation(table, editor.getCurrentSnapshot()));
+                      .createRelation(table, editor.getVisibleSnapshot()));
     }
     if (name.isSystem()) {
       return SystemViews.findQuery(name).map(sql -> views.compileSystemView(name, sql));
@@ -126,7 +127,8 @@ final class CatalogRelations {
   }
 
   /** Returns the table that a statement changes. */
-  Optional<Table> findTarget(TableName name, boolean isInsert) {
+  Optional<Table> findTarget(TableName name, boolean isInsert, Privilege privilege) {
+    editor.checkPrivilege(name.schemaName(), privilege);
     return editor
         .findEntry(name)
         .filter(CatalogEntries::hasTable)
@@ -250,6 +252,7 @@ final class CatalogRelations {
 
   /** Lets {@code entry} follow a {@code command} that the job applies to its storage. */
   void alterEntry(CatalogEntry entry, TableCommand command) {
+    editor.checkPrivilege(entry.getSchemaName(), Privilege.DDL);
     alteredSchemasById.put(
         entry.getTableId(), ColumnChanges.applyCommand(analysis.describeEntry(entry), command));
     CatalogDefinition definition = editor.readDefinition(entry);

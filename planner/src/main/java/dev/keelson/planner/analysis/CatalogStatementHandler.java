@@ -4,6 +4,7 @@ import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
@@ -43,6 +44,7 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
                 getEditor().readDefinition(entry).toBuilder().setComment(comment.text()).build());
       }
       case CatalogStatement.ColumnComment comment -> commentOnColumn(comment);
+      case CatalogStatement.ChangeGrants change -> new GrantHandler(analysis).changeGrants(change);
       case CatalogStatement.ImportCatalog source ->
           new CatalogImporter(analysis).importCatalog(source.subject().value());
     }
@@ -106,6 +108,12 @@ record CatalogStatementHandler(ScriptAnalysis analysis)
             () ->
                 Declarations.acceptCatalogName(
                     getEditor(), name, entry.getKind(), ConflictPolicy.FAIL));
+    if (entry.getKind() == Kind.VIEW
+        && Users.isRestricted(analysis.getRequest().session().user())) {
+      // As with CREATE VIEW, the readers of the new name must get no rows that the user cannot
+      // read.
+      var _ = analysis.getCatalog().getViews().resolveView(entry);
+    }
     analysis.getCatalog().deleteName(entry);
     getEditor()
         .putEntry(

@@ -5,6 +5,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.access.Users;
 import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.TableName;
@@ -19,12 +20,14 @@ import dev.keelson.planner.sql.Relation.View;
 import dev.keelson.planner.write.ColumnAssignment;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogEntry.Kind;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.PlanNode;
+import dev.keelson.protocol.plan.Privilege;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.ViewDefinition;
@@ -120,12 +123,17 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
             freshness ->
                 definition.getViewBuilder().setFreshnessMillis(Math.max(1, freshness.toMillis())));
     definition.getViewBuilder().putAllJobOptions(jobOptions);
+    UserIdentity user = analysis.getRequest().session().user();
+    if (!user.equals(Users.UNNAMED)) {
+      definition.getViewBuilder().setOwner(user);
+    }
     definition.setTable(table.toBuilder().clearName().removeOptions(DdlText.FRESHNESS_OPTION));
     fillNewTable(name, definition, rows);
   }
 
   private void refreshView(ViewStatement.Refresh statement) {
     CatalogEntry entry = analysis.getCatalogEntry(statement.subject());
+    getEditor().checkPrivilege(entry.getSchemaName(), Privilege.MODIFY);
     CatalogEntries.requireKind(entry, Kind.MATERIALIZED_VIEW);
     if (!statement.isFull() && analysis.getRequest().resume().isEmpty()) {
       analysis.setViewJob(describeJob(entry).setIsUnresolved(true).build());
@@ -188,7 +196,7 @@ record MaterializedViewHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
     for (TableName inputName : inputNames) {
       if (visitedNames.add(inputName)) {
         getEditor()
-            .findEntry(inputName)
+            .findEntryIgnoringGrants(inputName)
             .map(entry -> CatalogEntries.readPublicDefinition(entry).getView().getInputViewsList())
             .ifPresent(
                 reads ->

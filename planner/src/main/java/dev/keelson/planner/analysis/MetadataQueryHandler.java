@@ -67,6 +67,7 @@ record MetadataQueryHandler(ScriptAnalysis analysis, QueryAnalyzer queries)
                               column.comment()))
                   .toList());
       case MetadataQuery.ShowCreate show -> formatDefinition(show);
+      case MetadataQuery.ShowGrants show -> new GrantHandler(analysis).listGrants(show);
       case MetadataQuery.DescribeOutput describe -> describeOutput(describe);
     };
   }

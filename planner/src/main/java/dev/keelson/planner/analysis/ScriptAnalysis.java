@@ -18,6 +18,7 @@ import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.JobSettings;
+import dev.keelson.protocol.plan.Privilege;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
@@ -64,7 +65,9 @@ public final class ScriptAnalysis {
     Warehouse warehouse = new Warehouse(context.storageUri());
     this.describer = new TableDescriber(connectors, warehouse, request.catalog().cipher());
     this.informationScans = new InformationScans(context, describer, scans);
-    this.catalog = new CatalogRelations(this, new CatalogEditor(request.catalog()), warehouse);
+    this.catalog =
+        new CatalogRelations(
+            this, new CatalogEditor(request.catalog(), request.session().user()), warehouse);
     scope.setCatalogResolver(catalog::findRelation);
   }
 
@@ -160,7 +163,7 @@ public final class ScriptAnalysis {
   }
 
   public Optional<Table> findDeadLetterTable() {
-    return findDeadLetterName().flatMap(name -> findTarget(name, false));
+    return findDeadLetterName().flatMap(name -> findTarget(name, false, Privilege.MODIFY));
   }
 
   Optional<TableName> findDeadLetterName() {
@@ -176,18 +179,23 @@ public final class ScriptAnalysis {
 
   /** Returns the target of a statement that changes a table. */
   Table getTable(Token name) {
-    return getTarget(name, false);
+    return getTable(name, Privilege.MODIFY);
+  }
+
+  /** Returns the stored table that is the subject of a statement which needs {@code privilege}. */
+  Table getTable(Token name, Privilege privilege) {
+    return getTarget(name, false, privilege);
   }
 
   /**
    * Like {@link #getTable}, for an INSERT, which supplies the rows of an earlier CREATE OR REPLACE.
    */
   Table getInsertTarget(Token name) {
-    return getTarget(name, true);
+    return getTarget(name, true, Privilege.MODIFY);
   }
 
-  private Table getTarget(Token name, boolean isInsert) {
-    return name.reportErrors(() -> findTarget(name.getTableName(), isInsert))
+  private Table getTarget(Token name, boolean isInsert, Privilege privilege) {
+    return name.reportErrors(() -> findTarget(name.getTableName(), isInsert, privilege))
         .orElseThrow(
             () ->
                 name.createError(
@@ -196,10 +204,12 @@ public final class ScriptAnalysis {
                         .formatted(name.value())));
   }
 
-  private Optional<Table> findTarget(TableName name, boolean isInsert) {
+  private Optional<Table> findTarget(TableName name, boolean isInsert, Privilege privilege) {
     return scope.isLocal(name)
         ? scope.findRelation(name).filter(Table.class::isInstance).map(Table.class::cast)
-        : scope.qualifyName(name).flatMap(qualified -> catalog.findTarget(qualified, isInsert));
+        : scope
+            .qualifyName(name)
+            .flatMap(qualified -> catalog.findTarget(qualified, isInsert, privilege));
   }
 
   /**

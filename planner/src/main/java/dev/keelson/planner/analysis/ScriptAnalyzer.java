@@ -61,6 +61,7 @@ public final class ScriptAnalyzer implements AutoCloseable {
               return Optional.ofNullable(request.session().options().get(key));
             },
             !request.resumesUnchangedScript());
+    new ResourceAccessCheck(request.session().user()).checkStatements(statements);
     linesByRelation = StatementLines.mapRelations(statements);
     Map<String, String> overrides = new TreeMap<>(request.session().options());
     overrides.keySet().removeIf(key -> variableKeys.contains(key) && !JobOptions.isOption(key));

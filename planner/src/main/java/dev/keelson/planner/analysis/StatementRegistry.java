@@ -9,6 +9,7 @@ import dev.keelson.planner.script.CorrectionParser;
 import dev.keelson.planner.script.CreateParser;
 import dev.keelson.planner.script.ExplainParser;
 import dev.keelson.planner.script.FamilyParser;
+import dev.keelson.planner.script.GrantParser;
 import dev.keelson.planner.script.InsertParser;
 import dev.keelson.planner.script.MergeParser;
 import dev.keelson.planner.script.MetadataParser;
@@ -69,6 +70,7 @@ public final class StatementRegistry {
                         .runAction(() -> context.analysis().useSchema(use.subject().value())))
         .addHandler(
             CatalogStatement.class, context -> new CatalogStatementHandler(context.analysis()));
+    addFamily((cursor, _) -> new GrantParser(cursor));
     addFamily((cursor, _) -> new MetadataParser(cursor))
         .addHandler(MetadataQuery.class, MetadataQueryHandler::new);
     addFamily((cursor, _) -> new CreateParser(cursor))

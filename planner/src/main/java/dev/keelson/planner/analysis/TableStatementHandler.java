@@ -2,11 +2,13 @@ package dev.keelson.planner.analysis;
 
 import com.google.common.collect.Lists;
 import dev.keelson.planner.binder.HiddenNames;
+import dev.keelson.planner.catalog.CatalogEditor;
 import dev.keelson.planner.script.QueryBuilder;
 import dev.keelson.planner.script.TableStatement;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.Privilege;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.spi.TableCommands;
 import java.util.List;
@@ -21,7 +23,10 @@ record TableStatementHandler(HandlerContext context) {
     Token name = statement.subject();
     boolean changesContent =
         TableCommands.getGroup(statement.commands().getFirst()) != TableCommands.Group.MAINTENANCE;
-    Table table = changesContent ? getStoredTable(name) : getTableOrViewStorage(name);
+    Table table =
+        changesContent
+            ? getStoredTable(name, Privilege.MODIFY)
+            : getTableOrViewStorage(name, Privilege.MODIFY);
     writes.addCommands(
         name,
         table.getStoredDefinition(),
@@ -51,7 +56,8 @@ record TableStatementHandler(HandlerContext context) {
   void handleRestore(TableStatement.Restore statement, WritePlanner writes) {
     Token name = statement.subject();
     long version =
-        name.reportErrors(() -> getStoredTable(name).resolveVersionNumber(statement.version()));
+        name.reportErrors(
+            () -> getStoredTable(name, Privilege.MODIFY).resolveVersionNumber(statement.version()));
     handleChange(
         new TableStatement.Change(
             name, List.of(TableCommand.newBuilder().setRestoredVersion(version).build())),
@@ -73,29 +79,28 @@ record TableStatementHandler(HandlerContext context) {
             .getScope()
             .compileWithRelation(
                 historyName,
-                getTableOrViewStorage(name)
+                getTableOrViewStorage(name, Privilege.SELECT)
                     .deriveTable(definition -> definition.setIsHistory(true)),
                 () -> context.queries().compileOutput(name, query.buildQuery(), name.value())));
   }
 
-  private Table getStoredTable(Token name) {
-    Table table = context.analysis().getTable(name);
+  private Table getStoredTable(Token name, Privilege privilege) {
+    Table table = context.analysis().getTable(name, privilege);
     return name.reportErrors(() -> table.deriveTable(UnaryOperator.identity()));
   }
 
   /** A materialized view accepts the statements that change neither its rows nor its columns. */
-  private Table getTableOrViewStorage(Token name) {
+  private Table getTableOrViewStorage(Token name, Privilege privilege) {
     ScriptAnalysis analysis = context.analysis();
-    boolean isMaterializedView =
-        !analysis.getScope().isLocal(name.getTableName())
-            && analysis
-                .findCatalogName(name)
-                .flatMap(analysis.getCatalog().getEditor()::findEntry)
-                .filter(entry -> entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW)
-                .isPresent();
-    return isMaterializedView
-        ? ((Table) analysis.getScope().findRelation(name.getTableName()).orElseThrow())
-            .deriveTable(UnaryOperator.identity())
-        : getStoredTable(name);
+    CatalogEditor editor = analysis.getCatalog().getEditor();
+    if (!analysis.getScope().isLocal(name.getTableName())
+        && analysis.findCatalogName(name).flatMap(editor::findEntry).orElse(null)
+            instanceof CatalogEntry entry
+        && entry.getKind() == CatalogEntry.Kind.MATERIALIZED_VIEW) {
+      editor.checkPrivilege(entry.getSchemaName(), privilege);
+      return ((Table) analysis.getScope().findRelation(name.getTableName()).orElseThrow())
+          .deriveTable(UnaryOperator.identity());
+    }
+    return getStoredTable(name, privilege);
   }
 }

@@ -2,24 +2,33 @@ package dev.keelson.planner.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.planner.access.Users;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.CatalogEntry.Kind;
 import dev.keelson.protocol.plan.CatalogRead;
 import dev.keelson.protocol.plan.CatalogTransaction;
 import dev.keelson.protocol.plan.DroppedTable;
+import dev.keelson.protocol.plan.Privilege;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The catalog as one script sees it: a snapshot and the script's changes. It records the reads and
  * the changes as a transaction, which the master validates and applies. All names must be in lower
  * case.
+ *
+ * <p>Invariant: each access by name checks the user's privilege and records a read of the schema's
+ * entry, which has the grants. A job that was planned before a REVOKE is therefore not logged after
+ * it.
  */
 public final class CatalogEditor {
   public static final String INFORMATION_SCHEMA = "information_schema";
@@ -27,6 +36,7 @@ public final class CatalogEditor {
   private static final int MAX_NAME_LENGTH = 255;
 
   private final Catalog catalog;
+  private final UserIdentity user;
   private final Map<TableName, CatalogRead.Builder> readsByName = new LinkedHashMap<>();
   private final Map<TableName, CatalogEntry> changesByName = new LinkedHashMap<>();
   private final Set<TableName> optionalSchemaNames = new LinkedHashSet<>();
@@ -36,13 +46,38 @@ public final class CatalogEditor {
   private CatalogSnapshot snapshot;
   private final Map<TableName, CatalogEntry> unappliedChangesByName = new LinkedHashMap<>();
 
-  public CatalogEditor(Catalog catalog) {
+  public CatalogEditor(Catalog catalog, UserIdentity user) {
+    this.user = user;
     this.catalog = catalog;
     this.snapshot = catalog.snapshot();
   }
 
+  /** Throws unless the user has {@code privilege}, whether or not the schema exists. */
+  public void checkPrivilege(String schemaName, Privilege privilege) {
+    TableName schema = TableName.ofSchema(schemaName);
+    if (!Users.isRestricted(user) || isBuiltIn(schema)) {
+      return;
+    }
+    Users.checkPrivilege(user, schemaName, catalog.snapshot().listGrants(schemaName), privilege);
+    recordRead(schema);
+    transaction.putRequiredPrivileges(
+        schemaName,
+        Comparators.max(
+            privilege, transaction.getRequiredPrivilegesOrDefault(schemaName, privilege)));
+  }
+
+  private static boolean isBuiltIn(TableName name) {
+    return name.schemaName().equals(INFORMATION_SCHEMA) || name.isSystem();
+  }
+
   /** The job is planned again if the entry changes before its submission. */
   public Optional<CatalogEntry> findEntry(TableName name) {
+    checkPrivilege(name.schemaName(), Privilege.SELECT);
+    return findEntryIgnoringGrants(name);
+  }
+
+  /** Like {@link #findEntry}, for a check that discloses nothing of the entry. */
+  public Optional<CatalogEntry> findEntryIgnoringGrants(TableName name) {
     recordRead(name);
     return Optional.ofNullable(changesByName.get(name))
         .or(() -> catalog.snapshot().findEntry(name))
@@ -51,7 +86,7 @@ public final class CatalogEditor {
 
   /** Like {@link #findEntry}, for a statement that may create, change or delete the entry. */
   public Optional<CatalogEntry> findEntryToChange(TableName name) {
-    if (name.schemaName().equals(INFORMATION_SCHEMA) || name.isSystem()) {
+    if (isBuiltIn(name)) {
       throw new KeelsonException(
           ErrorCode.INVALID_SQL, "The schema %s is read-only".formatted(name.schemaName()));
     }
@@ -63,6 +98,10 @@ public final class CatalogEditor {
             "A name in the catalog must be Unicode text of at most %d characters"
                 .formatted(MAX_NAME_LENGTH));
       }
+    }
+    // CREATE SCHEMA IF NOT EXISTS may change nothing, so putEntry checks the changes of schemas.
+    if (!name.simpleName().isEmpty()) {
+      checkPrivilege(name.schemaName(), Privilege.DDL);
     }
     transaction.setHasDdl(true);
     return findEntry(name);
@@ -117,6 +156,9 @@ public final class CatalogEditor {
   /** Adds or replaces an entry, or deletes it if its kind is ABSENT. */
   public void putEntry(CatalogEntry entry) {
     TableName name = TableName.ofEntry(entry);
+    if (name.simpleName().isEmpty()) {
+      Users.checkUnrestricted(user, "change schema " + name);
+    }
     var _ = findEntryToChange(name);
     optionalSchemaNames.remove(name);
     changesByName.put(name, entry);
@@ -156,6 +198,28 @@ public final class CatalogEditor {
     snapshot = snapshot.applyChanges(unappliedChangesByName.values());
     unappliedChangesByName.clear();
     return snapshot;
+  }
+
+  /** Like {@link #getCurrentSnapshot}, without the schemas on which the user lacks SELECT. */
+  public CatalogSnapshot getVisibleSnapshot() {
+    CatalogSnapshot current = getCurrentSnapshot();
+    if (!Users.isRestricted(user)) {
+      return current;
+    }
+    Set<String> schemaNames =
+        current.listEntries().stream()
+            .filter(
+                entry ->
+                    entry.getKind() == Kind.SCHEMA
+                        && Users.listMissingPrivileges(
+                                user, entry.getGrantsList(), Privilege.SELECT)
+                            .isEmpty())
+            .map(CatalogEntry::getSchemaName)
+            .collect(Collectors.toSet());
+    return CatalogSnapshot.EMPTY.applyChanges(
+        current.listEntries().stream()
+            .filter(entry -> schemaNames.contains(entry.getSchemaName()))
+            .toList());
   }
 
   public CatalogTransaction.Builder buildTransaction() {

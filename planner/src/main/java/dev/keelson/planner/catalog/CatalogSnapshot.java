@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.Grant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +48,13 @@ public final class CatalogSnapshot {
     return entries.subList(startIndex, entries.size()).stream()
         .takeWhile(entry -> entry.getSchemaName().equals(schemaName))
         .toList();
+  }
+
+  /** Returns no grant for a schema that does not exist. */
+  public List<Grant> listGrants(String schemaName) {
+    return findEntry(TableName.ofSchema(schemaName))
+        .map(CatalogEntry::getGrantsList)
+        .orElse(List.of());
   }
 
   /** Returns an estimate of the memory that the entries take. */

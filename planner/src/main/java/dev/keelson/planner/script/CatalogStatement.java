@@ -1,6 +1,8 @@
 package dev.keelson.planner.script;
 
 import dev.keelson.protocol.plan.CatalogEntry.Kind;
+import dev.keelson.protocol.plan.Grant;
+import java.util.List;
 import java.util.Optional;
 
 /** A statement that changes the catalog, other than the creation of a table or a view. */
@@ -22,6 +24,10 @@ public sealed interface CatalogStatement extends Statement {
 
   /** {@code COMMENT ON COLUMN subject.columnName IS 'text'}. */
   record ColumnComment(Token subject, String columnName, String text) implements CatalogStatement {}
+
+  /** {@code GRANT ... ON SCHEMA subject TO ...}, or {@code REVOKE ... FROM ...}. */
+  record ChangeGrants(Token subject, boolean isRevocation, List<Grant> grants)
+      implements CatalogStatement {}
 
   /** {@code IMPORT CATALOG FROM 'subject'}. */
   record ImportCatalog(Token subject) implements CatalogStatement {}

@@ -53,7 +53,8 @@ public record MetadataParser(TokenCursor cursor) implements FamilyParser {
       CatalogEntry.Kind kind = new CatalogParser(cursor).parseRelationKind();
       return new MetadataQuery.ShowCreate(cursor.readTableName(), kind);
     }
-    throw cursor.createSyntaxError("CATALOGS, SCHEMAS, TABLES, VIEWS, COLUMNS FROM or CREATE");
+    throw cursor.createSyntaxError(
+        "CATALOGS, SCHEMAS, TABLES, VIEWS, GRANTS, COLUMNS FROM or CREATE");
   }
 
   private boolean acceptContainerKeyword() {

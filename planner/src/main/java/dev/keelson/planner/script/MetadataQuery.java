@@ -25,6 +25,9 @@ public sealed interface MetadataQuery extends Statement {
   /** {@code SHOW CREATE kind subject}. */
   record ShowCreate(Token subject, Kind kind) implements MetadataQuery {}
 
+  /** {@code SHOW GRANTS [ON SCHEMA schema]}. */
+  record ShowGrants(Token subject, Optional<Token> schema) implements MetadataQuery {}
+
   /** {@code LIKE 'text' [ESCAPE 'escape']}. */
   record LikePattern(Token text, Optional<Token> escape) {}
 }

@@ -10,6 +10,7 @@ const UNAVAILABLE_STATUSES = [421, 503, 504];
 let masterUrls = [location.origin];
 let serverTimeMillis = Date.now();
 let role = "";
+let userName = "";
 
 export class ApiError extends Error {
   /** @param {string} message @param {number} status 0 if no master has answered */
@@ -30,6 +31,11 @@ export function deleteToken() {
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** Returns the empty string for a shared token. */
+export function getUserName() {
+  return userName;
 }
 
 export function canSubmitJobs() {
@@ -93,10 +99,11 @@ export async function fetchJson(path, body) {
   throw unavailability;
 }
 
-/** Updates the token's role and the masters' addresses. */
+/** Updates the token's role and user, and the masters' addresses. */
 export async function refreshSession() {
   /** @type {SessionStatus} */
   const session = await fetchJson("/session");
   role = session.role;
+  userName = session.user ?? "";
   masterUrls = [...new Set([masterUrls[0], location.origin, ...session.masterUrls])];
 }

@@ -1,6 +1,6 @@
 // Signs in, polls the REST API and renders the page that the URL's fragment names.
 
-import { canSubmitJobs, deleteToken, fetchJson, hasToken, refreshSession, storeToken } from "./api.js";
+import { canSubmitJobs, deleteToken, fetchJson, getUserName, hasToken, refreshSession, storeToken } from "./api.js";
 import { renderClusterPage } from "./cluster.js";
 import { createAlert } from "./components.js";
 import { findHandler, updateChildren } from "./dom.js";
@@ -30,6 +30,7 @@ function renderPage(cluster) {
 function updateSignIn() {
   signInForm.hidden = hasToken();
   signOutButton.hidden = !hasToken();
+  updateChildren(signOutButton, `Sign out ${getUserName()}`.trim());
   editorLink.hidden = !hasToken() || !canSubmitJobs();
   if (!hasToken()) page.replaceChildren();
 }

@@ -50,3 +50,8 @@ export function formatBytes(byteCount) {
   const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
   return `${(byteCount / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
 }
+
+/** @param {JobStatus} job */
+export function formatSubmission(job) {
+  return formatTime(job.submitTimeMillis) + (job.user ? ` by ${job.user}` : "");
+}

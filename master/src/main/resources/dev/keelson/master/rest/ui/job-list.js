@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { createBadge, createButton, createJobLink, createMessage, createSection, createTable } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatJobDuration, formatMillis, formatPercent, formatStreamField, formatTime } from "./format.js";
+import { formatCount, formatJobDuration, formatMillis, formatPercent, formatStreamField, formatSubmission } from "./format.js";
 
 const PAGE_SIZE = 25;
 
@@ -35,7 +35,7 @@ function createProgress({ stream, progress, endTimeMillis }) {
 function createControls({ jobs, matchCount, countsByState }) {
   const parameters = getParameters();
   const offset = Number(parameters.get("offset"));
-  const label = "Search by id, name, table, group or error";
+  const label = "Search by id, name, table, group, user or error";
   return createElement(
     "div",
     { class: "controls" },
@@ -69,7 +69,7 @@ export function createJobSection(list) {
         Name: (job) => createElement("span", { class: "name" }, job.name),
         State: (job) => createBadge(job.state),
         Progress: createProgress,
-        Submitted: (job) => formatTime(job.submitTimeMillis),
+        Submitted: formatSubmission,
         Duration: formatJobDuration,
         "Wait cause or error": (job) => createMessage(job.error?.message ?? [...job.waitCauses, ...job.warnings].join("\n")),
       },

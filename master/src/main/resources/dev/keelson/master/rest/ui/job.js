@@ -4,7 +4,7 @@ import { canSubmitJobs, fetchJson } from "./api.js";
 import { createCharts } from "./charts.js";
 import { createAlert, createBadge, createButton, createEventTable, createFigures, createMessage, createSection, createTable } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatJobDuration, formatMillis, formatPercent, formatSeconds, formatStreamField, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatJobDuration, formatMillis, formatPercent, formatSeconds, formatStreamField, formatSubmission, formatTime } from "./format.js";
 import { createStageSections } from "./stages.js";
 
 // Events within this time of the first, such as the workers of one rack, count as one fault.
@@ -129,7 +129,7 @@ export async function renderJobPage(jobId) {
     createElement(
       "div",
       { class: "controls", "data-key": "commands" },
-      createElement("span", { class: "muted" }, `Submitted ${formatTime(job.submitTimeMillis)}`),
+      createElement("span", { class: "muted" }, `Submitted ${formatSubmission(job)}`),
       job.endTimeMillis === null &&
         canSubmitJobs() && [
           job.stream && createCommandButton(job, "Stop", "It ends after one more checkpoint, and can be resumed."),

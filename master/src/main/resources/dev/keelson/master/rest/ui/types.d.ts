@@ -5,6 +5,7 @@ type Content = Node | string | number | false | null | undefined | Content[];
 interface JobStatus {
   id: string;
   name: string;
+  user: string | null;
   state: string;
   progress: number | null;
   submitTimeMillis: number;
@@ -108,6 +109,7 @@ interface GroupStatus {
 
 interface SessionStatus {
   role: string;
+  user: string | null;
   masterUrls: string[];
 }
 

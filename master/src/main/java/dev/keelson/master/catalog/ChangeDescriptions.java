@@ -1,0 +1,69 @@
+package dev.keelson.master.catalog;
+
+import com.google.common.collect.ImmutableList;
+import dev.keelson.planner.catalog.CatalogEntries;
+import dev.keelson.planner.catalog.CatalogSnapshot;
+import dev.keelson.planner.catalog.TableName;
+import dev.keelson.protocol.plan.CatalogEntry;
+import dev.keelson.protocol.plan.CatalogEntry.Kind;
+import dev.keelson.protocol.plan.Grant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** Describes a job's changes of the catalog, for the record of who made them. */
+final class ChangeDescriptions {
+  /** Bounds the job's log record. */
+  private static final int MAX_DESCRIPTION_COUNT = 100;
+
+  private ChangeDescriptions() {}
+
+  static List<String> describeChanges(List<CatalogEntry> changes, CatalogSnapshot before) {
+    List<String> descriptions = new ArrayList<>();
+    // A schema precedes its tables, so the limit does not omit a DROP SCHEMA for them.
+    for (CatalogEntry entry :
+        ImmutableList.sortedCopyOf(Comparator.comparing(TableName::ofEntry), changes)) {
+      CatalogEntry previous =
+          before.findEntry(TableName.ofEntry(entry)).orElse(CatalogEntry.getDefaultInstance());
+      if (entry.getKind() != Kind.ABSENT) {
+        addUpdate(previous, entry, descriptions);
+      } else if (previous.getKind() != Kind.ABSENT) {
+        descriptions.add("drop " + CatalogEntries.describeEntry(previous));
+      }
+    }
+    int omittedCount = descriptions.size() - MAX_DESCRIPTION_COUNT;
+    if (omittedCount > 0) {
+      descriptions.subList(MAX_DESCRIPTION_COUNT, descriptions.size()).clear();
+      descriptions.add("%d more changes".formatted(omittedCount));
+    }
+    return descriptions;
+  }
+
+  private static void addUpdate(
+      CatalogEntry previous, CatalogEntry entry, List<String> descriptions) {
+    if (previous.getKind() == Kind.ABSENT) {
+      descriptions.add("create " + CatalogEntries.describeEntry(entry));
+    } else if (previous.getGrantsList().equals(entry.getGrantsList())) {
+      descriptions.add("change " + CatalogEntries.describeEntry(entry));
+    }
+    addGrants("grant %s on schema %s to %s '%s'", entry, previous, descriptions);
+    addGrants("revoke %s on schema %s from %s '%s'", previous, entry, descriptions);
+  }
+
+  /** Describes the grants that {@code schema} has and {@code other} lacks. */
+  private static void addGrants(
+      String template, CatalogEntry schema, CatalogEntry other, List<String> descriptions) {
+    Set<Grant> otherGrants = Set.copyOf(other.getGrantsList());
+    for (Grant grant : schema.getGrantsList()) {
+      if (!otherGrants.contains(grant)) {
+        descriptions.add(
+            template.formatted(
+                grant.getPrivilege(),
+                schema.getSchemaName(),
+                grant.getGranteeKind(),
+                grant.getGranteeName()));
+      }
+    }
+  }
+}
