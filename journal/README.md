@@ -160,5 +160,6 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Differential fuzzing of scripts and streams](differential-fuzzing.md)
 - [Checking concurrent writers and publishers from outside](history-check-publishers.md)
 - [The soak test](soak.md)
+- [An independent check of the promises](last-check.md)
 - [Trying the documentation as a new operator](operator-trial.md)
 - [Making the test suite quick and repeatable](test-suite.md)
