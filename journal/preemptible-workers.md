@@ -40,7 +40,7 @@ tasks' workers now add two to the limit at once.
 
 **Silent losses** were first counted when the worker became `LOST`, 35 s late. They now count while it is `SUSPECT`, and are retracted if it returns.
 
-The final policy, replacing random workers:
+That policy, replacing random workers:
 
 | Workers, job, share replaced within T | T | Notice | Crash | Silence |
 |---|---|---|---|---|
@@ -53,6 +53,37 @@ The final policy, replacing random workers:
 
 Reruns stay under 1% of the task time in the first four rows, and the leader needs 0.44 cores at 10,000 workers. In the last two rows a worker goes silent every 0.8 and 0.2 s, and takes 3 s to become
 `SUSPECT`, so every short stage waits for one. With an earlier form of the early reads, 12 crashes per second of the oldest of 1,000 workers left the nightly job at 42% after 5 T; that case was not run again.
+
+## Short stages under silent losses
+
+The nightly job on 100 simulated workers, seeds 1 to 3, as multiples of T:
+
+| Share that goes silent within T | 0.5 | 1 | 2 |
+|---|---|---|---|
+| A suspect timeout of 3 s | 3.32, 4.59, 3.69 | 89 to 94% done after 5 T | 56% done after 5 T |
+| Always 1 s | 1.82, 1.78, 1.77 | | 4.34, 4.68, 4.44 |
+| **1 s while workers keep going silent** | 1.77, 1.75, 1.91 | 3.59, 2.24, 2.13 | 93% done after 5 T, 4.33, 4.37 |
+| That, and no rerun waits for an idle slot | 2.10, 2.02, 1.95 | | 4.40, 4.72, 4.26 |
+| That, and backups without the minimum of 1 s | 1.98, 1.82, 2.64 | | 4.48, 89% done after 5 T, 4.63 |
+
+A fixed 1 s would turn ordinary pauses into reruns and stream restarts. `SilentChurnDetector` needs four bursts of silences that have not ended, plus one for each worker that was merely late.
+Bursts count instead of workers, so that the loss of a rack cannot outweigh the late heartbeats of a busy cluster. Crashes at the highest rate cost about 2 T; to approach that, heartbeats would have to be more frequent than two per second.
+
+With crashes at that rate, 6 of 20 seeds fail with `WORKER_CRASHED` within 6.5 s, before the job has seen enough bursts to raise its limit. Counting crashes instead of bursts would also
+raise the limit of a job whose tasks all crash their workers, so this stays open as churn-2.
+
+## Few workers
+
+Half of eight workers is four losses, and the rate ignored the first two. The nightly job with crashes, seeds 1 to 21:
+
+| Policy | Median | Worst |
+|---|---|---|
+| A rate needs three bursts | 1.48 T | 1.86 T |
+| That, and no rerun waits for an idle slot | 1.46 T | 1.80 T |
+| **Two suffice if each is one worker** | 1.31 T | 1.43 T |
+| One suffices | 1.21 T | 1.27 T |
+
+The last would start uploads after every single loss, and simulated uploads take no bandwidth from tasks. With silent losses the chosen policy takes 1.63 T, and at worst 1.82 T.
 
 ## Real processes
 

@@ -63,6 +63,7 @@ public final class WorkerRegistry {
 
   private final MembershipSettings settings;
   private final SuspectTimeout suspectTimeout;
+  private final SilentChurnDetector churnDetector;
   private final RackLossLimiter rackLosses;
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final BitSet usedIndexes = new BitSet();
@@ -74,6 +75,7 @@ public final class WorkerRegistry {
   public WorkerRegistry(MembershipSettings settings, long nowMillis) {
     this.settings = settings;
     this.suspectTimeout = new SuspectTimeout(settings);
+    this.churnDetector = new SilentChurnDetector(settings);
     this.rackLosses = new RackLossLimiter(settings);
     this.lastCallMillis = nowMillis;
   }
@@ -103,6 +105,8 @@ public final class WorkerRegistry {
     if (entry == null || !entry.status.hasIncarnationOf(descriptor)) {
       entry = new Entry(status);
       entries.put(descriptor.getWorkerId(), entry);
+    } else {
+      churnDetector.recordContact(descriptor.getWorkerId(), getSilenceMillis(entry), runningMillis);
     }
     entry.status =
         status
@@ -119,6 +123,7 @@ public final class WorkerRegistry {
     Entry entry = findEntry(workerId, incarnation);
     if (entry != null && entry.status.liveness().isConnected()) {
       suspectTimeout.recordHeartbeat(workerId, getSilenceMillis(entry), runningMillis);
+      churnDetector.recordContact(workerId, getSilenceMillis(entry), runningMillis);
       entry.timerStartMillis = runningMillis;
       setLiveness(entry, Liveness.RESPONSIVE);
     }
@@ -215,6 +220,7 @@ public final class WorkerRegistry {
   public void advanceTime(long nowMillis) {
     observeClock(nowMillis);
     List<Entry> overdueEntries = new ArrayList<>();
+    long churnTimeoutMillis = churnDetector.computeTimeoutMillis(runningMillis);
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
       if (entry.status.isLost()) {
@@ -225,7 +231,7 @@ public final class WorkerRegistry {
         }
         continue;
       }
-      advanceLiveness(entry, overdueEntries);
+      advanceLiveness(entry, churnTimeoutMillis, overdueEntries);
       if (entry.status.isExcluded()
           && !entry.status.isSlow()
           && nowMillis >= entry.exclusionEndMillis) {
@@ -243,10 +249,14 @@ public final class WorkerRegistry {
   }
 
   /** Adds {@code entry} to {@code overdueEntries} if it has been silent for the lost timeout. */
-  private void advanceLiveness(Entry entry, List<Entry> overdueEntries) {
+  private void advanceLiveness(Entry entry, long churnTimeoutMillis, List<Entry> overdueEntries) {
     long silenceMillis = getSilenceMillis(entry);
+    boolean hasTimedOut = silenceMillis > getSuspectTimeoutMillis();
+    if (hasTimedOut && entry.status.liveness().isConnected()) {
+      churnDetector.recordSilence(entry.status.getWorkerId(), silenceMillis, runningMillis);
+    }
     if (entry.status.isAlive()) {
-      if (silenceMillis > getSuspectTimeoutMillis()) {
+      if (hasTimedOut || (silenceMillis > churnTimeoutMillis && getOverloadDelayMillis() == 0)) {
         setLiveness(entry, Liveness.SUSPECT);
       } else if (silenceMillis > getSuspectTimeoutMillis() * 2 / 3) {
         setLiveness(entry, Liveness.SILENT);

@@ -13,7 +13,7 @@ final class WorkerLossRate {
   static final long BURST_MILLIS = 2_000;
   // One recovery covers all workers that end within this time, so they count as one loss.
   private static final long SAME_LOSS_MILLIS = 100;
-  private static final int IGNORED_BURST_COUNT = 2;
+  private static final int MAX_BURSTS_PER_FAULT = 2;
   private static final int MAX_BURST_COUNT = 16;
 
   // By the time of a burst's first recorded loss: its loss times, in units of SAME_LOSS_MILLIS.
@@ -45,11 +45,14 @@ final class WorkerLossRate {
 
   /** Returns the highest rate since any of the recent bursts. It falls while there is no loss. */
   double getLossesPerSecond(long nowMillis) {
-    if (bursts.size() <= IGNORED_BURST_COUNT) {
+    // The first fault shows no rate. It can span two bursts only if it ends several workers.
+    int ignoredBurstCount =
+        bursts.values().stream().allMatch(burst -> burst.size() == 1) ? 1 : MAX_BURSTS_PER_FAULT;
+    if (bursts.size() <= ignoredBurstCount) {
       return 0;
     }
     double burstsPerSecond = 0;
-    int burstCount = -IGNORED_BURST_COUNT;
+    int burstCount = -ignoredBurstCount;
     for (long timeMillis : bursts.descendingKeySet()) {
       burstsPerSecond =
           Math.max(burstsPerSecond, 1e3 * ++burstCount / Math.max(1, nowMillis - timeMillis));

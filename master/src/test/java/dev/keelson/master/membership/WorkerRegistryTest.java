@@ -87,6 +87,37 @@ class WorkerRegistryTest {
   }
 
   @Test
+  void shortensTheTimeoutOnlyWhileWorkersKeepEndingSilently() {
+    silenceWorkersInSequence(4);
+
+    advanceTime(1_100, Set.of(0, 1, 2, 3, 9));
+    assertThat(listSuspectIndexes()).containsExactly(0, 1, 2, 3, 9);
+
+    advanceTime(30_000, Set.of(0, 1, 2, 3, 9));
+    advanceTime(3_000, Set.of(0, 1, 2, 3, 9, 10));
+    assertThat(listSuspectIndexes()).doesNotContain(10);
+  }
+
+  @Test
+  void restoresTheTimeoutAfterAFalseSuspicion() {
+    silenceWorkersInSequence(4);
+    advanceTime(1_100, Set.of(0, 1, 2, 3, 9));
+
+    advanceTime(3_000, Set.of(0, 1, 2, 3, 10));
+
+    assertThat(listSuspectIndexes()).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void keepsTheTimeoutAfterThreeSilentLosses() {
+    silenceWorkersInSequence(3);
+
+    advanceTime(3_000, Set.of(0, 1, 2, 9));
+
+    assertThat(listSuspectIndexes()).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void acceptsALowerIncarnationOnceTheHigherOneHasExitedOrIsLost() {
     WorkerDescriptor lower = WorkerDescriptor.newBuilder().setWorkerId("worker-0").build();
     WorkerDescriptor higher = lower.toBuilder().setIncarnation(9).build();
@@ -100,6 +131,14 @@ class WorkerRegistryTest {
     registry.registerWorker(higher, Lifecycle.ACTIVE, nowMillis);
     advanceTime(36_000, Set.of());
     assertThat(registry.registerWorker(lower, Lifecycle.ACTIVE, nowMillis)).isPresent();
+  }
+
+  private void silenceWorkersInSequence(int workerCount) {
+    Set<Integer> silentIndexes = new HashSet<>();
+    for (int index = 0; index < workerCount; index++) {
+      silentIndexes.add(index);
+      advanceTime(3_500, silentIndexes);
+    }
   }
 
   private void advanceTime(long durationMillis, Set<Integer> silentIndexes) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.columnar.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChurnSimulationTest {
   private static final JobShape CHAIN = JobShape.createChain(5, 180, 20_000);
   private static final long FAILURE_FREE_MILLIS = 5 * 3 * 20_000 * 115 / 100;
+  private static final long NIGHTLY_FAILURE_FREE_MILLIS = 40_000;
 
   private final SimulatedCluster cluster = new SimulatedCluster(5, 3, 20, 1);
 
@@ -43,6 +45,72 @@ class ChurnSimulationTest {
     assertThat(job.failure).isNull();
     assertThat(durationMillis).isLessThan(timeoutMillis);
     assertThat(job.rerunMillis).isLessThan(job.firstRunMillis / 10);
+  }
+
+  @Test
+  void finishesShortStagesWhileAWorkerGoesSilentEverySecond() {
+    SimulatedJob job = runNightlyJob(1, 100, WorkerChurn.Departure.SILENCE, 50, 2.5);
+
+    assertThat(job.hasEnded()).isTrue();
+    assertThat(job.failure).isNull();
+  }
+
+  @Test
+  void meetsTheBoundAlsoIfHalfOfTheWorkersAreOnlyFour() {
+    for (int seed = 1; seed <= 21; seed++) {
+      SimulatedJob job = runNightlyJob(seed, 8, WorkerChurn.Departure.CRASH, 4, 5);
+
+      assertThat(job.failure).isNull();
+      assertThat(job.getDurationMillis())
+          .as("duration with seed %d", seed)
+          .isBetween(NIGHTLY_FAILURE_FREE_MILLIS, NIGHTLY_FAILURE_FREE_MILLIS * 16 / 10);
+    }
+  }
+
+  /** Shows churn-1 of docs/known-issues.md. With crashes at that rate, the ratio is about 2. */
+  @Test
+  void takesOverThreeTimesAsLongWhileFiveWorkersGoSilentPerSecond() {
+    SimulatedJob job = runNightlyJob(1, 100, WorkerChurn.Departure.SILENCE, 200, 3);
+
+    assertThat(job.hasEnded()).isFalse();
+    assertThat(job.getFinishedFraction()).isGreaterThan(0.5);
+  }
+
+  /** Shows churn-2 of docs/known-issues.md. No task of these jobs causes a crash. */
+  @Test
+  void failsSomeNewJobsByChanceWhileFiveWorkersCrashPerSecond() {
+    assertThat(
+            IntStream.rangeClosed(1, 20)
+                .mapToObj(
+                    seed ->
+                        runNightlyJob(seed, 100, WorkerChurn.Departure.CRASH, 200, 0.2).failure))
+        .anyMatch(
+            failure ->
+                failure != null && failure.getMessage().contains("was on 3 workers that crashed"));
+  }
+
+  /**
+   * Replaces {@code replacementCount} workers per failure-free duration, for at most {@code
+   * maxRatio} such durations.
+   */
+  private static SimulatedJob runNightlyJob(
+      int seed,
+      int workerCount,
+      WorkerChurn.Departure departure,
+      int replacementCount,
+      double maxRatio) {
+    int workersPerRack = Math.min(20, workerCount);
+    SimulatedCluster cluster =
+        new SimulatedCluster(seed, workerCount / workersPerRack, workersPerRack, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createNightly(3 * workerCount));
+    var _ =
+        WorkerChurn.runJob(
+            cluster,
+            job,
+            departure,
+            (double) NIGHTLY_FAILURE_FREE_MILLIS / replacementCount,
+            (long) (maxRatio * NIGHTLY_FAILURE_FREE_MILLIS));
+    return job;
   }
 
   /** The first tasks have crashes before any crash has proved unrelated to them. */
