@@ -102,12 +102,15 @@ class RackPauseTest {
   void rerunsNothingAfterTheLeaderPauses() throws Exception {
     BlockedJob job = new BlockedJob(cluster, declarations, directory, "off");
     List<String> leaderIds = List.of(cluster.getLeaderId());
+    long pausedEpoch = cluster.getClient().getCluster().epoch();
 
     cluster.pauseNodes(leaderIds);
     Thread.sleep(Duration.ofSeconds(10));
     cluster.resumeNodes(leaderIds);
     cluster.restoreAllNodes();
-    assertOtherWorkersStayAlive(List.of(), Duration.ofSeconds(4));
+    // Ratis steps down when it notices the pause, which may be after the first status response.
+    assertOtherWorkersStayAlive(List.of(), Duration.ofSeconds(4), pausedEpoch);
+    cluster.restoreAllNodes();
 
     assertNothingRanAgain(job.finishJob());
   }
@@ -119,11 +122,19 @@ class RackPauseTest {
 
   private static void assertOtherWorkersStayAlive(List<String> faultyIds, Duration duration)
       throws InterruptedException {
+    assertOtherWorkersStayAlive(faultyIds, duration, Long.MAX_VALUE);
+  }
+
+  /** In an epoch after {@code pausedEpoch}, a worker is UNKNOWN until it has registered again. */
+  private static void assertOtherWorkersStayAlive(
+      List<String> faultyIds, Duration duration, long pausedEpoch) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      assertThat(cluster.getClient().getCluster().nodes())
+      var status = cluster.getClient().getCluster();
+      assertThat(status.nodes())
           .noneMatch(node -> node.state().equals("LOST"))
           .filteredOn(node -> !faultyIds.contains(node.id()))
+          .filteredOn(node -> status.epoch() <= pausedEpoch || !node.state().equals("UNKNOWN"))
           .allMatch(node -> node.state().equals(NodeStatus.ALIVE_STATE));
       Thread.sleep(100);
     }
