@@ -82,6 +82,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [Raft: Ratis on the cluster's own transport, behind a vote gate](raft.md)
 - [The leader: what it logs, when, and how many messages it sends](leader.md)
 - [The fixed cost of a job and of a stage](fixed-costs.md)
+- [Batching small queries](query-batching.md)
 - [Leaving a silent worker, path or leader](failover.md)
 - [What the masters store: passwords and files without an owner](stored-secrets-and-garbage.md)
 - [Rolling upgrades: one version, activated through the log](rolling-upgrades.md)
