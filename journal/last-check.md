@@ -43,6 +43,9 @@ The promises without a record have only the tests that their page names.
 | Default with TLS, 240 s | b5cc978e | 94103 | 43 | 294 acknowledged submissions, 358 stale writes | No violation |
 | `STATEMENTS`, 240 s | b5cc978e | 94104 | 44 | 1,998 jobs, 1,197 reads | No violation |
 | Default, 120 s | ecbd55a9 | 94105 | 24 | 128 acknowledged submissions | No violation |
+| `VIEWS`, 120 s | ecbd55a9 | 94106 | 22 | 404 reads, 46 Trino inserts, 28 refreshes | No violation |
+| `STATEMENTS`, 60 s | ecbd55a9 | 94107 | 13 | 615 acknowledged submissions, 376 reads | No violation |
+| Soak, 60 minutes | 377e8b3a | Default | 301 | 852 batch runs, 182M events, 7,306 small jobs | Exact results, but **failed**: [the masters' heap and disk grew](soak.md#an-hour-at-377e8b3a) |
 
 All of these commits precede named users.
 

@@ -67,3 +67,18 @@ other changes were bounded: the log's open segment, the job history and idle HTT
 
 With the expiry, a run of 35cae6ea was stopped after 24 minutes, 128 faults and 278 exact batch runs, so the streams' final totals were not compared. The master's heap was 33, 40, 40 and
 41 MiB by quarter. The worker's was 80, 85, 75 and 94 MiB, and storage rose from 42 to 60 MiB. Both are within the tolerances, but a full hour has to show that they level off.
+
+## An hour at 377e8b3a
+
+Through 301 faults and 121 epochs, 852 batch runs, both streams and all small jobs were exact. The run **failed** on the disk of all masters, and on the live heap of the one that is never killed.
+All other series were within their tolerances.
+
+| Series | Medians by quarter |
+|---|---|
+| Master heap, MiB | 39, 50, 56, 71 |
+| Master disk, MiB | 12, 22, 32, 45 |
+| Finished batch runs | 68, 268, 454, 714 |
+
+The probable cause comes from reading `GarbageCollector`. Queries now have a history of their own, so the small jobs no longer displace the batch runs, and 852 of those do not reach
+`jobs.max-history`. Both series rise by about 50 KiB per batch run, and should therefore level off at 1,000 runs. **This is not confirmed**: there is no heap dump, and no longer run.
+A run past 1,000 batch runs, or one with a smaller history, would decide it. The test's tolerances and load are unchanged.
