@@ -8,6 +8,7 @@ import dev.keelson.protocol.transport.Transport;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -75,6 +76,14 @@ public final class HealthProber implements AutoCloseable {
             .filter(rate -> rate > 0)
             .sorted()
             .toArray();
+    // Beside a peer that connects, a connect timeout indicates a broken path, not a slow worker.
+    double[] connectedRates =
+        Arrays.stream(networkRates)
+            .filter(rate -> rate != NetworkProbe.CONNECT_TIMEOUT_RATE)
+            .toArray();
+    if (connectedRates.length > 0) {
+      networkRates = connectedRates;
+    }
     // The upper median, so that one slow peer does not make this worker slow.
     double networkRate = networkRates.length == 0 ? 0 : networkRates[networkRates.length / 2];
     logger.info(

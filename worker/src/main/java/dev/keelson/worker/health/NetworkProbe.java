@@ -38,6 +38,9 @@ final class NetworkProbe implements FrameHandler<Empty> {
   private static final long MAX_MILLIS = 500;
   private static final long CONNECT_TIMEOUT_MILLIS = 800;
 
+  /** The result for a peer that does not accept the connection within the timeout. */
+  static final double CONNECT_TIMEOUT_RATE = 2e3 * BLOCK_BYTES / CONNECT_TIMEOUT_MILLIS;
+
   private final CompletableFuture<Double> rate = new CompletableFuture<>();
   private final AtomicInteger receivedCount = new AtomicInteger();
   private volatile long startNanos = System.nanoTime();
@@ -57,7 +60,7 @@ final class NetworkProbe implements FrameHandler<Empty> {
             .whenComplete(
                 (_, failure) -> {
                   if (failure instanceof TimeoutException) {
-                    probe.finishProbe();
+                    probe.rate.complete(CONNECT_TIMEOUT_RATE);
                   } else if (failure != null) {
                     probe.rate.complete(0.0);
                   }
