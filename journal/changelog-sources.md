@@ -9,7 +9,7 @@ Debezium delivers at least once. After a restart it repeats changes, so a reader
 | Option | Result |
 |---|---|
 | Retract each event's `before` image | Needs no state, but counts every repetition, and needs `REPLICA IDENTITY FULL`. Not built. |
-| Deduplicate with the top-N operator, ordered by position | Never frees a deleted key of `upsert-kafka`, and cannot restore omitted values or detect a key in two partitions. Not built. |
+| Deduplicate with the top-N operator, ordered by position | Cannot restore omitted values or detect a key in two partitions. Not built. |
 | The scan emits raw changes with five hidden columns, and `ChangeOrder` judges them in a stream operator or in a window function | Chosen. The rules exist once. A stream job pays one read and one write of its store per distinct key of a batch. |
 
 ## The case behind each rule
@@ -21,11 +21,13 @@ Debezium delivers at least once. After a restart it repeats changes, so a reader
 | A snapshot row without a position always applies | Incremental snapshots have none. |
 | At one position, a deletion precedes an insertion | An update of the database's key is both. |
 | An earlier position with a later time is rejected | After a restore of the database, all changes would be dropped as old. |
-| A change without a position is rejected in a second partition | Offsets of two partitions have no order. |
+| A change without a position fails the job in a second partition | Offsets of two partitions have no order. With a dead letter, the partition that was read first decided the row. |
 | A placeholder takes the previous value | PostgreSQL does not log a large value that an update leaves unchanged. |
 | A tombstone that follows no deletion deletes the row, and clears its positions | Compaction can remove the deletion after a job has read the row. The first version skipped every tombstone, and would have kept that row forever. |
 | A tombstone whose key cannot be decoded fails the job | The second version skipped it. A dead letter would also keep the row. Comparing its key with the preceding record's would fail only when a restart falls between the two, so the user declares the key's format or `tombstones` = `ignore`. |
-| A tombstone without its deletion is rejected in a second partition | It has no position, so its order is unknown. Once a key has had a deletion in another partition, all its tombstones outside the current one are still skipped. |
+| A tombstone without its deletion fails the job if its key has a record in another partition | It has no position, so its order is unknown. The third version made it a dead letter, and kept the row. |
+| A deletion matches one tombstone, in its own partition | The third version had one flag per key, which skipped all later tombstones of other partitions. Still undetected: compaction during a job's first read removes everything between a deletion that the job has read and a later tombstone. That is wrong only if the first deletion is outdated. |
+| A deleted key stays in the state, also for `upsert-kafka` | With an update and a deletion in an added partition, the older row of the first partition was revived if it was read last. The state now grows with all keys that the topic has had. |
 
 ## When versions are complete
 

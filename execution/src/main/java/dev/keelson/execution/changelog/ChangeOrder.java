@@ -5,6 +5,8 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.spi.Changelog;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Decides which changes of one key apply. Those of a partition come in the order of their offsets.
@@ -19,7 +21,9 @@ public final class ChangeOrder {
     COMPACTED(
         "compaction has removed the deletion before this tombstone, so its time is unknown; expected a topic with all versions. To keep the row, set the format's option 'debezium-json.tombstones' = 'ignore'"),
     UNORDERED(
-        "its primary key also has a record in another partition, and records of different partitions have no order; expected all changes of a key in one partition"),
+        "its primary key also has a record in another partition, and records of different partitions have no order; expected all changes of a key in one partition. Start a new job on a new topic"),
+    UNORDERED_TOMBSTONE(
+        "its primary key has a tombstone without its deletion in one partition and a record in another partition, so it is unknown whether the row exists. Start a new job on a new topic with a new snapshot, or with the format's option 'debezium-json.tombstones' = 'ignore' if the topic is not compacted"),
     REWOUND(
         "its position precedes that of the key's last change, but its time is later, so the database's log has been reset. Start a new job on a new snapshot");
 
@@ -31,6 +35,11 @@ public final class ChangeOrder {
 
     public boolean isRejection() {
       return !rejectionReason.isEmpty();
+    }
+
+    /** Returns whether the job must fail, because a dead letter could leave a wrong row. */
+    public boolean isFatal() {
+      return this == COMPACTED || this == UNORDERED || this == UNORDERED_TOMBSTONE;
     }
 
     public String getRejectionReason() {
@@ -77,6 +86,12 @@ public final class ChangeOrder {
     }
   }
 
+  // The flags of the stored state.
+  private static final int EXPECTS_TOMBSTONE = 1;
+  private static final int IS_DELETED = 1 << 2;
+  private static final int FOLLOWS_ORPHAN_TOMBSTONE = 1 << 3;
+  private static final int HAS_PARTITION_LIST = 1 << 4;
+
   private final boolean needsAllVersions;
 
   // A transaction that commits after a snapshot can have positions before it, so a snapshot never
@@ -86,11 +101,14 @@ public final class ChangeOrder {
 
   private boolean hasChange;
 
-  /** Whether the key's last record in its partition was a deletion, even a skipped one. */
-  private boolean followsDeletion;
+  /** Whether the last applied change was a deletion. */
+  private boolean isDeleted;
 
-  /** Whether another partition has had a deletion of the key, whose tombstone may follow. */
-  private boolean hasDeletionInOtherPartition;
+  /** Whether no change has been applied since a tombstone without its deletion. */
+  private boolean followsOrphanTombstone;
+
+  /** The partitions whose last record of the key is a deletion event, even a skipped one. */
+  private final Set<Integer> deletionPartitionHashes = new TreeSet<>();
 
   private int partitionHash;
   private long logTimeMicros;
@@ -103,7 +121,12 @@ public final class ChangeOrder {
   /** Starts a key without earlier changes. */
   public void clearState() {
     hasChange = false;
-    hasDeletionInOtherPartition = false;
+    followsOrphanTombstone = false;
+    deletionPartitionHashes.clear();
+    clearPositions();
+  }
+
+  private void clearPositions() {
     logPosition.end = logPosition.start;
     snapshotPosition.end = snapshotPosition.start;
   }
@@ -113,8 +136,17 @@ public final class ChangeOrder {
     hasChange = true;
     partitionHash = input.readInt();
     int flags = input.readUnsignedByte();
-    followsDeletion = (flags & 1) != 0;
-    hasDeletionInOtherPartition = (flags & 2) != 0;
+    isDeleted = (flags & IS_DELETED) != 0;
+    followsOrphanTombstone = (flags & FOLLOWS_ORPHAN_TOMBSTONE) != 0;
+    deletionPartitionHashes.clear();
+    if ((flags & EXPECTS_TOMBSTONE) != 0) {
+      deletionPartitionHashes.add(partitionHash);
+    }
+    if ((flags & HAS_PARTITION_LIST) != 0) {
+      for (int count = input.readInt(); count > 0; count--) {
+        deletionPartitionHashes.add(input.readInt());
+      }
+    }
     logPosition.readValue(input);
     snapshotPosition.readValue(input);
     logTimeMicros = logPosition.isEmpty() ? 0 : input.readLong();
@@ -122,7 +154,18 @@ public final class ChangeOrder {
 
   public void writeState(ByteWriter output) {
     output.writeInt(partitionHash);
-    output.writeByte((followsDeletion ? 1 : 0) | (hasDeletionInOtherPartition ? 2 : 0));
+    boolean expectsTombstone =
+        !deletionPartitionHashes.isEmpty() && deletionPartitionHashes.contains(partitionHash);
+    boolean hasPartitionList = deletionPartitionHashes.size() > (expectsTombstone ? 1 : 0);
+    output.writeByte(
+        (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
+            | (isDeleted ? IS_DELETED : 0)
+            | (followsOrphanTombstone ? FOLLOWS_ORPHAN_TOMBSTONE : 0)
+            | (hasPartitionList ? HAS_PARTITION_LIST : 0));
+    if (hasPartitionList) {
+      output.writeInt(deletionPartitionHashes.size());
+      deletionPartitionHashes.forEach(output::writeInt);
+    }
     logPosition.writeValue(output);
     snapshotPosition.writeValue(output);
     if (!logPosition.isEmpty()) {
@@ -130,58 +173,59 @@ public final class ChangeOrder {
     }
   }
 
-  public boolean hasPosition() {
-    return !logPosition.isEmpty() || !snapshotPosition.isEmpty();
-  }
-
   /** Judges the key's next change, and records it if it applies. */
   public Verdict addChange(ChangeRows changes, int rowIndex, long rowPartitionHash) {
-    boolean changesPartition = hasChange && partitionHash != Long.hashCode(rowPartitionHash);
+    int hash = Long.hashCode(rowPartitionHash);
+    boolean changesPartition = hasChange && partitionHash != hash;
+    boolean followsDeletion =
+        !deletionPartitionHashes.isEmpty() && deletionPartitionHashes.remove(hash);
+    boolean hasPosition = !changes.positions().isNull(rowIndex);
+    if (hasPosition && changes.positions().getLength(rowIndex) == 0) {
+      if (followsDeletion) {
+        return Verdict.SKIP;
+      }
+      return changesPartition ? Verdict.UNORDERED_TOMBSTONE : addOrphanTombstone(hash);
+    }
+    if (changesPartition && followsOrphanTombstone) {
+      return Verdict.UNORDERED_TOMBSTONE;
+    }
+
     Verdict verdict = changesPartition ? Verdict.UNORDERED : Verdict.APPLY;
-    if (!changes.positions().isNull(rowIndex)) {
-      verdict =
-          changes.positions().getLength(rowIndex) == 0
-              ? addTombstone(changesPartition)
-              : advancePosition(changes, rowIndex, changesPartition);
+    if (hasPosition) {
+      verdict = advancePosition(changes, rowIndex, changesPartition);
     }
-    if (changesPartition && !verdict.isRejection()) {
-      hasDeletionInOtherPartition |=
-          verdict == Verdict.APPLY ? followsDeletion : changes.isDeletion(rowIndex);
-    }
-    if (verdict == Verdict.APPLY || !changesPartition) {
-      followsDeletion = changes.isDeletion(rowIndex);
+    if (changes.isDeletion(rowIndex)) {
+      deletionPartitionHashes.add(hash);
     }
     if (verdict == Verdict.APPLY) {
       hasChange = true;
-      partitionHash = Long.hashCode(rowPartitionHash);
+      isDeleted = changes.isDeletion(rowIndex);
+      followsOrphanTombstone = false;
+      partitionHash = hash;
     }
     return verdict;
   }
 
-  private Verdict addTombstone(boolean changesPartition) {
-    if (changesPartition) {
-      return hasDeletionInOtherPartition || followsDeletion ? Verdict.SKIP : Verdict.UNORDERED;
-    }
-    if (!hasChange) {
-      // The applied tombstone stays in the state, which detects a row in another partition.
-      return needsAllVersions ? Verdict.SKIP : Verdict.APPLY;
-    }
-    if (followsDeletion) {
-      return Verdict.SKIP;
-    }
-    if (needsAllVersions) {
+  /** Judges a tombstone whose deletion the job has not read, so that its position is unknown. */
+  private Verdict addOrphanTombstone(int tombstonePartitionHash) {
+    boolean hasRow = hasChange && !isDeleted;
+    if (hasRow && needsAllVersions) {
       return Verdict.COMPACTED;
+    }
+    hasChange = true;
+    isDeleted = true;
+    followsOrphanTombstone = true;
+    partitionHash = tombstonePartitionHash;
+    if (!hasRow) {
+      return Verdict.SKIP;
     }
     // The removed deletion may have been a repetition, so the repetitions after it must apply
     // again.
-    clearState();
+    clearPositions();
     return Verdict.APPLY;
   }
 
   private Verdict advancePosition(ChangeRows changes, int rowIndex, boolean changesPartition) {
-    if (changesPartition && followsDeletion && !hasPosition()) {
-      return Verdict.UNORDERED;
-    }
     BytesColumn positions = changes.positions();
     int logOrder = logPosition.compareRow(positions, rowIndex);
     if (logOrder < 0) {

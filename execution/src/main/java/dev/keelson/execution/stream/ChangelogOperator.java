@@ -29,6 +29,8 @@ import java.util.List;
  * Applies the changes of a keyed changelog; see {@code ChangelogNode} in {@code changelog.proto}.
  * The stored value of a key is the state of its {@link ChangeOrder}, a byte that tells whether it
  * has a row, and that row without its key. Rows stay encoded until they are emitted.
+ *
+ * <p>A deleted key stays in the store, because another partition may have an unread, older row.
  */
 final class ChangelogOperator implements Operator {
   private final ChangelogNode node;
@@ -73,7 +75,6 @@ final class ChangelogOperator implements Operator {
 
     private final ByteWriter newValues;
     private final int[] newValueOffsets;
-    private final boolean[] isKeyRemoved;
 
     /** The emitted rows without their keys. A key's net change has at most two. */
     private final BytesColumnBuilder emittedValues;
@@ -99,7 +100,6 @@ final class ChangelogOperator implements Operator {
       int keyCount = batch.keys().getKeyCount();
       newValues = new ByteWriter((int) batch.storedValues().computeValueBytes() + keyCount);
       newValueOffsets = new int[keyCount + 1];
-      isKeyRemoved = new boolean[keyCount];
       emittedRowIndexes = new int[node.getEmitsVersions() ? values.getRowCount() : 2 * keyCount];
       emittedWeights = new long[emittedRowIndexes.length];
       emittedValues = new BytesColumnBuilder(emittedRowIndexes.length);
@@ -116,21 +116,20 @@ final class ChangelogOperator implements Operator {
     }
 
     void applyChanges() {
-      for (int keyIndex = 0; keyIndex < isKeyRemoved.length; keyIndex++) {
+      int keyCount = batch.keys().getKeyCount();
+      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
         applyKeyChanges(keyIndex);
         newValueOffsets[keyIndex + 1] = newValues.getSize();
       }
       store.writeValues(
-          batch.keys(),
-          new BytesColumn(
-              isKeyRemoved.length, newValues.getArray(), newValueOffsets, isKeyRemoved));
+          batch.keys(), new BytesColumn(keyCount, newValues.getArray(), newValueOffsets, null));
       if (emittedValues.getRowCount() > 0) {
         output.addBatch(buildOutput());
       }
     }
 
     private void applyKeyChanges(int keyIndex) {
-      boolean needsEntry = restoreKey(keyIndex);
+      restoreKey(keyIndex);
       boolean hadRow = hasRow;
       int oldStart = rowStart;
       int oldEnd = rowEnd;
@@ -139,22 +138,13 @@ final class ChangelogOperator implements Operator {
           position < batch.rowsByKey().getEnd(keyIndex);
           position++) {
         rowIndex = batch.getRowIndex(position);
-        boolean followsRow = hasRow;
-        if (applyChange(rowIndex)) {
-          // The row of a deletion that finds none may be in another partition, which must be
-          // detected.
-          needsEntry = hasRow || !followsRow || order.hasPosition();
-          if (node.getEmitsVersions()) {
-            emitRow(rowIndex, rowData, rowStart, rowEnd, Changes.INSERTION);
-          }
+        if (applyChange(rowIndex) && node.getEmitsVersions()) {
+          emitRow(rowIndex, rowData, rowStart, rowEnd, Changes.INSERTION);
         }
       }
-      isKeyRemoved[keyIndex] = !needsEntry;
-      if (needsEntry) {
-        order.writeState(newValues);
-        newValues.writeByte(hasRow ? 1 : 0);
-        newValues.writeBytes(rowData, rowStart, hasRow ? rowEnd - rowStart : 0);
-      }
+      order.writeState(newValues);
+      newValues.writeByte(hasRow ? 1 : 0);
+      newValues.writeBytes(rowData, rowStart, hasRow ? rowEnd - rowStart : 0);
       byte[] oldData = batch.storedValues().getData();
       if (node.getEmitsVersions()
           || (hadRow
@@ -170,13 +160,12 @@ final class ChangelogOperator implements Operator {
       }
     }
 
-    /** Returns whether the key is stored. */
-    private boolean restoreKey(int keyIndex) {
+    private void restoreKey(int keyIndex) {
       BytesColumn stored = batch.storedValues();
       if (stored.isNull(keyIndex)) {
         order.clearState();
         hasRow = false;
-        return false;
+        return;
       }
       ByteReader input =
           new ByteReader(stored.getData(), stored.getStart(keyIndex), stored.getEnd(keyIndex));
@@ -185,14 +174,12 @@ final class ChangelogOperator implements Operator {
       rowData = stored.getData();
       rowStart = input.getPosition();
       rowEnd = stored.getEnd(keyIndex);
-      return true;
     }
 
     /** Returns whether the change has become the key's current row, or has deleted it. */
     private boolean applyChange(int rowIndex) {
       ChangeOrder.Verdict verdict = order.addChange(changes, rowIndex, partitionHashes[rowIndex]);
-      if (verdict == ChangeOrder.Verdict.COMPACTED) {
-        // As a dead letter, the tombstone would leave its row in force.
+      if (verdict.isFatal()) {
         throw changes.createRowError(rowIndex, verdict.getRejectionReason());
       }
       if (verdict.isRejection()) {

@@ -332,7 +332,6 @@ final class ChangelogModelTest {
     }
   }
 
-  /** Each change is its kind, partition, position, time and cents. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -342,41 +341,20 @@ final class ChangelogModelTest {
       0 p0 1 1 1; 1 p0 2 2 -; 0 p0 1 1 1               |   |
       0 p0 1 1 1; 2 p0 - 2 2; 0 p0 1 1 1               | 2 |
       0 p0 7 2 1; 0 p1 3 1 2                           | 1 |
-          0 p0 1 1 1; 1 p0 -1 0 -                          |   |
-          0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -              | 1 |
-          0 p0 3 3 1; 1 p0 -1 0 -; 0 p0 3 3 1              | 1 |
-          0 p0 3 3 1; 1 p1 2 2 -; 1 p1 -1 0 -              | 1 |
+      0 p0 1 1 1; 1 p0 -1 0 -                          |   |
+      0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -              | 1 |
+      0 p0 3 3 1; 1 p0 -1 0 -; 0 p0 3 3 1              | 1 |
+      0 p0 3 3 1; 1 p1 2 2 -; 1 p1 -1 0 -              | 1 |
       1 p0 -1 0 -; 0 p0 3 3 1                          | 1 |
       1 p1 2 2 -; 0 p0 3 3 1; 1 p1 -1 0 -              | 1 |
-      0 p0 3 3 1; 1 p1 -1 0 -                          | 1 | another partition
-      1 p1 -1 0 -; 0 p0 3 3 1                          |   | another partition
+      1 p0 -1 0 -; 0 p0 5 5 2; 0 p1 3 3 1              | 2 |
+      0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -; 1 p0 -1 0 - |   |
+      1 p0 2 2 -; 1 p1 4 4 -; 0 p2 5 5 1; 1 p0 -1 0 -; 1 p1 -1 0 - | 1 |
       0 p0 7 1 1; 0 p0 3 2 2                           | 1 | log has been reset
-      0 p0 - 1 1; 0 p1 - 2 2                           | 1 | another partition
-      1 p0 - 2 -; 0 p1 - 1 1                           |   | another partition
       """)
   void ordersChangesOfOneKey(String changes, Long expectedCents, String expectedReason) {
-    try (ChangelogJob job =
-        new ChangelogJob(
-            directory,
-            new Random(1),
-            DEAD_LETTERS,
-            "depot INT PRIMARY KEY, cents BIGINT",
-            "SELECT depot, cents FROM tariffs")) {
-      for (String change : Splitter.on("; ").split(changes)) {
-        List<String> words = Splitter.on(' ').splitToList(change);
-        job.addChanges(
-            List.of(
-                new Change(
-                    Integer.parseInt(words.get(0)),
-                    1,
-                    Longs.tryParse(words.get(4)),
-                    null,
-                    null,
-                    words.get(1),
-                    Longs.tryParse(words.get(2)),
-                    Long.parseLong(words.get(3)))));
-        job.getRunner().takeCheckpoint();
-      }
+    try (ChangelogJob job = createCurrentRowsJob()) {
+      addChangesWithCheckpoints(job, changes);
 
       assertThat(job.getStreamRows())
           .map(List::getLast)
@@ -391,6 +369,74 @@ final class ChangelogModelTest {
             .contains(expectedReason);
         assertThatThrownBy(job::runBatchJob).hasMessageContaining(expectedReason);
       }
+    }
+  }
+
+  /** In each case, the unknown order of two partitions decides the key's row. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      false | 0 p0 3 3 1; 1 p1 -1 0 -
+      false | 1 p1 -1 0 -; 0 p0 3 3 1
+      false | 1 p1 -1 0 -; 2 p0 - 3 1
+      false | 0 p0 3 3 2; 1 p0 -1 0 -; 0 p1 1 1 1
+      false | 1 p1 2 2 -; 1 p1 -1 0 -; 0 p0 3 3 1; 1 p1 -1 0 -
+      false | 1 p1 2 2 -; 1 p1 -1 0 -; 1 p1 -1 0 -; 0 p0 3 3 1
+      false | 1 p0 2 2 -; 0 p1 3 3 1; 1 p2 -1 0 -
+      false | 1 p0 2 2 -; 1 p1 -1 0 -; 0 p0 3 3 1
+      false | 0 p0 3 3 1; 1 p0 2 2 -; 1 p1 -1 0 -
+      false | 0 p0 - 1 1; 0 p1 - 2 2
+      false | 0 p0 - 1 1; 1 p1 - 2 -
+      false | 1 p0 - 2 -; 0 p1 - 1 1
+      false | 0 p0 - 2 2; 1 p0 - 3 -; 0 p1 - 1 1
+      true  | 0 p0 3 3 1; 1 p1 -1 0 -
+      true  | 1 p0 -1 0 -; 0 p1 3 3 1
+      """)
+  void failsAtUnorderedChangeDespiteDeadLetterTable(boolean isTemporalJoin, String changes) {
+    try (ChangelogJob job =
+        isTemporalJoin
+            ? new ChangelogJob(
+                directory, new Random(1), DEAD_LETTERS, JOIN_COLUMNS, JOIN_QUERY.formatted(""))
+            : createCurrentRowsJob()) {
+      if (isTemporalJoin) {
+        job.addEvents(List.of(new Event(1, 1L, 50)));
+      }
+      String expectedMessage = "a record in another partition";
+
+      assertThatThrownBy(() -> addChangesWithCheckpoints(job, changes))
+          .hasMessageContaining(expectedMessage);
+      assertThatThrownBy(job::runBatchJob).hasMessageContaining(expectedMessage);
+    }
+  }
+
+  private ChangelogJob createCurrentRowsJob() {
+    return new ChangelogJob(
+        directory,
+        new Random(1),
+        DEAD_LETTERS,
+        "depot INT PRIMARY KEY, cents BIGINT",
+        "SELECT depot, cents FROM tariffs");
+  }
+
+  /** Each of {@code changes} is its kind, partition, position, time and cents. */
+  private static void addChangesWithCheckpoints(ChangelogJob job, String changes) {
+    for (String change : Splitter.on("; ").split(changes)) {
+      List<String> words = Splitter.on(' ').splitToList(change);
+      long second = Long.parseLong(words.get(3));
+      job.addChanges(
+          List.of(
+              new Change(
+                  Integer.parseInt(words.get(0)),
+                  1,
+                  Longs.tryParse(words.get(4)),
+                  null,
+                  second,
+                  words.get(1),
+                  Longs.tryParse(words.get(2)),
+                  second)));
+      job.getRunner().takeCheckpoint();
     }
   }
 
