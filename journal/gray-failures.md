@@ -70,6 +70,12 @@ The simulator's nightly job on 60 workers, seeds 1 to 3, with the fault at 10%. 
 `SlowWorkerSimulationTest` passes with `-Dsimulation.workers=1000`. Its tests of overload, of the limit on exclusions and of streams also pass with 10,000.
 [Performance](../docs/performance.md#shared-and-preemptible-machines) has the figures on real processes. A slow disk was only simulated.
 
+## Blocked paths in a probe
+
+`BrokenPathTest` once saw two restarts of a stream job instead of one. A worker reported 326 kB/s, the rate of a connect timeout, and was excluded as slow 5 s before the broken path failed the job.
+A probe now ignores connect timeouts if another peer connects. One such probe sufficed because the worker's previous probe had a slow CPU sample: consecutive verdicts need not name the same resource.
+That is unchanged, and a path that breaks during a probe's transfer still counts as slow.
+
 ## Not built
 
 A single slow path, or a slow path to storage or a sink, excludes nobody. A stream task that is short of CPU on a worker under 2.5 times slower stays there. A new leader has to detect a slow worker again.

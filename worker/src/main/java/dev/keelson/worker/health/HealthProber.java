@@ -70,22 +70,8 @@ public final class HealthProber implements AutoCloseable {
     CpuProbe.Result cpuResult =
         new CpuProbe(executor).measureCpu(Duration.ofMillis(probe.getCpuSampleMillis()));
     double diskRate = pendingDiskRate.join();
-    double[] networkRates =
-        pendingRates.stream()
-            .mapToDouble(CompletableFuture::join)
-            .filter(rate -> rate > 0)
-            .sorted()
-            .toArray();
-    // Beside a peer that connects, a connect timeout indicates a broken path, not a slow worker.
-    double[] connectedRates =
-        Arrays.stream(networkRates)
-            .filter(rate -> rate != NetworkProbe.CONNECT_TIMEOUT_RATE)
-            .toArray();
-    if (connectedRates.length > 0) {
-      networkRates = connectedRates;
-    }
-    // The upper median, so that one slow peer does not make this worker slow.
-    double networkRate = networkRates.length == 0 ? 0 : networkRates[networkRates.length / 2];
+    double networkRate =
+        selectNetworkRate(pendingRates.stream().mapToDouble(CompletableFuture::join).toArray());
     logger.info(
         "Health probe {}: CPU {} kB/s, disk {} kB/s, network {} kB/s, {} own threads per core",
         probe.getRoundId(),
@@ -100,6 +86,21 @@ public final class HealthProber implements AutoCloseable {
         .setDiskBytesPerSecond(diskRate)
         .setNetworkBytesPerSecond(networkRate)
         .build();
+  }
+
+  /** Returns this worker's rate in bytes per second, or 0 if no peer rate is positive. */
+  static double selectNetworkRate(double... peerRates) {
+    // Beside a peer that connects, a connect timeout indicates a broken path, not a slow worker.
+    double[] connectedRates =
+        Arrays.stream(peerRates)
+            .filter(rate -> rate > 0 && rate != NetworkProbe.CONNECT_TIMEOUT_RATE)
+            .sorted()
+            .toArray();
+    if (connectedRates.length == 0) {
+      return Arrays.stream(peerRates).max().orElse(0);
+    }
+    // The upper median, so that one slow peer does not make this worker slow.
+    return connectedRates[connectedRates.length / 2];
   }
 
   @Override

@@ -9,6 +9,8 @@ import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.protocol.transport.ConnectionKind;
 import dev.keelson.protocol.transport.NodeAddress;
 import dev.keelson.protocol.transport.Transport;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,30 @@ class HealthProberTest {
       assertThat(report.getCpuBytesPerSecond()).isPositive();
       assertThat(report.getNetworkBytesPerSecond()).isPositive();
       assertThat(report.getDiskBytesPerSecond()).isZero();
+    }
+  }
+
+  @Test
+  void ignoresConnectTimeoutsOnlyIfAnotherPeerConnects() {
+    double timeoutRate = NetworkProbe.CONNECT_TIMEOUT_RATE;
+
+    assertThat(HealthProber.selectNetworkRate(timeoutRate, 1e7, timeoutRate)).isEqualTo(1e7);
+    assertThat(HealthProber.selectNetworkRate(timeoutRate, 0, timeoutRate)).isEqualTo(timeoutRate);
+    assertThat(HealthProber.selectNetworkRate(6e5, 1e7, 5e5)).isEqualTo(6e5);
+    assertThat(HealthProber.selectNetworkRate(0, 0)).isZero();
+    assertThat(HealthProber.selectNetworkRate()).isZero();
+  }
+
+  @Test
+  void returnsTheConnectTimeoutRateIfThePeerNeverAnswersTheHandshake() throws Exception {
+    try (Transport transport =
+            new Transport(new ClusterCredentials("cluster", "token"), "worker", "test", 1);
+        ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<Double> rate =
+          NetworkProbe.measureRate(
+              transport, NodeAddress.createLoopback(silentPeer.getLocalPort()));
+
+      assertThat(rate.get(1, TimeUnit.MINUTES)).isEqualTo(NetworkProbe.CONNECT_TIMEOUT_RATE);
     }
   }
 }
