@@ -56,6 +56,7 @@ All of these commits precede named users.
 | `BlockedJob` waits until every worker runs a task of the second stage | As strict. It adds a precondition, so that a fault loses an output, and changes no assertion. |
 | `TestCluster.waitUntil` has a timeout of 5 minutes instead of 90 s | The same conditions, but a weaker bound: a stall of 90 to 300 s now passes. The bound is that of the history check's P7. |
 | `assignsTheRangesOfAPartitionTogether` was replaced | Weaker. The old order of assignments no longer applies, but the new test also stopped at 60% of the job. It now checks the open partitions until the job has succeeded. |
+| `RackPauseTest` accepts `UNKNOWN` workers in an epoch after the leader's pause | Slightly weaker: a worker that exited while `UNKNOWN` was restarted unnoticed. All workers must now register without a restart. `SUSPECT`, `LOST` and reruns fail as before. Neither version limits the number of new epochs. |
 | `ReplicatedLogTest` waits until its members are ready | As strict |
 | Undecodable Debezium tombstones and late versions of a temporal join | Stricter: the tests now require an error where they accepted a skipped record. |
 

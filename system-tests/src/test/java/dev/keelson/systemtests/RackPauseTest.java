@@ -1,6 +1,7 @@
 package dev.keelson.systemtests;
 
 import static dev.keelson.systemtests.BlockedJob.RACK_IDS;
+import static dev.keelson.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.api.client.NodeStatus;
@@ -110,6 +111,12 @@ class RackPauseTest {
     cluster.restoreAllNodes();
     // Ratis steps down when it notices the pause, which may be after the first status response.
     assertOtherWorkersStayAlive(List.of(), Duration.ofSeconds(4), pausedEpoch);
+    // Precedes restoreAllNodes, which would restart a worker that exited while it was UNKNOWN.
+    waitUntil(
+        "all nodes are ALIVE",
+        () ->
+            cluster.getClient().getCluster().nodes().stream()
+                .allMatch(node -> node.state().equals(NodeStatus.ALIVE_STATE)));
     cluster.restoreAllNodes();
 
     assertNothingRanAgain(job.finishJob());
