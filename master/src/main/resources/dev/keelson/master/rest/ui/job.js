@@ -68,7 +68,7 @@ function createBatchSections(job, samples, faultEntries) {
       faultEntries,
     ),
     faultEntries.length > 0 && createSection("Faults", createFaultTable(job, samples, faultEntries)),
-    createStageSections(job.stages),
+    createStageSections(job.stages, prefix),
   ];
 }
 

@@ -61,8 +61,8 @@ function formatIfMeasured(stage, text) {
   return stage.partial || (stage.finishedTaskCount === 0 && stage.runningTaskCount > 0) ? "unknown" : text;
 }
 
-/** @param {StageStatus[]} stages */
-function createStageTable(stages) {
+/** @param {StageStatus[]} stages @param {string} taskTimePrefix */
+function createStageTable(stages, taskTimePrefix) {
   return createTable(
     {
       Stage: (stage) => createElement(stage.critical ? "mark" : "span", {}, stage.id),
@@ -76,7 +76,7 @@ function createStageTable(stages) {
       Rows: (stage) => formatIfMeasured(stage, formatCount(stage.outputRowCount)),
       Shuffled: (stage) => formatIfMeasured(stage, formatBytes(stage.outputBytes)) + (stage.checkpointed ? ", checkpointed" : ""),
       Spilled: (stage) => stage.spilledBytes > 0 && formatBytes(stage.spilledBytes),
-      "Task time": (stage) => (stage.partial ? "unknown" : formatSeconds(stage.taskSeconds)),
+      "Task time": (stage) => (stage.partial ? "unknown" : taskTimePrefix + formatSeconds(stage.taskSeconds)),
       "Slowest / mean": (stage) => stage.meanTaskSeconds > 0 && !stage.partial && `${(stage.maxTaskSeconds / stage.meanTaskSeconds).toFixed(1)}×`,
       Operators: (stage) => createMessage(stage.operators.join(", ")),
     },
@@ -86,7 +86,7 @@ function createStageTable(stages) {
   );
 }
 
-/** @param {StageStatus[]} stages */
-export function createStageSections(stages) {
-  return [stages.length > 0 && createSection("Stage graph and critical path", createStageGraph(stages)), createSection("Stages", createStageTable(stages))];
+/** @param {StageStatus[]} stages @param {string} taskTimePrefix marks task times as lower bounds after a failover */
+export function createStageSections(stages, taskTimePrefix) {
+  return [stages.length > 0 && createSection("Stage graph and critical path", createStageGraph(stages)), createSection("Stages", createStageTable(stages, taskTimePrefix))];
 }
