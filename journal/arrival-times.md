@@ -41,3 +41,13 @@ A wrong time that precedes its arrival time looks like a gap. These scripts have
 No default passes both the first script and its control: they differ only in the length of one jump, 30 minutes or 70 s, at equal arrival times.
 With `confirming-events` = 2, its triggers `replay` and `west` pass. `reset` then has no late event either, but its window closes only after a second later event.
 Under the defaults, `StreamSourceTest.appendsAWindowOnceAndNamesTheCauseIfAWrongTimeHasClosedIt` runs all three triggers of K7: the window is appended once, and the late event's dead letter names its cause.
+
+### Independent check
+
+A model that wrote neither the change nor its tests ran K7's three triggers at ca2e4f41, and read the replacements without running them.
+
+The product follows the contract. In each trigger, the sink has one row of 1,000 cents and the dead letters have the other 5, so together they equal the input.
+The reason names the event at offset 1, or the reset of the watermark. The window still lacks those 5 cents under the defaults.
+
+The two tests of `StreamSourceTest` are as strict as the contract allows. One requires the punctual event in its window, given original arrival times or two confirming events.
+The other requires the exact sink rows and exactly one dead letter with its cause. Only the second covers `reset`.

@@ -72,7 +72,7 @@ and named the Kafka timeout as the cause.
 
 # The second check
 
-The checker of this round wrote none of the product, and listed the promises of the design and the docs before it read the first
+The second checker wrote none of the product, and listed the promises of the design and the docs before it read the first
 check. The list had these, which the first check did not test:
 
 | Promise | Added |

@@ -5,7 +5,7 @@ All runs shared a 32-core machine with a load average of about 100, and each his
 
 ## What a record covers
 
-The brief makes four promises, which are P1 to P8 of [the promises](../docs/promises.md). The documents add the others.
+The design makes four promises, which are P1 to P8 of [the promises](../docs/promises.md). The documents add the others.
 
 | Promise | Record | Not in any record |
 |---|---|---|

@@ -91,7 +91,19 @@ An independent model tester checked the cases that stay silent against the contr
 |---|---|---|
 | K5, texts-1, texts-5, texts-7, retest-8 | One of two counts, or a running job, under the default | `CopyDetectorTest.stopsAtEqualFileUntilPolicyIsSet` and `stopsAtShorterOrLongerCopyUntilItIsRemoved` |
 | tables-8, tables-10 | A move by copy under the default | Both pass with `skip`; `CopyDetectorTest.skipsCopyWhoseOriginalIsDeletedDuringBackPressure` and `skipsCopyWhileItIsWritten` |
-| `table_swap_during_commit_undetected.py` | Its second file repeats the first one's only event | It passes with `read` |
+| `table_swap_during_commit_undetected.py` (restore-3) | Its second file repeats the first one's only event | It passes with `read`; `PostgresCommitTest.detectsAnOutsideChangeThatIsUncommittedWhenTheCommitStarts` |
 | restore-7 | Input that plain `tar` has restored, with new inodes and times, continues under the default | It passes with `skip`, or with `tar --format=posix`; `CopyDetectorTest.continuesRestoredDirectoryAfterOneResumeThatSkipsCopies` |
 | `RollingRestartTest`, `PostgresReadTest` | Equal files are input | They set `read`, and are otherwise unchanged |
 | The cases of `DirectoryReaderTest` about timers and names | The deleted rules | `DirectoryScannerModelTest`, `CopyDetectorTest`, `ConcatenationDetectorTest`, `FileMatcherTest`, `LegacyPositionsTest` |
+
+### Independent check
+
+A model that wrote neither the change nor its tests ran four of these scripts at ca2e4f41, with and without the option, and read the replacements without running them.
+Under the default, each job fails with `INPUT_CHANGED`, which names the file and `source.on-repeated-text`. Its sink keeps the earlier result, so nothing is lost silently.
+
+| Script | With the option | The replacement |
+|---|---|---|
+| tables-8 | `skip`: 4,000,000 rows, no duplicate | As strict for the cause. It deletes the original during a scan that outlasts the timeout, and compares every id. It has no cluster or sink. |
+| tables-10 | `skip`: 1,001 rows, no duplicate | Stricter. It scans many prefixes of the copy instead of one, and compares every id. |
+| restore-3 | `read`: `SINK_CONFLICT` and no row added, after the swap and after `pg_restore` | As strict for the swap, for which it requires `SINK_CONFLICT`. It does not run `pg_restore` during the commit. |
+| restore-7 | `skip`: 2,000 cents, and the job runs | Narrower. `CopyDetectorTest` covers the restored input, and `DeltaFileRetentionTest.readsPlannedFilesAfterRestoreFromBackup` the original bug, a Delta file with another modification time. Neither restores a running join. |

@@ -37,10 +37,20 @@ except four that keep the earlier `TO_CHAR`, `DAYNAME` or `ROUND` for a key or a
 ## Replaced checks
 | Earlier check | Why it is wrong now | Replacement |
 |---|---|---|
-| `upgrade_changes_function_results.py` (operator-3) | It expects the job to continue unasked. With the acceptance it gives the right total of 100. | `PlannedResumeTest.retractingJobKeepsFormerResultsThroughLaterEdits`, `MeaningChangesTest` |
+| `upgrade_changes_function_results.py` (operator-3) | It expects the job to continue unasked. With the acceptance it gives the right total of 100. | `RetractionUpgradeTest`, `PlannedResumeTest.retractingJobKeepsFormerResultsThroughLaterEdits`, `MeaningChangesTest` |
 | `tool_stream_upgrade.py`, `second_resume_swaps_aggregate_state.py` (operator-7) | They accept no change. With `earlier-plan`, the second gives the right totals. | `UpgradeTest`, `ResumedStreamTest.unchangedScriptKeepsPlanWithOtherColumnOrderAtEveryResume` |
 | `StreamPlanTest.rewrittenPlanHasResultsOfFirstRelease` and its relative for failing arguments | They selected all earlier kernels at once. | `former_results.txt`, which also states the current results, and for `MEDIAN`, `MeaningChangesTest.suppressedChangeSelectsFormerInterpolation` |
 | The tests of earlier releases in `ResumedStreamTest` | They resumed without an acceptance. | `PlannedResumeTest` |
 | Two tests that compared operator ids | New ids identify nothing. | The same comparisons of state digests |
 | The average of the oracle `NaiveAggregation` | It rounded twice, as 272d3c3b did. | It divides the exact sum, and is still compared exactly. |
 | The oracle for date patterns in `FastPathsTest` | It was Keelson's own slow path, which now refuses some patterns. | The JDK's formatter |
+
+### Independent check
+A model that wrote neither the change nor its tests checked the scripts' outputs, and read the replacements without running them. Neither script shows a silent loss.
+
+| Script | The product | The replacement |
+|---|---|---|
+| operator-3 | The job fails with `UNACCEPTED_CHANGE`, names `round-ties`, and does not commit the corrections. | As strict. `RetractionUpgradeTest` has the same query and weights on a fixture of f316c2a, and asserts the totals before and after the acceptance. `PlannedResumeTest` alone would not suffice, because it only inspects the plan. |
+| operator-7 | The resume is refused, and names `earlier-plan`. With that acceptance at the first resume only, the totals at ca2e4f41 are 100, 101, 102 and 103, as expected. | As strict for the cause, but narrower. `ResumedStreamTest` constructs the plan that a first resume left, and requires equal stages after the next. It compares no totals. |
+
+The refusal of operator-7 says "The upgrade from 272d3c3b", although f316c2a started the job. Its cause was not investigated.
