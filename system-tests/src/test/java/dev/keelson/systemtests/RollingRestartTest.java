@@ -94,7 +94,10 @@ class RollingRestartTest {
         if (node.hasMasterRole()) {
           cluster.restartNode(node.id());
         } else {
-          waitUntil("a batch job has outputs", () -> hasRunningBatchJobWithOutputs(client));
+          waitUntil(
+              "a batch job has outputs",
+              () -> batchJobs.isDone() || hasRunningBatchJobWithOutputs(client));
+          assertThat(batchJobs).isNotDone();
           client.drainWorker(node.id());
           waitUntil(
               node.id() + " is drained",
