@@ -26,7 +26,9 @@ Debezium delivers at least once. After a restart it repeats changes, so a reader
 | A tombstone that follows no deletion deletes the row, and clears its positions | Compaction can remove the deletion after a job has read the row. The first version skipped every tombstone, and would have kept that row forever. |
 | A tombstone whose key cannot be decoded fails the job | The second version skipped it. A dead letter would also keep the row. Comparing its key with the preceding record's would fail only when a restart falls between the two, so the user declares the key's format or `tombstones` = `ignore`. |
 | A tombstone without its deletion fails the job if its key has a record in another partition | It has no position, so its order is unknown. The third version made it a dead letter, and kept the row. |
-| A deletion matches one tombstone, in its own partition | The third version had one flag per key, which skipped all later tombstones of other partitions. Still undetected: compaction during a job's first read removes everything between a deletion that the job has read and a later tombstone. That is wrong only if the first deletion is outdated. |
+| A deletion matches one tombstone, in its own partition | The third version had one flag per key, which skipped all later tombstones of other partitions. |
+| A deletion matches only the tombstone at the next offset | Compaction during a job's first read can remove everything between an outdated deletion and a later tombstone, which was skipped. The job now fails. Applying the tombstone would delete a live row during a replay if another producer's record lay between the two. |
+| A change from another partition cannot replace one without a position | After compaction, an incremental-snapshot row can be alone in an added partition. An older change overwrote it if it was read last. |
 | A deleted key stays in the state, also for `upsert-kafka` | With an update and a deletion in an added partition, the older row of the first partition was revived if it was read last. The state now grows with all keys that the topic has had. |
 
 ## When versions are complete

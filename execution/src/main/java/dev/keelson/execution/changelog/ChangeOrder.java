@@ -5,8 +5,8 @@ import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.spi.Changelog;
 import java.util.Arrays;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Decides which changes of one key apply. Those of a partition come in the order of their offsets.
@@ -20,6 +20,8 @@ public final class ChangeOrder {
     SKIP(""),
     COMPACTED(
         "compaction has removed the deletion before this tombstone, so its time is unknown; expected a topic with all versions. To keep the row, set the format's option 'debezium-json.tombstones' = 'ignore'"),
+    AMBIGUOUS_TOMBSTONE(
+        "this tombstone follows an outdated deletion of its primary key, but not at the next offset, so compaction may have removed a later deletion. Start a new job once the topic has been compacted, or resume with the format's option 'debezium-json.tombstones' = 'ignore' if the topic is not compacted"),
     UNORDERED(
         "its primary key also has a record in another partition, and records of different partitions have no order; expected all changes of a key in one partition. Start a new job on a new topic"),
     UNORDERED_TOMBSTONE(
@@ -39,7 +41,7 @@ public final class ChangeOrder {
 
     /** Returns whether the job must fail, because a dead letter could leave a wrong row. */
     public boolean isFatal() {
-      return this == COMPACTED || this == UNORDERED || this == UNORDERED_TOMBSTONE;
+      return isRejection() && this != REWOUND;
     }
 
     public String getRejectionReason() {
@@ -88,9 +90,9 @@ public final class ChangeOrder {
 
   // The flags of the stored state.
   private static final int EXPECTS_TOMBSTONE = 1;
+  private static final int LACKS_POSITION = 1 << 1;
   private static final int IS_DELETED = 1 << 2;
   private static final int FOLLOWS_ORPHAN_TOMBSTONE = 1 << 3;
-  private static final int HAS_PARTITION_LIST = 1 << 4;
 
   private final boolean needsAllVersions;
 
@@ -107,8 +109,13 @@ public final class ChangeOrder {
   /** Whether no change has been applied since a tombstone without its deletion. */
   private boolean followsOrphanTombstone;
 
-  /** The partitions whose last record of the key is a deletion event, even a skipped one. */
-  private final Set<Integer> deletionPartitionHashes = new TreeSet<>();
+  /** Whether the last applied change has no position, so that only its offset orders it. */
+  private boolean lacksPosition;
+
+  /**
+   * The offset of the key's last record in a partition, if that is a deletion, even a skipped one.
+   */
+  private final Map<Integer, Long> deletionOffsetsByPartitionHash = new TreeMap<>();
 
   private int partitionHash;
   private long logTimeMicros;
@@ -122,7 +129,8 @@ public final class ChangeOrder {
   public void clearState() {
     hasChange = false;
     followsOrphanTombstone = false;
-    deletionPartitionHashes.clear();
+    lacksPosition = false;
+    deletionOffsetsByPartitionHash.clear();
     clearPositions();
   }
 
@@ -138,13 +146,11 @@ public final class ChangeOrder {
     int flags = input.readUnsignedByte();
     isDeleted = (flags & IS_DELETED) != 0;
     followsOrphanTombstone = (flags & FOLLOWS_ORPHAN_TOMBSTONE) != 0;
-    deletionPartitionHashes.clear();
+    lacksPosition = (flags & LACKS_POSITION) != 0;
+    deletionOffsetsByPartitionHash.clear();
     if ((flags & EXPECTS_TOMBSTONE) != 0) {
-      deletionPartitionHashes.add(partitionHash);
-    }
-    if ((flags & HAS_PARTITION_LIST) != 0) {
-      for (int count = input.readInt(); count > 0; count--) {
-        deletionPartitionHashes.add(input.readInt());
+      for (long count = input.readVarint(); count > 0; count--) {
+        deletionOffsetsByPartitionHash.put(input.readInt(), input.readVarint());
       }
     }
     logPosition.readValue(input);
@@ -154,17 +160,19 @@ public final class ChangeOrder {
 
   public void writeState(ByteWriter output) {
     output.writeInt(partitionHash);
-    boolean expectsTombstone =
-        !deletionPartitionHashes.isEmpty() && deletionPartitionHashes.contains(partitionHash);
-    boolean hasPartitionList = deletionPartitionHashes.size() > (expectsTombstone ? 1 : 0);
+    boolean expectsTombstone = !deletionOffsetsByPartitionHash.isEmpty();
     output.writeByte(
         (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
+            | (lacksPosition ? LACKS_POSITION : 0)
             | (isDeleted ? IS_DELETED : 0)
-            | (followsOrphanTombstone ? FOLLOWS_ORPHAN_TOMBSTONE : 0)
-            | (hasPartitionList ? HAS_PARTITION_LIST : 0));
-    if (hasPartitionList) {
-      output.writeInt(deletionPartitionHashes.size());
-      deletionPartitionHashes.forEach(output::writeInt);
+            | (followsOrphanTombstone ? FOLLOWS_ORPHAN_TOMBSTONE : 0));
+    if (expectsTombstone) {
+      output.writeVarint(deletionOffsetsByPartitionHash.size());
+      deletionOffsetsByPartitionHash.forEach(
+          (hash, offset) -> {
+            output.writeInt(hash);
+            output.writeVarint(offset);
+          });
     }
     logPosition.writeValue(output);
     snapshotPosition.writeValue(output);
@@ -177,14 +185,20 @@ public final class ChangeOrder {
   public Verdict addChange(ChangeRows changes, int rowIndex, long rowPartitionHash) {
     int hash = Long.hashCode(rowPartitionHash);
     boolean changesPartition = hasChange && partitionHash != hash;
-    boolean followsDeletion =
-        !deletionPartitionHashes.isEmpty() && deletionPartitionHashes.remove(hash);
+    long offset = changes.offsets().getLong(rowIndex);
+    Long deletionOffset =
+        deletionOffsetsByPartitionHash.isEmpty()
+            ? null
+            : deletionOffsetsByPartitionHash.remove(hash);
     boolean hasPosition = !changes.positions().isNull(rowIndex);
     if (hasPosition && changes.positions().getLength(rowIndex) == 0) {
-      if (followsDeletion) {
+      // At any later offset, the tombstone may belong to a deletion that compaction has removed.
+      if (deletionOffset != null && offset == deletionOffset + 1) {
         return Verdict.SKIP;
       }
-      return changesPartition ? Verdict.UNORDERED_TOMBSTONE : addOrphanTombstone(hash);
+      return changesPartition
+          ? Verdict.UNORDERED_TOMBSTONE
+          : addOrphanTombstone(hash, deletionOffset != null);
     }
     if (changesPartition && followsOrphanTombstone) {
       return Verdict.UNORDERED_TOMBSTONE;
@@ -194,21 +208,30 @@ public final class ChangeOrder {
     if (hasPosition) {
       verdict = advancePosition(changes, rowIndex, changesPartition);
     }
+    if (verdict == Verdict.APPLY && changesPartition && lacksPosition) {
+      return Verdict.UNORDERED;
+    }
     if (changes.isDeletion(rowIndex)) {
-      deletionPartitionHashes.add(hash);
+      deletionOffsetsByPartitionHash.put(hash, offset);
     }
     if (verdict == Verdict.APPLY) {
       hasChange = true;
       isDeleted = changes.isDeletion(rowIndex);
+      lacksPosition = !hasPosition;
       followsOrphanTombstone = false;
       partitionHash = hash;
     }
     return verdict;
   }
 
-  /** Judges a tombstone whose deletion the job has not read, so that its position is unknown. */
-  private Verdict addOrphanTombstone(int tombstonePartitionHash) {
+  /**
+   * Judges a tombstone whose deletion the job may not have read, so that its position is unknown.
+   */
+  private Verdict addOrphanTombstone(int tombstonePartitionHash, boolean followsDeletion) {
     boolean hasRow = hasChange && !isDeleted;
+    if (hasRow && followsDeletion) {
+      return Verdict.AMBIGUOUS_TOMBSTONE;
+    }
     if (hasRow && needsAllVersions) {
       return Verdict.COMPACTED;
     }

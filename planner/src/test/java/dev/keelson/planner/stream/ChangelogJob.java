@@ -19,6 +19,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -64,6 +65,7 @@ final class ChangelogJob implements AutoCloseable {
   private final LocalStreamRunner runner;
   private final List<List<Object>> eventRows = new ArrayList<>();
   private final List<List<Object>> changeRows = new ArrayList<>();
+  private final Map<String, Long> endOffsetsByPartition = new HashMap<>();
 
   /** The stream job inserts {@code query} into a table with {@code sinkColumns}. */
   ChangelogJob(Path directory, Random random, String settings, String sinkColumns, String query) {
@@ -114,6 +116,11 @@ final class ChangelogJob implements AutoCloseable {
     runner.addRows("events", ColumnValues.createBatch(EVENT_TYPES, rows));
   }
 
+  /** Returns the next offset of {@code partition}, which no later change gets. */
+  long allocateOffset(String partition) {
+    return endOffsetsByPartition.merge(partition, 1L, Long::sum) - 1;
+  }
+
   void addChanges(List<Change> changes) {
     int startIndex = changeRows.size();
     for (Change change : changes) {
@@ -126,7 +133,7 @@ final class ChangelogJob implements AutoCloseable {
               toTime(change.validFrom()),
               (byte) change.kind(),
               change.partition(),
-              (long) changeRows.size(),
+              allocateOffset(change.partition()),
               change.position() == null
                   ? null
                   : change.position() < 0 ? new byte[0] : Longs.toByteArray(change.position()),

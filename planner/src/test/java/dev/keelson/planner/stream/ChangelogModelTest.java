@@ -350,6 +350,10 @@ final class ChangelogModelTest {
       1 p0 -1 0 -; 0 p0 5 5 2; 0 p1 3 3 1              | 2 |
       0 p0 3 3 1; 1 p0 2 2 -; 1 p0 -1 0 -; 1 p0 -1 0 - |   |
       1 p0 2 2 -; 1 p1 4 4 -; 0 p2 5 5 1; 1 p0 -1 0 -; 1 p1 -1 0 - | 1 |
+      0 p0 1 1 1; 1 p0 2 2 -; gap p0; 1 p0 -1 0 -; 0 p0 1 1 1 |   |
+      1 p0 2 2 -; gap p0; 1 p0 -1 0 -; 0 p0 3 3 1      | 1 |
+      0 p0 5 5 2; 2 p0 - 6 2; 0 p1 3 3 1               | 2 |
+      2 p0 - 1 1; 0 p0 3 3 2; 0 p1 5 5 3               | 3 |
       0 p0 7 1 1; 0 p0 3 2 2                           | 1 | log has been reset
       """)
   void ordersChangesOfOneKey(String changes, Long expectedCents, String expectedReason) {
@@ -391,6 +395,13 @@ final class ChangelogModelTest {
       false | 0 p0 - 1 1; 1 p1 - 2 -
       false | 1 p0 - 2 -; 0 p1 - 1 1
       false | 0 p0 - 2 2; 1 p0 - 3 -; 0 p1 - 1 1
+      false | gap p0; 2 p0 - 6 2; 0 p1 3 3 1
+      false | gap p0; 2 p0 - 6 2; 1 p1 3 3 -
+      false | gap p0; 2 p0 - 6 2; 2 p1 3 3 1
+      false | 0 p0 3 3 1; gap p1; 2 p1 - 6 2
+      false | 0 p0 3 3 1; 1 p1 2 2 -; gap p1; 1 p1 -1 0 -
+      false | 1 p0 2 2 -; gap p0; 1 p0 -1 0 -; 0 p1 3 3 1
+      true  | gap p0; 2 p0 - 6 2; 0 p1 3 3 1
       true  | 0 p0 3 3 1; 1 p1 -1 0 -
       true  | 1 p0 -1 0 -; 0 p1 3 3 1
       """)
@@ -411,6 +422,19 @@ final class ChangelogModelTest {
     }
   }
 
+  /** Compaction has removed a repeated tombstone, a repeated insertion and a new deletion. */
+  @Test
+  void failsAtTombstoneAfterOutdatedDeletionAndOffsetGap() {
+    try (ChangelogJob job = createCurrentRowsJob()) {
+      String changes = "0 p0 3 3 1; 1 p0 2 2 -; gap p0; gap p0; gap p0; 1 p0 -1 0 -";
+      String expectedMessage = "at offset 5: this tombstone follows an outdated deletion";
+
+      assertThatThrownBy(() -> addChangesWithCheckpoints(job, changes))
+          .hasMessageContaining(expectedMessage);
+      assertThatThrownBy(job::runBatchJob).hasMessageContaining(expectedMessage);
+    }
+  }
+
   private ChangelogJob createCurrentRowsJob() {
     return new ChangelogJob(
         directory,
@@ -420,10 +444,17 @@ final class ChangelogModelTest {
         "SELECT depot, cents FROM tariffs");
   }
 
-  /** Each of {@code changes} is its kind, partition, position, time and cents. */
+  /**
+   * Each of {@code changes} is its kind, partition, position, time and cents, or {@code gap} and
+   * the partition of a removed record.
+   */
   private static void addChangesWithCheckpoints(ChangelogJob job, String changes) {
     for (String change : Splitter.on("; ").split(changes)) {
       List<String> words = Splitter.on(' ').splitToList(change);
+      if (words.getFirst().equals("gap")) {
+        job.allocateOffset(words.get(1));
+        continue;
+      }
       long second = Long.parseLong(words.get(3));
       job.addChanges(
           List.of(
