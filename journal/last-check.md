@@ -70,6 +70,12 @@ These were found by reading. None was seen to fail.
 - `TrinoClientTest` sent requests without retries to a master that had just restarted.
 - `StreamLifecycleTest` expected each version in the sink, but waited only until its rows were read.
 
+Two more failed on an idle machine, where jobs are faster than the tests assumed. Their changes have not been checked independently.
+
+- `HelmChartTest` read a terminated worker's state after a job, but the worker is `SUSPECT` for 5 s. It now waits for that state to end, and makes the same assertion.
+- `RollingRestartTest` waits until the job list shows a running query. Once warm, its query took 130 to 250 ms, and the leader defers a short query's submission for 250 ms.
+  A delay of 15 s reproduced the stall. The query now reads five times as many rows, with the same assertions.
+
 ## Grants
 
 About 90 requests of a user with few grants ran against a local cluster. Every direct read, write and DDL statement without a grant was refused, as were

@@ -39,10 +39,12 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class RollingRestartTest {
   private static final int VERSION = ProtocolVersions.CURRENT.max();
+
+  // The job list omits a short query during its first 250 ms, so this one must run much longer.
   private static final String BATCH_SCRIPT =
       """
       SET 'batch.shuffle.partitions' = '60';
-      CREATE TABLE numbers WITH ('connector' = 'range', 'start' = '0', 'end' = '12000000');
+      CREATE TABLE numbers WITH ('connector' = 'range', 'start' = '0', 'end' = '60000000');
       SELECT COUNT(*), SUM(id_count) FROM (
         SELECT remainder % 1000000, SUM(id_count) AS id_count FROM (
           SELECT id % 4000000 AS remainder, COUNT(*) AS id_count FROM numbers GROUP BY id % 4000000) coarse
@@ -195,7 +197,7 @@ class RollingRestartTest {
           .getClient()
           .readResult(
               jobs.getLast().id(),
-              page -> assertThat(page.rows()).containsExactly(List.of("1000000", "12000000")));
+              page -> assertThat(page.rows()).containsExactly(List.of("1000000", "60000000")));
     }
     return jobs;
   }
