@@ -10,6 +10,7 @@ import dev.keelson.connectors.file.metadata.MetadataColumns;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
 import dev.keelson.connectors.file.metadata.PathPattern;
 import dev.keelson.connectors.file.metadata.TableLayout;
+import dev.keelson.connectors.file.metadata.UncommittedFile;
 import dev.keelson.connectors.file.monitor.MonitoredDirectory;
 import dev.keelson.connectors.file.monitor.MonitoredPath;
 import dev.keelson.formats.FileFormat;
@@ -76,6 +77,7 @@ public final class FileSystemConnector implements Connector {
   public List<String> getRecoveryKeys() {
     return List.of(
         "scan.on-data-loss",
+        UncommittedFile.OPTION,
         "source.on-repeated-text",
         "source.deleted-file-retention",
         "csv.date-order",
@@ -107,6 +109,7 @@ public final class FileSystemConnector implements Connector {
     FileFormat format = createFormat(table, options, store);
     var _ = findFileName(table, options, format);
     boolean ignoresMissingFiles = ignoresMissingFiles(options);
+    boolean skipsUncommittedFiles = UncommittedFile.parseSkipOption(options);
     if (options.findPositiveDuration(MonitoredPath.INTERVAL_OPTION).isPresent()) {
       MetadataColumns.rejectColumns(table, "monitored");
       if (!(format instanceof JsonLinesFormat json)) {
@@ -129,7 +132,8 @@ public final class FileSystemConnector implements Connector {
                     uri,
                     format,
                     metadataColumns,
-                    table.getPartitionColumnsList()),
+                    table.getPartitionColumnsList(),
+                    skipsUncommittedFiles),
             Optional.of(
                 new ManifestStore(context, files -> Lists.transform(files, DataFile::ofSplit))));
     if (ignoresMissingFiles) {
@@ -149,6 +153,7 @@ public final class FileSystemConnector implements Connector {
     FileFormat format = createFormat(table, options, context.objectStore());
     Optional<String> fileName = findFileName(table, options, format);
     var _ = ignoresMissingFiles(options);
+    var _ = UncommittedFile.parseSkipOption(options);
     options.rejectUnknownOptions();
     MetadataColumns.rejectColumns(table, "written");
     if (!ObjectUris.isFileUri(uri) || sink.getMode() == SinkDefinition.Mode.UPSERT) {

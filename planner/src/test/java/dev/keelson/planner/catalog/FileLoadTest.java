@@ -133,6 +133,20 @@ class FileLoadTest {
         .hasMessageContaining("not in the log of the Spark stream");
     assertThat(runScript(declareTable("t (n INT)", "in/spark", "'csv'") + "TABLE t"))
         .containsExactly("1");
+    String skippingTable =
+        declareTable("t (n INT)", path, "'csv', 'scan.on-uncommitted-files' = 'skip'");
+    assertThat(String.join(" ", runScript(skippingTable + "TABLE t ORDER BY n")))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in/spark/day=1", "in/spark/day=1/*.csv", "in"})
+  void readsFileThatSparkBatchJobHasWrittenToPartitionOfStream(String path) throws IOException {
+    writeFile("in/spark/_spark_metadata/0", "v1");
+    writeFile("in/spark/day=1/part-00000-0b1e6a3c-6d2f-4c0e-9a51-3f1d2c7b8e01-c000.csv", "1");
+
+    assertThat(runScript(declareTable("t (n INT)", path, "'csv'") + "TABLE t"))
+        .containsExactly("1");
   }
 
   @Test

@@ -25,6 +25,7 @@ final class DirectoryContents {
   private final List<ObjectMetadata> files;
   private boolean hasObjects;
   private Optional<String> unfinishedCopyUri = Optional.empty();
+  private Optional<UncommittedFile> uncommittedFile = Optional.empty();
 
   DirectoryContents(ObjectStore store, String directoryUri) {
     this.directoryUri = directoryUri;
@@ -46,7 +47,7 @@ final class DirectoryContents {
     // Only a listing that starts after a commit is sure to have all of its files.
     files =
         sparkLog
-            .createCommitFilter(logFiles)
+            .createCommitFilter(logFiles, this::omitUncommittedFile)
             .map(filter -> listDataFiles(store, filter))
             .orElse(allFiles);
   }
@@ -58,7 +59,8 @@ final class DirectoryContents {
     Map<String, TableFormats.TableRoot> rootsByUri = new HashMap<>();
     CompressedObjectList.Builder dataFiles = new CompressedObjectList.Builder(directoryUri);
     SparkCommitLog sparkLog = new SparkCommitLog(store, directoryUri);
-    Predicate<ObjectMetadata> isCommitted = sparkLog.createEnclosingFilter();
+    Predicate<ObjectMetadata> isCommitted =
+        sparkLog.createEnclosingFilter(this::omitUncommittedFile);
     pattern.visitCandidates(
         store,
         object -> {
@@ -120,6 +122,11 @@ final class DirectoryContents {
     }
   }
 
+  private boolean omitUncommittedFile(UncommittedFile file) {
+    uncommittedFile = uncommittedFile.or(() -> Optional.of(file));
+    return false;
+  }
+
   private void rejectAmbiguousName(String uri) {
     Matcher name = AMBIGUOUS_NAME.matcher(uri).region(uri.lastIndexOf('/'), uri.length());
     if (name.find() && !isRequestedSuffix.test(name.group(1))) {
@@ -141,6 +148,11 @@ final class DirectoryContents {
 
   Optional<String> findUnfinishedCopyUri() {
     return unfinishedCopyUri;
+  }
+
+  /** Returns one of the omitted files that may be a batch job's. */
+  Optional<UncommittedFile> findUncommittedFile() {
+    return uncommittedFile;
   }
 
   /** Returns a view of the files below {@code uri}, which is any path of the same directory. */

@@ -56,7 +56,8 @@ public final class DirectoryListing implements FileListing {
       String uri,
       FileFormat format,
       MetadataColumns metadataColumns,
-      List<String> partitionColumnNames) {
+      List<String> partitionColumnNames,
+      boolean skipsUncommittedFiles) {
     this.uri = uri;
     this.format = format;
     PathPattern pattern = PathPattern.findPattern(store, uri).orElse(null);
@@ -70,6 +71,9 @@ public final class DirectoryListing implements FileListing {
                 DirectoryContents.class,
                 pattern.resolveCanonicalKey(),
                 () -> new DirectoryContents(store, pattern));
+    if (!skipsUncommittedFiles && contents.findUncommittedFile().isPresent()) {
+      throw contents.findUncommittedFile().get().createError();
+    }
     unfinishedCopyUri = contents.findUnfinishedCopyUri();
     if (unfinishedCopyUri.isPresent() && !contents.hasDataFiles()) {
       throw new KeelsonException(

@@ -35,14 +35,18 @@ public final class SparkCommitLog {
   private static final String LOG_PATH = "/" + DIRECTORY_NAME + "/";
   private static final Pattern LOG_NAME = Pattern.compile("(\\d{1,18})(\\.compact)?");
 
-  /** A Spark task names its files by its partition and a UUID. */
-  private static final Pattern SPARK_FILE_NAME = Pattern.compile("part-\\d+-[-\\p{XDigit}]{36}");
+  /**
+   * A Spark task names its files by its partition, a UUID and a counter. The counter follows a
+   * hyphen only if the query has no partition columns.
+   */
+  private static final Pattern SPARK_FILE_NAME =
+      Pattern.compile("part-\\d+-[-\\p{XDigit}]{36}(?<unpartitioned>-c\\d{3})?");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private record Log(String outputUri, List<ObjectMetadata> files) {}
 
-  private record Output(String uri, Set<String> committedNames) {}
+  private record Output(String uri, Set<String> committedNames, long lastCommitMillis) {}
 
   private final ObjectStore store;
   private final String directoryUri;
@@ -56,12 +60,12 @@ public final class SparkCommitLog {
   /**
    * Returns the files of a monitored directory's {@code listing}, except for uncommitted ones,
    * which a later listing returns once they are committed.
+   *
+   * @param isAccepted decides on each file that may also be a batch job's
    */
-  public List<ObjectMetadata> selectCommittedFiles(List<ObjectMetadata> listing) {
-    Map<String, Output> outputsByUri = readOutputs(listing);
-    return listing.stream()
-        .filter(file -> findOmittingOutput(file, outputsByUri).isEmpty())
-        .toList();
+  public List<ObjectMetadata> selectCommittedFiles(
+      List<ObjectMetadata> listing, Predicate<UncommittedFile> isAccepted) {
+    return listing.stream().filter(createFilter(readOutputs(listing), isAccepted)).toList();
   }
 
   /** Returns the output directory whose log has {@code file}, if that is or is below this one. */
@@ -74,31 +78,33 @@ public final class SparkCommitLog {
    * Returns a batch scan's test of files, if there is a log. {@code listing} includes the log files
    * below the directory.
    */
-  Optional<Predicate<ObjectMetadata>> createCommitFilter(List<ObjectMetadata> listing) {
+  Optional<Predicate<ObjectMetadata>> createCommitFilter(
+      List<ObjectMetadata> listing, Predicate<UncommittedFile> isAccepted) {
     return Optional.of(readOutputs(listing))
         .filter(outputs -> !outputs.isEmpty())
-        .map(this::createFilter);
+        .map(outputs -> createFilter(outputs, isAccepted));
   }
 
   /** Returns a test that only considers the output of which the directory is a partition. */
-  Predicate<ObjectMetadata> createEnclosingFilter() {
+  Predicate<ObjectMetadata> createEnclosingFilter(Predicate<UncommittedFile> isAccepted) {
     return createFilter(
-        findEnclosingLog().map(log -> Map.of(directoryUri, readOutput(log))).orElse(Map.of()));
+        findEnclosingLog().map(log -> Map.of(directoryUri, readOutput(log))).orElse(Map.of()),
+        isAccepted);
   }
 
-  private Predicate<ObjectMetadata> createFilter(Map<String, Output> outputsByUri) {
+  private Predicate<ObjectMetadata> createFilter(
+      Map<String, Output> outputsByUri, Predicate<UncommittedFile> isAccepted) {
     return file -> {
       Output output = findOmittingOutput(file, outputsByUri).orElse(null);
-      if (output != null
-          && !output.uri().equals(directoryUri)
-          && file.length() > 0
-          && DirectoryListing.isDataFile(directoryUri, file)) {
-        throw new KeelsonException(
-            ErrorCode.MALFORMED_INPUT,
-            "File %s is not in the log of the Spark stream that writes %2$s, so it may be uncommitted or the output of a batch job. To skip such files, use %2$s as the path and select partitions with WHERE. To read them, move them out of that directory"
-                .formatted(file.uri(), output.uri()));
-      }
-      return output == null;
+      return output == null
+          || (!output.uri().equals(directoryUri)
+              && file.length() > 0
+              && DirectoryListing.isDataFile(directoryUri, file)
+              && isAccepted.test(
+                  new UncommittedFile(
+                      file,
+                      output.uri(),
+                      file.modificationTimeMillis() < output.lastCommitMillis())));
     };
   }
 
@@ -139,14 +145,22 @@ public final class SparkCommitLog {
         end = uri.lastIndexOf('/', end - 1)) {
       if (outputsByUri.get(uri.substring(0, end)) instanceof Output output) {
         String name = ObjectUris.getFileName(uri);
+        boolean isInPartition =
+            end < uri.lastIndexOf('/') || !output.uri().equals(uri.substring(0, end));
         boolean isCovered =
-            output.uri().equals(directoryUri) || SPARK_FILE_NAME.matcher(name).lookingAt();
+            output.uri().equals(directoryUri) || mayBeStreamFile(name, isInPartition);
         return isCovered && !output.committedNames().contains(name)
             ? Optional.of(output)
             : Optional.empty();
       }
     }
     return Optional.empty();
+  }
+
+  /** A query without partition columns writes no subdirectory of its output. */
+  private static boolean mayBeStreamFile(String name, boolean isInPartition) {
+    Matcher matcher = SPARK_FILE_NAME.matcher(name);
+    return matcher.lookingAt() && !(isInPartition && matcher.group("unpartitioned") != null);
   }
 
   private static Optional<Log> findLog(String outputUri, List<ObjectMetadata> logFiles) {
@@ -200,7 +214,10 @@ public final class SparkCommitLog {
     Set<String> names = new HashSet<>();
     log.files()
         .forEach(file -> names.addAll(namesByLogFile.computeIfAbsent(file, this::readFileNames)));
-    return new Output(log.outputUri(), names);
+    return new Output(
+        log.outputUri(),
+        names,
+        log.files().isEmpty() ? Long.MIN_VALUE : log.files().getLast().modificationTimeMillis());
   }
 
   /**

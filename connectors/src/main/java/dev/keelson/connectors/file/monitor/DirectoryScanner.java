@@ -6,7 +6,6 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.fingerprint.ListedFile;
 import dev.keelson.connectors.file.fingerprint.RecordHashes;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
-import dev.keelson.connectors.file.metadata.SparkCommitLog;
 import dev.keelson.connectors.file.metadata.TableFormats;
 import dev.keelson.connectors.file.migration.LegacyPositions;
 import dev.keelson.formats.FileRange;
@@ -36,7 +35,7 @@ final class DirectoryScanner {
   private final GrowthVerifier verifier;
   private final CopyDetector copies;
   private final FileMatcher matcher;
-  private final SparkCommitLog sparkLog;
+  private final UncommittedFileFilter uncommittedFiles;
   private final AtomicLong unreadBytes = new AtomicLong();
   private ConcatenationDetector concatenations;
   private long nextExpirationMillis = Long.MIN_VALUE;
@@ -62,7 +61,7 @@ final class DirectoryScanner {
     copies = new CopyDetector(directory, knownFiles, legacyPositions, access);
     matcher =
         new FileMatcher(directory, knownFiles, legacyPositions, verifier, copies, access, events);
-    sparkLog = new SparkCommitLog(directory.store(), directory.uri());
+    uncommittedFiles = new UncommittedFileFilter(directory, knownFiles, access);
     concatenations = new ConcatenationDetector(knownFiles, access);
   }
 
@@ -106,7 +105,7 @@ final class DirectoryScanner {
         new ScanEvent.ScanEnd(
             startTimeMillis,
             access.getDeferralCause().isEmpty(),
-            access.getDeferralCause().or(() -> incompleteLine),
+            access.getDeferralCause().or(() -> incompleteLine).or(uncommittedFiles::getWaitCause),
             knownFiles.drainChanges()));
   }
 
@@ -119,7 +118,7 @@ final class DirectoryScanner {
     List<ListedFile> files = new ArrayList<>();
     List<ObjectMetadata> objects = directory.store().listObjects(uri);
     TableFormats.rejectContainedTables(uri, objects);
-    for (ObjectMetadata object : sparkLog.selectCommittedFiles(objects)) {
+    for (ObjectMetadata object : uncommittedFiles.selectFiles(objects)) {
       if (DirectoryListing.isDataFile(uri, object)) {
         ListedFile file =
             directory.identifyFile(DirectoryListing.checkFileName(directory.store(), object));

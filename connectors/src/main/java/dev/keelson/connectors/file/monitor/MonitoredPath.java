@@ -5,6 +5,7 @@ import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.fingerprint.FileIdentities;
 import dev.keelson.connectors.file.fingerprint.ListedFile;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
+import dev.keelson.connectors.file.metadata.UncommittedFile;
 import dev.keelson.formats.text.TextFiles;
 import dev.keelson.spi.DataLossPolicy;
 import dev.keelson.spi.TableOptions;
@@ -21,7 +22,8 @@ public record MonitoredPath(
     Duration interval,
     DataLossPolicy dataLossPolicy,
     RepeatedTextPolicy repeatedTextPolicy,
-    Optional<Duration> deletedFileRetention) {
+    Optional<Duration> deletedFileRetention,
+    boolean skipsUncommittedFiles) {
   public static final String INTERVAL_OPTION = "source.monitor-interval";
   static final String RETENTION_OPTION = "source.deleted-file-retention";
 
@@ -34,7 +36,8 @@ public record MonitoredPath(
         options.findPositiveDuration(INTERVAL_OPTION).orElseThrow(),
         DataLossPolicy.parseOption(options),
         RepeatedTextPolicy.parseOption(options),
-        options.findPositiveDuration(RETENTION_OPTION));
+        options.findPositiveDuration(RETENTION_OPTION),
+        UncommittedFile.parseSkipOption(options));
   }
 
   ListedFile identifyFile(ObjectMetadata file) {

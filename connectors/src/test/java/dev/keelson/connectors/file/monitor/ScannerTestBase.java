@@ -48,6 +48,7 @@ abstract class ScannerTestBase {
   DataLossPolicy dataLossPolicy = DataLossPolicy.FAIL;
   RepeatedTextPolicy policy = RepeatedTextPolicy.FAIL;
   Optional<Duration> retention = Optional.empty();
+  boolean skipsUncommittedFiles;
   long maxKnownFileCount = Long.MAX_VALUE;
   long nowMillis = 1_000_000;
   long eventCount;
@@ -69,7 +70,8 @@ abstract class ScannerTestBase {
         Duration.ofMillis(1),
         dataLossPolicy,
         policy,
-        retention);
+        retention,
+        skipsUncommittedFiles);
   }
 
   /** Scans once. After a failure, the next scan starts from the checkpoint. */
