@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [linkage-13](linkage-13-resume-expands-asterisk-again.md) took the columns of the first scan of each name.
 
-**Fix.** A table of which the job reads a fixed version keeps its stored columns, because one declaration cannot fit both reads. A `*` of its current version therefore follows the current order.
+**Fix.** Only the reads of the current version give the resumed columns, and a fixed version keeps its own. A first attempt left such a table unbound, so its `*` exchanged moved columns again.
 
-**Test.** `ResumedColumnsTest.resumesScriptThatAlsoReadsVersionWithFewerColumns`.
+**Test.** `ResumedColumnsTest.resumesScriptThatAlsoReadsVersionWithFewerColumns` and `expandsAsteriskToFormerColumnsOfInputThatIsAlsoReadAtFixedVersion`.

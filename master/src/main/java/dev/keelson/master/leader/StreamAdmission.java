@@ -112,24 +112,24 @@ final class StreamAdmission {
   }
 
   /**
-   * Omits the inputs of a materialized view, whose definition records their columns, and each table
-   * that is read at a fixed version, which can have other columns than the current one.
+   * Omits the inputs of a materialized view, whose definition records their columns, and each read
+   * of a fixed version, whose columns never change.
    */
   Map<String, List<FieldDescriptor>> indexResumedInputColumns(SubmitJobRequest request) {
-    Map<String, List<TableDefinition>> tablesByName =
-        readPlan(getResumableJob(request)).filter(plan -> !plan.hasViewJob()).stream()
-            .flatMap(plan -> plan.getStream().getStagesList().stream())
-            .flatMap(stage -> stage.getFragment().getNodesList().stream())
-            .map(
-                node ->
-                    node.hasScan()
-                        ? node.getScan().getTable()
-                        : node.getStream().getSource().getTable())
-            .filter(table -> table.getColumnsCount() > 0)
-            .collect(Collectors.groupingBy(table -> FiniteRead.getTableName(table.getName())));
-    tablesByName.values().removeIf(tables -> tables.stream().anyMatch(TableDefinition::hasVersion));
-    return Map.copyOf(
-        Maps.transformValues(tablesByName, tables -> tables.getFirst().getColumnsList()));
+    return readPlan(getResumableJob(request)).filter(plan -> !plan.hasViewJob()).stream()
+        .flatMap(plan -> plan.getStream().getStagesList().stream())
+        .flatMap(stage -> stage.getFragment().getNodesList().stream())
+        .map(
+            node ->
+                node.hasScan()
+                    ? node.getScan().getTable()
+                    : node.getStream().getSource().getTable())
+        .filter(table -> table.getColumnsCount() > 0 && !table.hasVersion())
+        .collect(
+            Collectors.toMap(
+                table -> FiniteRead.getTableName(table.getName()),
+                TableDefinition::getColumnsList,
+                (first, _) -> first));
   }
 
   /** Plans {@code request}, which resumes {@code checkpoint}. */

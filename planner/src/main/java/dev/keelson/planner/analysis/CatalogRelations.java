@@ -226,6 +226,9 @@ final class CatalogRelations {
             entry,
             readsStreams ? Connectors.getConnector(located).defineStream(bound) : bound,
             false);
+    if (bound.getColumnsCount() > current.getColumnsCount()) {
+      table.markResumedColumns();
+    }
     table.keepSinkColumns(analysis.getRequest());
     Optional.ofNullable(repeatedColumnsById.get(entry.getTableId()))
         .ifPresent(table::declareSinkColumns);

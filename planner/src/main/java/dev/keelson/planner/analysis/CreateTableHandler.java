@@ -8,6 +8,7 @@ import dev.keelson.planner.script.Statement;
 import dev.keelson.planner.script.Statement.ConflictPolicy;
 import dev.keelson.planner.write.WritePlanner;
 import dev.keelson.protocol.plan.ComputedColumn;
+import dev.keelson.protocol.plan.TableDefinition;
 import java.util.Optional;
 
 /** Adds a table to the catalog, or declares it for the later statements of the script. */
@@ -35,19 +36,21 @@ record CreateTableHandler(ScriptAnalysis analysis)
       return;
     }
     ScriptRequest request = analysis.getRequest();
+    TableDefinition declared =
+        statement.subject().reportErrors(() -> Declarations.resolveLocalTable(statement, request));
+    TableDefinition bound =
+        statement.subject().reportErrors(() -> ResumedColumns.bindInput(analysis, declared));
     Table table =
         new Table(
             statement.subject(),
-            statement
-                .subject()
-                .reportErrors(
-                    () ->
-                        ResumedColumns.bindInput(
-                            analysis, Declarations.resolveLocalTable(statement, request))),
+            bound,
             statement.conflictPolicy() == ConflictPolicy.REPLACE && !request.resumesSameText(),
             analysis.getConnectors(),
             analysis.getScans());
     statement.decimalWithoutPrecision().ifPresent(table::setDecimalWithoutPrecision);
+    if (bound.getColumnsCount() > declared.getColumnsCount()) {
+      table.markResumedColumns();
+    }
     table.keepSinkColumns(request);
     analysis.addTable(table);
   }

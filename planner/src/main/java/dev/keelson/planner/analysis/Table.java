@@ -59,6 +59,7 @@ public final class Table implements Relation {
   private @Nullable Token decimalWithoutPrecision;
   private ResumedColumns resumedSinkColumns = new ResumedColumns(List.of());
   private boolean keepsSinkColumns;
+  private boolean hasResumedColumns;
   private List<FieldDescriptor> declaredSinkColumns = List.of();
   private boolean isUsed;
   private boolean isRead;
@@ -383,6 +384,11 @@ public final class Table implements Relation {
     keepsSinkColumns = request.resumesSameText();
   }
 
+  /** Tells that the definition's columns are those of a resumed job, not those of a declaration. */
+  void markResumedColumns() {
+    hasResumedColumns = true;
+  }
+
   private TableSource getStoredSource() {
     return getSource() instanceof VersionedStream stream ? stream.getSnapshot() : getSource();
   }
@@ -459,6 +465,7 @@ public final class Table implements Relation {
         TableVersion.newBuilder().setNumber(resolveVersionNumber(version)).build();
     Table stored = deriveTable(bare -> bare.setVersion(number));
     if (definition.getColumnsCount() == 0
+        || hasResumedColumns
         || TypeCodec.decodeFields(definition.getColumnsList())
             .equals(deriveTable(UnaryOperator.identity()).getColumns())) {
       return stored;

@@ -165,6 +165,38 @@ class ResumedColumnsTest {
     cluster.waitForRows(sink + "TABLE compared", "2", "7");
   }
 
+  @Test
+  void expandsAsteriskToFormerColumnsOfInputThatIsAlsoReadAtFixedVersion() throws Exception {
+    String lanes =
+        "TABLE lanes WITH ('connector' = 'delta', 'path' = '%s')"
+            .formatted(directory.resolve("lanes"));
+    String sink =
+        "CREATE TABLE trips (cents INT, depot INT, origin VARCHAR, destination VARCHAR) WITH ('connector' = 'delta', 'path' = '%s');"
+            .formatted(directory.resolve("trips"));
+    String replacement = "CREATE OR REPLACE " + lanes + " AS SELECT 1 AS depot, ";
+    cluster.runJob(replacement + "'Bonn' AS source, 'Rome' AS destination");
+    cluster.runJob(replacement + "'Kiel' AS origin, 'Oslo' AS destination");
+    String script =
+        """
+        CREATE %s; SET 'stream.snapshot-tables' = 'lanes'; SET 'stream.resume.reload-tables' = 'true'; %s
+        INSERT INTO trips SELECT cents, l.* FROM scans s JOIN lanes FOR VERSION AS OF 0 AS l ON s.depot = l.depot
+        UNION ALL SELECT cents, l.* FROM scans s JOIN lanes l ON s.depot = l.depot"""
+            .formatted(lanes, sink);
+    startJob(script);
+    stopJob();
+    cluster.runJob(replacement + "'Oslo' AS destination, 'Kiel' AS origin");
+
+    for (int count = 1; count <= 2; count++) {
+      resumeJob(script);
+      writeEvent(count);
+      cluster.waitForRows(
+          sink + "SELECT origin, destination, COUNT(*) FROM trips GROUP BY 1, 2 ORDER BY 1",
+          "Bonn,Rome," + count,
+          "Kiel,Oslo," + count);
+      stopJob();
+    }
+  }
+
   private static String declareTable(String name, String clauses, String options) {
     return "CREATE TABLE %1$s %2$s WITH ('connector' = 'jdbc', 'table-name' = '%1$s', 'url' = '%3$s', 'username' = '%4$s', 'password' = '%5$s'%6$s);"
         .formatted(
