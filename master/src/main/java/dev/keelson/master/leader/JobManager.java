@@ -9,6 +9,8 @@ import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.DeferredSubmission;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.planner.migration.StoredBatchPlan;
+import dev.keelson.planner.migration.StoredJob;
+import dev.keelson.planner.migration.StoredSinkLoops;
 import dev.keelson.protocol.control.AttemptFailure;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.StreamCheckpoint;
@@ -16,6 +18,7 @@ import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.PlanStep;
+import dev.keelson.spi.ConnectorRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,11 +135,21 @@ public final class JobManager {
   }
 
   private void recoverStreamJob(JobRecord job) {
-    streamJobs.addJob(
-        job,
-        readPlan(job),
-        context.blobs().readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser()),
-        true);
+    JobPlan plan = readPlan(job);
+    StreamCheckpoint checkpoint =
+        context.blobs().readBlob(job.getLastCommit().getContent(), StreamCheckpoint.parser());
+    streamJobs.addJob(job, plan, checkpoint, true);
+    // The check may wait for a broker, which must not delay the recovery of other jobs.
+    executor.executeConcurrently(
+        job.getJobId(),
+        () ->
+            Retrier.createForOutages(context, job.getJobId())
+                .run(
+                    "Comparing the job's sources with its sinks",
+                    () ->
+                        StoredSinkLoops.rejectDiscoveredSinks(
+                            new StoredJob(job.getSubmission(), plan, checkpoint, false),
+                            new ConnectorRegistry(context.connectorContext()))));
   }
 
   private BatchJobManager.BatchJob readBatchJob(JobRecord job) {

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
   /**
    * Returns the refusals as warnings if the job resumes an unchanged script, and otherwise throws
-   * the first.
+   * the first. A job that reads its own output is always refused.
    */
   List<String> checkClauses(boolean isStream) {
     List<String> warnings = new ArrayList<>();
@@ -39,6 +39,10 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
         warnings.add(
             "The job resumes, but a new job with this script is refused: " + e.getMessage());
       }
+    }
+    if (isStream) {
+      // An unchanged resume is refused too, because the job would continue to duplicate events.
+      rejectDiscoveredSinks();
     }
     return warnings;
   }
@@ -60,7 +64,6 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
             });
       }
       checks.add(this::validateSnapshotTables);
-      checks.add(this::rejectDiscoveredSinks);
     }
     return checks;
   }

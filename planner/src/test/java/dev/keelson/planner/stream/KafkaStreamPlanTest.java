@@ -12,6 +12,7 @@ import dev.keelson.planner.migration.MeaningChange;
 import dev.keelson.planner.migration.MeaningChanges;
 import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.planner.migration.StoredJob;
+import dev.keelson.planner.migration.StoredSinkLoops;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.log.Submission;
@@ -90,9 +91,55 @@ final class KafkaStreamPlanTest {
     if (isRefused) {
       assertThatThrownBy(() -> LocalJobRunner.planScript(script, Map.of(), directory))
           .hasMessageContainingAll("topic-pattern", "scans_all");
+      assertThatThrownBy(() -> planResume(script, true))
+          .hasMessageContainingAll("topic-pattern", "scans_all");
     } else {
       assertThat(LocalJobRunner.planScript(script, Map.of(), directory).getWarningsList())
           .isEmpty();
+    }
+  }
+
+  /** The planner no longer returns such a plan, so the test widens the pattern of a valid one. */
+  @ParameterizedTest
+  @CsvSource({"scans_.*|copies, copies", "scans_.*|rejected, rejected", "scans_.*, ''"})
+  void failsRunningJobOfEarlierReleaseThatReadsItsOutput(String pattern, String expectedTopic) {
+    JobPlan.Builder plan =
+        LocalJobRunner.planScript(
+            """
+            SET 'stream.dead-letter-table' = 'dead_letters';
+            CREATE TABLE dead_letters %s;
+            CREATE TABLE scans (cents BIGINT) %s;
+            CREATE TABLE copies (cents BIGINT) %s;
+            INSERT INTO copies TABLE scans"""
+                .formatted(
+                    formatOptions("topic", "rejected", ""),
+                    formatOptions("topic-pattern", "scans_.*", ""),
+                    formatOptions("topic", "copies", "")),
+            Map.of(),
+            directory)
+            .toBuilder();
+    plan.getStreamBuilder().getStagesBuilderList().stream()
+        .flatMap(stage -> stage.getFragmentBuilder().getNodesBuilderList().stream())
+        .filter(node -> node.getStream().hasSource())
+        .forEach(
+            node ->
+                node.getStreamBuilder()
+                    .getSourceBuilder()
+                    .getTableBuilder()
+                    .putOptions("topic-pattern", pattern));
+    StoredJob job =
+        new StoredJob(
+            Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build(),
+            plan.build(),
+            StreamCheckpoint.getDefaultInstance(),
+            false);
+    ConnectorRegistry connectors = new ConnectorRegistry(LocalJobRunner.createContext(directory));
+
+    if (expectedTopic.isEmpty()) {
+      StoredSinkLoops.rejectDiscoveredSinks(job, connectors);
+    } else {
+      assertThatThrownBy(() -> StoredSinkLoops.rejectDiscoveredSinks(job, connectors))
+          .hasMessageContaining("excludes the topic " + expectedTopic);
     }
   }
 
