@@ -30,8 +30,8 @@ They were compared by their failure cases. Only the chosen ones were built.
 
 One proof remains, `ActiveSegmentProbe`: records in the last segment have replaced nothing yet. Without it, any old offset gap in a busy topic would move the end.
 
-A copy can also read a record and miss its tombstone, if that expires in between. Unless `delete.retention.ms` exceeds the copy's time by 6 hours, the copier counts the
-records again, and fails if any has disappeared. This assumes that one compaction of a partition takes less than 6 hours.
+A copy can also read a record and miss its tombstone, if that expires in between. So the copier counts the records before each partition's last gap again,
+and [compares their keys](bugs/kafka/L9-slow-compaction-expires-tombstone.md) if any has disappeared.
 
 ## What an independent model tester found
 

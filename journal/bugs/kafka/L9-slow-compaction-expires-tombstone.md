@@ -1,11 +1,17 @@
-# A compaction of over 6 hours can hide a tombstone from the copy of a topic
+# A slow compaction could hide a tombstone from the copy of a topic
 
-**Found by** a model's review of the project's record. It has not been reproduced.
+**Found by** a model's review of the project's record.
 
-**Cause.** A tombstone's retention counts from the start of the compaction that removes its record. `TopicCopier.checkTombstoneRetention` skips its second count
-if `delete.retention.ms` exceeds the copy's time by 6 hours. With the default retention, a wrong row needs a compaction of about a day, and a second one during the same copy.
+**Symptom.** The copy kept a deleted row. A real broker shows it if `delete.retention.ms` is raised during the copy, after the tombstone has expired.
 
-**Fix.** Open. Always counting again would fail every copy during which the cleaner removes any record, which is the normal state of a busy topic. An exact check must compare keys:
-a copied row is suspect only if a second scan has no record of its key. That needs a second read and a sort of all keys.
+**Cause.** The copier skipped its second count if `delete.retention.ms` exceeded the copy's time by 6 hours. But the retention counts from the start of a compaction, which can take any time, and each replica is compacted on its own.
 
-**Test.** None, because the broker's clock decides it.
+**Fix.** The copier always counts the records before a partition's last gap again. Failing at any difference would refuse every busy topic, so `ExpiredTombstoneCheck` then compares keys:
+compaction removes a record before its tombstone, so the last copied record of a key must still exist, or have no gap after it. The end first moves past the successors of the removed records.
+Records that retention has deleted cannot be verified, so a read from the earliest offsets omits them, as a later plan would.
+
+**Cost.** A topic with gaps is read twice up to its last gap. A compaction during the copy adds a third read and a sort of the keys. If the end cannot move, a record that a later one replaces during those reads fails the attempt.
+
+**What remains.** A stream job's first read of a changelog still allows 6 hours for a compaction, in `TopicReader.checkTombstoneRetention`. Its reader keeps no keys, and failing at every gap would refuse every compacted topic.
+
+**Test.** `KafkaBatchReadTest.copyFailsIfATombstoneExpiresBetweenTheReadsOfItsRecordAndItself`, `copyContinuesIfCompactionReplacesACopiedRecord` and `copyStartsAfterTheRecordsThatRetentionDeletesBeforeTheirVerification`.

@@ -162,6 +162,7 @@ final class KafkaBoundedSource implements TableSource.Copied, VersionedSource {
         .setTable(definition.toBuilder().clearOptions())
         .putAllStartOffsets(startOffsets)
         .putAllEndOffsets(OffsetSelector.indexOffsets(end.get().offsets()))
+        .setStartsAtEarliestOffset(options.startsAtEarliestOffset())
         .setEndsAtLatestOffset(options.endsAtLatestOffset())
         .setSkipsTombstones(options.skipsTombstones())
         .setRefusesTransactions(refusesTransactions)

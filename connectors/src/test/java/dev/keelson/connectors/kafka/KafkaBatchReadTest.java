@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -356,8 +357,77 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(read.readRows(0)).extracting(List::getFirst).containsExactly(2L, 4L);
   }
 
+  /** The retention that the copier reads says nothing about a compaction that has already run. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "86400000"})
+  void copyFailsIfATombstoneExpiresBetweenTheReadsOfItsRecordAndItself(String laterRetentionMillis)
+      throws Exception {
+    sendRecordAndPadding();
+    sendRecord("a", null);
+    FutureTask<Boolean> compaction =
+        new FutureTask<>(
+            () -> {
+              configureTopic(Map.of("min.compaction.lag.ms", "0"));
+              compactUntil(keys -> !keys.contains("a"));
+              configureTopic(Map.of("delete.retention.ms", laterRetentionMillis));
+              return true;
+            });
+
+    assertFailure(
+        ErrorCode.INPUT_CHANGED, () -> readWithChangeDuringCopy(compaction), "delete.retention.ms");
+    assertThat(compaction.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyContinuesIfCompactionReplacesACopiedRecord(boolean isReplacedAfterEnd) throws Exception {
+    sendRecordAndPadding();
+    sendRecord("b", "{}");
+    sendRecord("b", "{\"id\":2}");
+    if (!isReplacedAfterEnd) {
+      sendRecord("a", "{\"id\":3}");
+    }
+    FutureTask<Boolean> compaction =
+        new FutureTask<>(
+            () -> {
+              if (isReplacedAfterEnd) {
+                sendRecord("a", "{\"id\":3}");
+              }
+              configureTopic(Map.of("min.compaction.lag.ms", "0"));
+              compactUntil(
+                  keys ->
+                      Collections.frequency(keys, "a") == 1
+                          && Collections.frequency(keys, "b") == 1);
+              return true;
+            });
+
+    assertThat(readWithChangeDuringCopy(compaction)).extracting(List::getFirst).contains(2L, 3L);
+    assertThat(compaction.get()).isTrue();
+  }
+
   @Test
-  void copyFailsIfATombstoneExpiresBetweenTheReadsOfItsRecordAndItself() throws Exception {
+  void copyStartsAfterTheRecordsThatRetentionDeletesBeforeTheirVerification() throws Exception {
+    sendRecordAndPadding();
+    sendRecord("b", "{}");
+    configureTopic(Map.of("cleanup.policy", "compact,delete", "min.compaction.lag.ms", "0"));
+    replaceRecord("b", 2);
+    FutureTask<Boolean> deletion =
+        new FutureTask<>(
+            () -> {
+              TopicPartition partition = new TopicPartition(topic, 0);
+              admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+              return true;
+            });
+
+    assertThat(readWithChangeDuringCopy(deletion))
+        .extracting(List::getFirst)
+        .contains(2L)
+        .doesNotContain(1L);
+    assertThat(deletion.get()).isTrue();
+  }
+
+  /** Sends the id 1 under the key a, and more bytes than the copier fetches ahead. */
+  private void sendRecordAndPadding() throws Exception {
     configureTopic(
         Map.of(
             "cleanup.policy",
@@ -371,34 +441,25 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
             "min.compaction.lag.ms",
             "3600000"));
     first.createTopic("t" + UUID.randomUUID(), 1);
-    sendRecord("a", "{}");
+    sendRecord("a", "{\"id\":1}");
     for (int index = 0; index < 12; index++) {
       sendRecord("padding-" + index, "{\"padding\":\"%s\"}".formatted("x".repeat(900_000)));
     }
-    sendRecord("a", null);
-    FutureTask<Boolean> compaction =
-        new FutureTask<>(
-            () -> {
-              configureTopic(Map.of("min.compaction.lag.ms", "0"));
-              compactUntil(keys -> !keys.contains("a"));
-              return true;
-            });
+  }
+
+  /** Runs {@code change} when the copier writes its first file. */
+  private List<List<Object>> readWithChangeDuringCopy(FutureTask<Boolean> change) {
     ObjectStore files = new ObjectStores(Map.of());
     ObjectStore store =
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) -> {
               if (method.getName().equals("writeObject")) {
-                compaction.run();
+                change.run();
               }
               return method.invoke(files, arguments);
             });
-
-    assertFailure(
-        ErrorCode.INPUT_CHANGED,
-        () -> new TestTables(store, ObjectUris.toUri(directory)).readRows(declareBounded().build()),
-        "delete.retention.ms");
-    assertThat(compaction.get()).isTrue();
+    return new TestTables(store, ObjectUris.toUri(directory)).readRows(declareBounded().build());
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class RecordScanner implements AutoCloseable {
   private final BatchDecompressor decompressor = new BatchDecompressor();
   private final NavigableMap<Integer, PartitionScan> unfinishedScans = new TreeMap<>();
   private final List<PartitionScan> scansWithGaps = new ArrayList<>();
+  private final Map<Integer, Long> gapEndOffsets = new TreeMap<>();
   private long progressNanos = System.nanoTime();
 
   /** {@code ranges} have distinct partitions. */
@@ -99,6 +100,11 @@ public final class RecordScanner implements AutoCloseable {
     return scansWithGaps.stream().map(PartitionScan::range).toList();
   }
 
+  /** Returns, by partition index, an offset up to which the scan had read at its last gap. */
+  Map<Integer, Long> getGapEndOffsets() {
+    return gapEndOffsets;
+  }
+
   /**
    * Returns whether compaction may have replaced a scanned record of {@code partition} by one at
    * {@code endOffset} or later, so that the records before {@code endOffset} lack its key.
@@ -125,6 +131,9 @@ public final class RecordScanner implements AutoCloseable {
       throw table.translateFailure(e);
     }
     scan.cursor().recordRead(batches);
+    if (batches.hasOffsetGap()) {
+      gapEndOffsets.put(scan.range().getPartition(), Math.min(endOffset, batches.getNextOffset()));
+    }
     if (batches.getNextOffset() >= endOffset) {
       unfinishedScans.remove(scan.range().getPartition());
       fetcher.removePartition(scan.range().getPartition());

@@ -35,7 +35,7 @@ record RowSelector(
       memory.resize(baseBytes);
       scanView(view, (_, position) -> output.accept(position));
     } else if (view.getTable().getPrimaryKeyCount() > 0) {
-      selectLatestRecords(view, reserveSortBuffers(baseBytes), output);
+      selectLatestRecords(view, reserveSortBuffers(memory, baseBytes, recordCount), output);
     } else {
       memory.resize(baseBytes + TopicCopy.TARGET_FILE_BYTES + TombstoneCheck.MAX_BUFFER_BYTES);
       selectAllRecords(view, output);
@@ -47,7 +47,7 @@ record RowSelector(
   }
 
   /** Returns the size of each of the two buffers. */
-  private long reserveSortBuffers(long baseBytes) {
+  static long reserveSortBuffers(MemoryReservation memory, long baseBytes, long recordCount) {
     long sortBytes =
         Math.clamp(2 * recordCount * KeyChange.OVERHEAD_BYTES, MIN_SORT_BYTES, MAX_SORT_BYTES);
     while (sortBytes >= 2 * MIN_SORT_BYTES && !memory.tryResize(baseBytes + 2 * sortBytes)) {

@@ -1,6 +1,8 @@
 package dev.keelson.connectors.kafka.read;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.AtomicLongMap;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.columnar.ErrorCode;
@@ -14,7 +16,6 @@ import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.spi.read.TableCopier;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -30,11 +31,11 @@ public final class TopicCopier implements TableCopier {
   /** The leader defers the commits of a job that writes the topic while the snapshot is opened. */
   private static final Duration MAX_OPENING_TIME = Duration.ofSeconds(3);
 
-  /** A tombstone's retention counts from the start of a compaction, which may take this long. */
-  static final Duration MAX_COMPACTION_TIME = Duration.ofHours(6);
-
   /** The current file, its copy for the storage, and two fetch responses. */
   private static final long BUFFER_BYTES = 4L * TopicCopy.TARGET_FILE_BYTES;
+
+  /** The copy has {@code recordCount} records of a partition before {@code offset}. */
+  private record GapEnd(long offset, long recordCount) {}
 
   private final KafkaTable table;
   private final TopicCopy copy;
@@ -44,7 +45,10 @@ public final class TopicCopier implements TableCopier {
   private final Stopwatch stopwatch = Stopwatch.createUnstarted();
 
   // By partition index.
+  private final Map<Integer, Long> startOffsets = new HashMap<>();
   private final Map<Integer, Long> endOffsets = new HashMap<>();
+  private final Map<Integer, Long> earliestOffsets = new HashMap<>();
+  private final Map<Integer, GapEnd> lastGapEnds = new HashMap<>();
   private final Map<Integer, Long> movableEndOffsets = new HashMap<>();
   private final AtomicLongMap<Integer> scannedRecordCounts = AtomicLongMap.create();
 
@@ -66,7 +70,6 @@ public final class TopicCopier implements TableCopier {
   @Override
   public void openSnapshot() {
     stopwatch.start();
-    Map<Integer, Long> startOffsets = new HashMap<>();
     for (KafkaCopy.View view : plan.getViewsList()) {
       view.getEndOffsetsMap()
           .forEach(
@@ -90,47 +93,66 @@ public final class TopicCopier implements TableCopier {
   @Override
   public void copyRows(MemoryReservation memory) {
     memory.resize(BUFFER_BYTES);
-    while (scanner != null) {
-      advanceScan(scanner, !plan.getSharesWriter());
-    }
-    if (file.getSize() > 0) {
-      writeFile();
+    finishScan();
+    if (!lastGapEnds.isEmpty() && hasRemovedRecords()) {
+      checkRemovedRecords(memory);
     }
     file.clearAndShrink();
     RowSelector selector =
         new RowSelector(
             copy, fileCount, recordCount, hasTombstones, memory, this::checkCancellation);
     for (int viewIndex = 0; viewIndex < plan.getViewsCount(); viewIndex++) {
-      KafkaCopy.View view = plan.getViews(viewIndex);
-      selector.writeSelections(
-          viewIndex,
-          view.getEndsAtLatestOffset()
-              ? view.toBuilder().putAllEndOffsets(movableEndOffsets).build()
-              : view);
+      selector.writeSelections(viewIndex, resolveOffsets(plan.getViews(viewIndex)));
     }
     copy.writeFileCount(fileCount);
   }
 
-  private void startScan(Map<Integer, Long> startOffsets) {
-    scannedRecordCounts.clear();
+  private KafkaCopy.View resolveOffsets(KafkaCopy.View view) {
+    KafkaCopy.View.Builder resolved = view.toBuilder();
+    if (view.getStartsAtEarliestOffset()) {
+      resolved.putAllStartOffsets(earliestOffsets);
+    }
+    if (view.getEndsAtLatestOffset()) {
+      resolved.putAllEndOffsets(movableEndOffsets);
+    }
+    return resolved.build();
+  }
+
+  private void finishScan() {
+    while (scanner != null) {
+      advanceScan(scanner, !plan.getSharesWriter());
+    }
+    if (file.getSize() > 0) {
+      writeFile();
+    }
+  }
+
+  private void startScan(Map<Integer, Long> scanStartOffsets) {
     scanner =
         new RecordScanner(
-            table, RecordScanner.listRanges(plan.getTopicId(), startOffsets, endOffsets));
+            table, RecordScanner.listRanges(plan.getTopicId(), scanStartOffsets, endOffsets));
   }
 
   private void advanceScan(RecordScanner current, boolean canMoveEnd) {
     checkCancellation();
     if (!current.isFinished()) {
       current.pollRecords(this::appendRecord);
+      current.getGapEndOffsets().forEach(this::recordGapEnd);
       return;
     }
     close();
     checkFixedEnds(current);
-    checkTombstoneRetention(current.listRangesWithGaps());
     RecordScanner.listRanges(plan.getTopicId(), Map.of(), movableEndOffsets).stream()
         .filter(range -> current.mayLackKeys(range.getPartition(), range.getEndOffset()))
         .findFirst()
         .ifPresent(range -> moveEnd(range, canMoveEnd));
+  }
+
+  private void recordGapEnd(int partition, long offset) {
+    lastGapEnds.merge(
+        partition,
+        new GapEnd(offset, scannedRecordCounts.get(partition)),
+        (last, next) -> next.offset() > last.offset() ? next : last);
   }
 
   /** After {@code INPUT_CHANGED}, the leader plans the job again. */
@@ -148,11 +170,11 @@ public final class TopicCopier implements TableCopier {
           incompleteRange,
           "the topic's current end may lie inside a transaction. Run the job again");
     }
-    Map<Integer, Long> startOffsets = Map.copyOf(endOffsets);
+    Map<Integer, Long> previousEndOffsets = Map.copyOf(endOffsets);
     movableEndOffsets.putAll(OffsetSelector.indexOffsets(latest.offsets()));
     movableEndOffsets.forEach(
         (partition, offset) -> endOffsets.merge(partition, offset, Math::max));
-    startScan(startOffsets);
+    startScan(previousEndOffsets);
   }
 
   private void checkFixedEnds(RecordScanner finishedScanner) {
@@ -170,32 +192,75 @@ public final class TopicCopier implements TableCopier {
   }
 
   /**
-   * A scan that outlasts the retention of tombstones can read a record and miss its tombstone.
-   * Compaction removes the record first, so a second scan then finds fewer records.
+   * A scan can read a record and miss its tombstone, if that expires in between. No bound on the
+   * scan's duration excludes that: the retention counts from the start of a compaction, which can
+   * take any time, and each replica is compacted on its own.
    */
-  private void checkTombstoneRetention(List<KafkaRange> rangesWithGaps) {
-    if (rangesWithGaps.isEmpty()
-        || table.readTombstoneRetention().compareTo(stopwatch.elapsed().plus(MAX_COMPACTION_TIME))
-            > 0) {
-      return;
-    }
+  private boolean hasRemovedRecords() {
     LongAdder remainingCount = new LongAdder();
+    scanRemainingRecords(getGapEndOffsets(), _ -> remainingCount.increment());
+    return remainingCount.sum()
+        != lastGapEnds.values().stream().mapToLong(GapEnd::recordCount).sum();
+  }
+
+  /** Throws unless the copy has a later record of each key whose record has been removed. */
+  private void checkRemovedRecords(MemoryReservation memory) {
+    copyLaterRecords();
+    Map<Integer, Long> gapEndOffsets = getGapEndOffsets();
+    long sortBytes = 2 * RowSelector.reserveSortBuffers(memory, BUFFER_BYTES, recordCount);
+    ExpiredTombstoneCheck check =
+        new ExpiredTombstoneCheck(
+            table,
+            gapEndOffsets,
+            new KeyChangeSorter(copy.store(), copy.uri(), sortBytes, this::checkCancellation));
+    scanRemainingRecords(gapEndOffsets, check::addRemainingRecord);
+
+    // The successors of the records that were removed during that scan. They became stable after
+    // the stopwatch had started, so that is the earliest start of their retention.
+    copyLaterRecords();
+    if (!gapEndOffsets.equals(getGapEndOffsets())
+        && table.readTombstoneRetention().compareTo(stopwatch.elapsed()) <= 0) {
+      throw ExpiredTombstoneCheck.createError(
+          table,
+          "the copy has taken %d ms, and delete.retention.ms is lower, or unreadable without the DESCRIBE_CONFIGS permission"
+              .formatted(stopwatch.elapsed().toMillis()));
+    }
+
+    for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
+      checkCancellation();
+      copy.readRecords(fileIndex, _ -> true, check::addCopiedRecord);
+    }
+    check.checkViews(Lists.transform(plan.getViewsList(), this::resolveOffsets));
+  }
+
+  /** Continues to the topic's current end, if the end offsets may move. */
+  private void copyLaterRecords() {
+    if (!plan.getSharesWriter()) {
+      RecordScanner.listRanges(plan.getTopicId(), Map.of(), movableEndOffsets).stream()
+          .findFirst()
+          .ifPresent(range -> moveEnd(range, true));
+      finishScan();
+    }
+  }
+
+  private Map<Integer, Long> getGapEndOffsets() {
+    return Map.copyOf(Maps.transformValues(lastGapEnds, GapEnd::offset));
+  }
+
+  private void scanRemainingRecords(Map<Integer, Long> scanEndOffsets, RecordConsumer output) {
+    Map<Integer, Long> currentOffsets =
+        OffsetSelector.indexOffsets(OffsetSelector.selectEarliest().resolveOffsets(table));
+    earliestOffsets.putAll(Maps.filterKeys(currentOffsets, scanEndOffsets::containsKey));
+    Map<Integer, Long> scanStartOffsets = new HashMap<>(startOffsets);
+    earliestOffsets.forEach(
+        (partition, offset) -> scanStartOffsets.merge(partition, offset, Math::max));
     RecordScanner.scanRanges(
         table,
-        rangesWithGaps,
-        _ -> {
+        RecordScanner.listRanges(plan.getTopicId(), scanStartOffsets, scanEndOffsets),
+        record -> {
           checkCancellation();
-          remainingCount.increment();
+          output.acceptRecord(record);
         });
-    if (remainingCount.sum()
-        != rangesWithGaps.stream()
-            .mapToLong(range -> scannedRecordCounts.get(range.getPartition()))
-            .sum()) {
-      throw new KeelsonException(
-          ErrorCode.INPUT_CHANGED,
-          "%s was compacted while it was copied, so a tombstone may have expired unread; expected a delete.retention.ms above %d hours, and the DESCRIBE_CONFIGS permission to read it"
-              .formatted(table, MAX_COMPACTION_TIME.toHours()));
-    }
   }
 
   private void appendRecord(RawRecord record) {

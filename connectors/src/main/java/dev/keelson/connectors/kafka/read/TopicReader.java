@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the committed records of some partitions, and tracks their next offsets. */
 public final class TopicReader implements AutoCloseable {
+  /** A tombstone's retention counts from the start of a compaction, which may take this long. */
+  private static final Duration MAX_COMPACTION_TIME = Duration.ofHours(6);
+
   /** Bounds the time of one poll to a few milliseconds. */
   private static final int MAX_POLL_RECORD_COUNT = 4 * RowBatch.TARGET_ROW_COUNT;
 
@@ -318,7 +321,7 @@ public final class TopicReader implements AutoCloseable {
   private void checkTombstoneRetention(PartitionCursor cursor) {
     Duration retention = tombstoneRetention.get();
     Duration maxDuration =
-        retention.minus(Comparators.min(TopicCopier.MAX_COMPACTION_TIME, retention.dividedBy(2)));
+        retention.minus(Comparators.min(MAX_COMPACTION_TIME, retention.dividedBy(2)));
     if (cursor.getFirstReadDuration().compareTo(maxDuration) >= 0) {
       handleLoss(
           cursor,

@@ -1,0 +1,108 @@
+package dev.keelson.connectors.kafka.read;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.connectors.kafka.metadata.KafkaTable;
+import dev.keelson.protocol.connector.KafkaCopy;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Fails a copy that may have a key's record without the tombstone that follows it. Compaction
+ * removes a record before its tombstone, so a record that a second scan still finds has lost none.
+ * Neither has a record that no offset gap follows.
+ */
+final class ExpiredTombstoneCheck {
+  private final KafkaTable table;
+  private final Map<Integer, Long> gapEndOffsets;
+
+  /** The position of a copied record is twice its offset, and that of a remaining one is odd. */
+  private final KeyChangeSorter sorter;
+
+  /** {@code gapEndOffsets} has, by partition index, an offset after the copy's last gap. */
+  ExpiredTombstoneCheck(
+      KafkaTable table, Map<Integer, Long> gapEndOffsets, KeyChangeSorter sorter) {
+    this.table = table;
+    this.gapEndOffsets = gapEndOffsets;
+    this.sorter = sorter;
+  }
+
+  static KeelsonException createError(KafkaTable table, String evidence) {
+    return new KeelsonException(
+        ErrorCode.INPUT_CHANGED,
+        "%s was compacted while it was copied, so a tombstone may have expired unread: %s. Raise the topic's delete.retention.ms and min.compaction.lag.ms"
+            .formatted(table, evidence));
+  }
+
+  void addCopiedRecord(RawRecord record) {
+    addRecord(record, 2 * record.offset);
+  }
+
+  /** Adds a record of the second scan. */
+  void addRemainingRecord(RawRecord record) {
+    addRecord(record, 2 * record.offset + 1);
+  }
+
+  private void addRecord(RawRecord record, long position) {
+    if (record.hasKey() && gapEndOffsets.containsKey(record.partition)) {
+      // Compaction compares the bytes of the keys in one partition.
+      ByteString key =
+          ByteString.copyFrom(Ints.toByteArray(record.partition)).concat(record.copyKey());
+      sorter.addChange(
+          new KeyChange(
+              key,
+              position,
+              record.partition,
+              record.offset,
+              record.isTombstone(),
+              ByteString.EMPTY));
+    }
+  }
+
+  /** Throws unless the last record of each key in each view is known to have lost no tombstone. */
+  void checkViews(List<KafkaCopy.View> views) {
+    sorter.drainChanges(changes -> checkChanges(changes, views));
+  }
+
+  private void checkChanges(Iterator<KeyChange> changes, List<KafkaCopy.View> views) {
+    ByteString key = ByteString.EMPTY;
+    long remainingOffset = -1;
+    long successorOffset = Long.MAX_VALUE;
+    while (changes.hasNext()) {
+      KeyChange change = changes.next();
+      if (!change.key().equals(key)) {
+        key = change.key();
+        remainingOffset = -1;
+        successorOffset = Long.MAX_VALUE;
+      }
+      if (change.position() % 2 != 0) {
+        remainingOffset = change.offset();
+        continue;
+      }
+      if (!change.isDeletion()
+          && change.offset() != remainingOffset
+          && change.offset() < gapEndOffsets.getOrDefault(change.partition(), 0L)) {
+        checkRemovedRecord(change, successorOffset, views);
+      }
+      successorOffset = change.offset();
+    }
+  }
+
+  private void checkRemovedRecord(
+      KeyChange change, long successorOffset, List<KafkaCopy.View> views) {
+    for (KafkaCopy.View view : views) {
+      long endOffset = view.getEndOffsetsOrDefault(change.partition(), 0);
+      if (change.offset() >= view.getStartOffsetsOrDefault(change.partition(), 0)
+          && change.offset() < endOffset
+          && successorOffset >= endOffset) {
+        throw createError(
+            table,
+            "the record at offset %d of partition %d has been removed, and the copy has no later record of its key before offset %d"
+                .formatted(change.offset(), change.partition(), endOffset));
+      }
+    }
+  }
+}
