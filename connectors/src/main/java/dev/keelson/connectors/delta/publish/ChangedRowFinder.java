@@ -228,7 +228,7 @@ final class ChangedRowFinder implements AutoCloseable {
                   && keys.get(new HashedKey(hashes[row], encoder.encodeKey(batch, row)))
                       instanceof SearchedKey key) {
                 if (key.isFound.getAndSet(true) && repeatedKey == null) {
-                  repeatedKey = formatKey(batch, row);
+                  repeatedKey = formatKey(target, batch, row);
                 }
                 rows.addRow(batch.getLongColumn(keyColumns.length).getLong(row), key.ordinal >= 0);
               }
@@ -238,10 +238,10 @@ final class ChangedRowFinder implements AutoCloseable {
     return new ChangedFile(file, rows);
   }
 
-  private String formatKey(RowBatch keyColumns, int rowIndex) {
+  static String formatKey(DeltaTarget target, RowBatch keyColumns, int rowIndex) {
     StringJoiner text = new StringJoiner(", ");
-    for (int index = 0; index < keyIndexes.length; index++) {
-      Field column = target.layout().columns().get(keyIndexes[index]);
+    for (int index = 0; index < target.keyIndexes().size(); index++) {
+      Field column = target.layout().columns().get(target.keyIndexes().get(index));
       text.add(
           column.name()
               + "="

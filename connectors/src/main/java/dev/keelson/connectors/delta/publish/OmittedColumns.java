@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BytesColumn;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ColumnBuilder;
-import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -37,6 +36,7 @@ final class OmittedColumns implements AutoCloseable {
 
   private static final int MAX_PARTITION_COUNT = 1 << 16;
 
+  private final DeltaTarget target;
   private final int[] columnIndexes;
   private final List<Field> tableColumns;
   private final List<Field> jobColumns;
@@ -61,6 +61,7 @@ final class OmittedColumns implements AutoCloseable {
 
   /** {@code tableLayout} has the job's columns, followed by those that only the table has. */
   OmittedColumns(DeltaTarget target, TableLayout tableLayout) {
+    this.target = target;
     tableColumns = tableLayout.columns();
     jobColumns = target.layout().columns();
     widenedIndexes = listWidenedIndexes(target, tableColumns);
@@ -79,24 +80,14 @@ final class OmittedColumns implements AutoCloseable {
   }
 
   private static List<Integer> listWidenedIndexes(DeltaTarget target, List<Field> tableColumns) {
-    List<Integer> indexes = new ArrayList<>();
-    for (int index = 0; index < target.layout().columns().size(); index++) {
-      Field column = target.layout().columns().get(index);
-      DataType tableType = tableColumns.get(index).type();
-      if (column.type().equals(tableType)
-          || target.definition().getOmittedColumnsList().contains(index)) {
-        continue;
-      }
-      if (target.keyIndexes().contains(index)
-          || !AddedFields.canKeepFields(column.type(), tableType)) {
-        throw new KeelsonException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "An upsert into %s cannot keep the further fields of column %s, because they are in a key, an ARRAY or a MAP; declare its type as %s"
-                .formatted(target.getDisplayName(), column.name(), tableType));
-      }
-      indexes.add(index);
-    }
-    return indexes;
+    List<Field> columns = target.layout().columns();
+    return IntStream.range(0, columns.size())
+        .filter(
+            index ->
+                !columns.get(index).type().equals(tableColumns.get(index).type())
+                    && !target.definition().getOmittedColumnsList().contains(index))
+        .boxed()
+        .toList();
   }
 
   boolean isEmpty() {
@@ -105,17 +96,31 @@ final class OmittedColumns implements AutoCloseable {
 
   /** Keeps the values of rows of the table that are being replaced. */
   void saveValues(RowBatch tableRows) {
+    RowBatch keyRows = narrowKeys(tableRows);
     for (int rowIndex = 0; !isEmpty() && rowIndex < tableRows.getRowCount(); rowIndex++) {
-      saveRow(tableRows, rowIndex);
+      saveRow(tableRows, keyRows, rowIndex);
     }
   }
 
-  private void saveRow(RowBatch tableRows, int rowIndex) {
+  /** Gives the key columns the job's types, because only the job's fields identify a row. */
+  private RowBatch narrowKeys(RowBatch tableRows) {
+    Column[] columns = tableRows.getColumns().toArray(new Column[0]);
+    for (int index : target.keyIndexes()) {
+      if (widenedIndexes.contains(index)) {
+        columns[index] =
+            AddedFields.removeFields(
+                columns[index], tableColumns.get(index).type(), jobColumns.get(index).type());
+      }
+    }
+    return new RowBatch(tableRows.getRowCount(), columns);
+  }
+
+  private void saveRow(RowBatch tableRows, RowBatch keyRows, int rowIndex) {
     if (Arrays.stream(columnIndexes)
         .allMatch(index -> tableRows.getColumn(index).isNull(rowIndex))) {
       return;
     }
-    ByteString key = keyEncoder.encodeKey(tableRows, rowIndex);
+    ByteString key = keyEncoder.encodeKey(keyRows, rowIndex);
     if (!isInPartition(key)) {
       return;
     }
@@ -206,10 +211,23 @@ final class OmittedColumns implements AutoCloseable {
                   columns[columnIndex],
                   jobColumns.get(columnIndex).type(),
                   savedValues,
-                  tableColumns.get(columnIndex).type())
+                  tableColumns.get(columnIndex).type(),
+                  rowIndex -> createAmbiguityError(rows, rowIndex, columnIndex))
               : savedValues;
     }
     return new RowBatch(rows.getRowCount(), columns);
+  }
+
+  private KeelsonException createAmbiguityError(RowBatch rows, int rowIndex, int columnIndex) {
+    return new KeelsonException(
+        ErrorCode.SCHEMA_MISMATCH,
+        "An upsert into %s cannot keep the further fields of column %s in the row (%s), because it replaces an element that has values in them. Set them to NULL in that row, or declare its type as %s"
+            .formatted(
+                target.getDisplayName(),
+                jobColumns.get(columnIndex).name(),
+                ChangedRowFinder.formatKey(
+                    target, rows.selectColumns(Ints.toArray(target.keyIndexes())), rowIndex),
+                tableColumns.get(columnIndex).type()));
   }
 
   private boolean isInPartition(ByteString key) {
