@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -379,7 +380,7 @@ class DeltaFeatureTest {
 
     tables.runScript(upsert);
     runSpark("ALTER TABLE $t ADD COLUMN r.items.element.d INT");
-    assertThatThrownBy(() -> tables.runScript(upsert)).hasMessageContaining("declare its type");
+    tables.runScript(upsert);
     tables.runScript(table.formatted("") + "INSERT INTO t VALUES (6, ROW(8, ARRAY[ROW(9)]))");
 
     assertThat(runSpark("SELECT id, r.c, r.a, r.items[0].b, r.items[0].d FROM $t"))
@@ -390,6 +391,59 @@ class DeltaFeatureTest {
             "4,null,6,null,null",
             "5,7,5,5,null",
             "6,null,8,9,null");
+  }
+
+  @Test
+  void upsertKeepsAddedFieldsOfKeyArrayAndMap() {
+    String table =
+        "CREATE TABLE t (k ROW<a INT> PRIMARY KEY NOT ENFORCED, items ARRAY<ROW<b VARBINARY>>, m MAP<VARCHAR, ROW<c INT>>)"
+            + OPTIONS;
+    runSpark(
+        """
+        CREATE TABLE $t USING delta AS SELECT named_struct('x', 7, 'a', id) AS k,
+          array(named_struct('b', X'61', 'y', 1), named_struct('b', X'62', 'y', 2)) AS items,
+          map('kept', named_struct('c', 1, 'z', 3), 'removed', named_struct('c', 1, 'z', 4)) AS m
+        FROM VALUES (1), (2), (3) ids (id)""");
+
+    for (String row :
+        List.of(
+            "ROW(1), ARRAY[ROW(X'63'), ROW(X'62'), ROW(X'61')], MAP['kept', ROW(5), 'new', ROW(6)]",
+            "ROW(2), ARRAY[ROW(X'62')], NULL",
+            "ROW(4), ARRAY[ROW(X'61')], MAP['kept', ROW(8)]")) {
+      tables.runScript(table + "INSERT INTO t VALUES (" + row + ")");
+    }
+
+    // The new element may be a changed one, whose field y would be lost.
+    assertThatThrownBy(
+            () ->
+                tables.runScript(
+                    table + "INSERT INTO t VALUES (ROW(3), ARRAY[ROW(X'61'), ROW(X'64')], NULL)"))
+        .hasMessageContainingAll("items", "k=[3]", "declare its type");
+    assertThat(
+            runSpark(
+                "SELECT k.a, k.x, CAST(items.y AS STRING), m['kept'].c, m['kept'].z, m['new'].c, m['new'].z FROM $t"))
+        .containsExactlyInAnyOrder(
+            "1,7,[null, 2, 1],5,3,6,null",
+            "2,7,[2],null,null,null,null",
+            "3,7,[1, 2],1,3,null,null",
+            "4,null,[null],8,null,null,null");
+  }
+
+  @Test
+  void vacuumErasesFieldThatAnotherEngineHasDropped() {
+    runSpark(
+        """
+        CREATE TABLE $t USING delta TBLPROPERTIES (delta.columnMapping.mode = 'name')
+        AS SELECT 1 AS id, map('k', array(named_struct('kept', 2, 'erased', 3))) AS m""");
+    Set<String> files = tables.listFiles("t");
+    tables.runScript(TABLE + "VACUUM t RETAIN 0 HOURS");
+    assertThat(tables.listFiles("t")).isEqualTo(files);
+
+    runSpark("ALTER TABLE $t DROP COLUMN m.value.element.erased");
+    tables.runScript(TABLE + "VACUUM t RETAIN 0 HOURS");
+
+    assertThat(tables.listFiles("t")).doesNotContainAnyElementsOf(files);
+    assertThat(runSpark("SELECT id, m['k'][0].kept FROM $t")).containsExactly("1,2");
   }
 
   @Test

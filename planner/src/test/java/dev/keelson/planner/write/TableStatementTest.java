@@ -18,6 +18,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TablePins;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.publish.SinkCommitter;
+import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.DeltaRs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -264,6 +265,65 @@ class TableStatementTest {
         .forEachAction(action -> actions.add(action.createEntry().toString()));
     assertThat(actions).noneMatch(action -> action.contains("erased"));
     assertThat(readRows("SELECT id FROM t")).containsExactly("1", "2", "3", "4", "5", "7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "OPTIMIZE t;"})
+  void vacuumErasesDroppedColumn(String optimization) throws IOException {
+    runScript("INSERT INTO t VALUES (6, 'f', 2)");
+    runScript("ALTER TABLE t DROP COLUMN name");
+    runScript("ALTER TABLE t ADD COLUMN name VARCHAR");
+    runScript("INSERT INTO t VALUES (7, 3, 'kept')");
+    Set<String> files = tables.listFiles("t");
+    runScript("VACUUM t");
+    assertThat(tables.listFiles("t")).isEqualTo(files);
+
+    runScript(optimization + "VACUUM t RETAIN 0 HOURS");
+
+    assertThat(listStoredColumnNames()).contains("id").doesNotContain("name");
+    assertThat(readRows("SELECT id, p, name FROM t"))
+        .containsExactly(
+            "1,0,null", "2,0,null", "3,1,null", "4,0,null", "5,1,null", "6,2,null", "7,3,kept");
+    files = tables.listFiles("t");
+    runScript("VACUUM t RETAIN 0 HOURS");
+    assertThat(tables.listFiles("t")).isEqualTo(files);
+  }
+
+  @Test
+  void vacuumErasesDroppedColumnBesideCorrection() throws IOException {
+    runScript("ALTER TABLE t DROP COLUMN name");
+    LocalJobRunner.JobResult optimization =
+        tables.runTasks(TABLE + "OPTIMIZE t; VACUUM t RETAIN 0 HOURS");
+    LocalJobRunner.JobResult vacuum = tables.runTasks(TABLE + "VACUUM t RETAIN 0 HOURS");
+    runScript("DELETE FROM t WHERE id = 1");
+
+    // The changed file shares its group with one that still has the column.
+    assertConflict(optimization);
+    tables.commitJob(vacuum);
+    for (String uri : tables.listFiles("t")) {
+      assertThat(readColumnNames(ObjectUris.toPath(uri))).doesNotContain("name");
+    }
+    assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
+  }
+
+  private List<String> listStoredColumnNames() throws IOException {
+    try (Stream<Path> files = Files.walk(tables.directory().resolve("t"))) {
+      return files
+          .filter(file -> file.getFileName().toString().matches("part-.*\\.parquet"))
+          .flatMap(file -> readColumnNames(file).stream())
+          .toList();
+    }
+  }
+
+  private List<String> readColumnNames(Path file) {
+    return tables
+        .runTasks(
+            "CREATE TABLE f WITH ('connector' = 'filesystem', 'format' = 'parquet', 'path' = '%s'); DESCRIBE f"
+                .formatted(file))
+        .getRows()
+        .stream()
+        .map(row -> String.valueOf(row.getFirst()))
+        .toList();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.schema.DroppedFields;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableCommand;
 import dev.keelson.spi.ConnectorContext;
@@ -46,7 +47,9 @@ public record CommandSource(
       try (RewriteManifest manifest =
           new RewriteManifest(context.objectStore().createUpload(manifestUri))) {
         new RewritePlanner(
-                commands.stream().anyMatch(TableCommand::hasOptimize), manifest::addGroup)
+                commands.stream().anyMatch(TableCommand::hasOptimize),
+                DroppedFields.needsErasure(commands, snapshot.get()),
+                manifest::addGroup)
             .planGroups(snapshot.get());
         splits.addAll(manifest.completeSplits(tableUri));
       }

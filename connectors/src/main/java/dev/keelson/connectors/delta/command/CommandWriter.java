@@ -5,10 +5,12 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.delta.schema.DroppedFields;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.delta.write.FileEditor;
 import dev.keelson.connectors.encoding.Messages;
 import dev.keelson.connectors.file.write.PartitionedWriter;
+import dev.keelson.protocol.connector.FileGroup;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.protocol.connector.VacuumCandidates;
@@ -58,7 +60,7 @@ public final class CommandWriter implements SinkWriter {
   public void finishInput() {
     for (FileSplit split : splits) {
       if (!split.getUri().isEmpty()) {
-        RewriteManifest.readGroups(target.getStore(), split, this::rewriteGroup);
+        RewriteManifest.readGroups(target.getStore(), split, this::processGroup);
       } else if (TableCommands.findVacuum(target.definition().getCommandsList()).isPresent()) {
         try (VacuumCandidateFinder finder = new VacuumCandidateFinder(target, task)) {
           finder.findCandidates(this::stageCandidates);
@@ -76,6 +78,20 @@ public final class CommandWriter implements SinkWriter {
 
   @Override
   public void close() {}
+
+  private void processGroup(FileGroup group) {
+    if (!group.getNeedsFooterCheck()) {
+      rewriteGroup(group.getFilesList());
+      return;
+    }
+    // With one file per group, a concurrent change of a file does not discard the other rewrites.
+    for (FileSplit file : group.getFilesList()) {
+      if (DroppedFields.hasDroppedField(target, file)) {
+        rewriteGroup(List.of(file));
+      }
+      task.progressReporter().run();
+    }
+  }
 
   private void rewriteGroup(List<FileSplit> files) {
     String groupName = writerName + "-g" + groupCount++;

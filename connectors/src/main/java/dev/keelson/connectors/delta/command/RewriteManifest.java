@@ -32,15 +32,15 @@ final class RewriteManifest implements AutoCloseable {
     this.upload = upload;
   }
 
-  /** Emits the files of each group of a result of {@link #completeSplits}. */
-  static void readGroups(ObjectStore store, FileSplit split, Consumer<List<FileSplit>> output) {
+  /** Emits each group of a result of {@link #completeSplits}. */
+  static void readGroups(ObjectStore store, FileSplit split, Consumer<FileGroup> output) {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(split.getEnd() - split.getStart()));
     store.readRange(DataFile.ofSplit(split).object().ignoreVersion(), split.getStart(), content);
     content.rewind();
     while (content.hasRemaining()) {
       output.accept(
-          Messages.parseMessage(FileGroup.parser(), ByteString.copyFrom(content, content.getInt()))
-              .getFilesList());
+          Messages.parseMessage(
+              FileGroup.parser(), ByteString.copyFrom(content, content.getInt())));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.connectors.delta.command;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import dev.keelson.columnar.ByteWriter;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
@@ -16,7 +17,8 @@ import java.util.function.Consumer;
 /**
  * Packs the files that OPTIMIZE or VACUUM rewrites into groups of one partition each. Both take the
  * files with a deletion vector, and OPTIMIZE also the small ones. Files keep the order of the log,
- * and so rows the order of their arrival.
+ * and so rows the order of their arrival. If dropped fields are to be erased, the other files form
+ * groups of their own, whose tasks check each footer.
  */
 final class RewritePlanner {
   private static final long OPTIMIZE_GROUP_BYTES = 128 << 20;
@@ -43,14 +45,26 @@ final class RewritePlanner {
     /** Concatenated messages are one message with the files of all. */
     private final ByteWriter encodedFiles = new ByteWriter(0);
 
+    private final boolean needsFooterCheck;
     private int fileCount;
     private long byteCount;
     private long rowCount;
     private boolean hasDeletedRows;
 
+    private Group(boolean needsFooterCheck) {
+      this.needsFooterCheck = needsFooterCheck;
+    }
+
     /** Returns a {@link FileGroup}. */
     byte[] encodeFiles() {
-      return encodedFiles.toByteArray();
+      // A small file that has no other one to be merged with may also store a dropped field.
+      return Bytes.concat(
+          encodedFiles.toByteArray(),
+          FileGroup.newBuilder().setNeedsFooterCheck(!needsRewrite()).build().toByteArray());
+    }
+
+    private boolean needsRewrite() {
+      return !needsFooterCheck && (fileCount > 1 || hasDeletedRows);
     }
 
     long getByteCount() {
@@ -66,16 +80,19 @@ final class RewritePlanner {
     }
   }
 
+  private record GroupKey(List<PartitionValue> partitionValues, boolean needsFooterCheck) {}
+
   private final boolean mergesSmallFiles;
+  private final boolean erasesDroppedFields;
   private final Consumer<Group> output;
 
   /** In the order of their last use. */
-  private final LinkedHashMap<List<PartitionValue>, Group> groupsByPartition =
-      new LinkedHashMap<>();
+  private final LinkedHashMap<GroupKey, Group> groupsByPartition = new LinkedHashMap<>();
 
   private long bufferedBytes;
 
-  RewritePlanner(boolean mergesSmallFiles, Consumer<Group> output) {
+  RewritePlanner(boolean mergesSmallFiles, boolean erasesDroppedFields, Consumer<Group> output) {
+    this.erasesDroppedFields = erasesDroppedFields;
     this.mergesSmallFiles = mergesSmallFiles;
     this.output = output;
   }
@@ -85,18 +102,21 @@ final class RewritePlanner {
         .getFiles()
         .forEachFile(
             file -> {
-              if (file.getDeletedRowCount() > 0
-                  || (mergesSmallFiles && file.getSize() < MAX_SMALL_FILE_BYTES)) {
-                addFile(file, snapshot.getCodec().describeFile(file));
+              boolean isSelected =
+                  file.getDeletedRowCount() > 0
+                      || (mergesSmallFiles && file.getSize() < MAX_SMALL_FILE_BYTES);
+              if (isSelected || erasesDroppedFields) {
+                addFile(file, snapshot.getCodec().describeFile(file), !isSelected);
               }
             });
     groupsByPartition.values().forEach(this::emitGroup);
   }
 
-  private void addFile(FileAction action, FileSplit file) {
+  private void addFile(FileAction action, FileSplit file, boolean needsFooterCheck) {
+    GroupKey key = new GroupKey(file.getPartitionValuesList(), needsFooterCheck);
     Group group =
         Objects.requireNonNullElseGet(
-            groupsByPartition.remove(file.getPartitionValuesList()), Group::new);
+            groupsByPartition.remove(key), () -> new Group(needsFooterCheck));
     bufferedBytes -= group.getRetainedBytes();
     byte[] encodedFile = FileGroup.newBuilder().addFiles(file).build().toByteArray();
     group.encodedFiles.writeBytes(encodedFile, 0, encodedFile.length);
@@ -110,7 +130,7 @@ final class RewritePlanner {
       emitGroup(group);
       return;
     }
-    groupsByPartition.put(file.getPartitionValuesList(), group);
+    groupsByPartition.put(key, group);
     bufferedBytes += group.getRetainedBytes();
     while (bufferedBytes > MAX_BUFFERED_BYTES) {
       Group oldest = requireNonNull(groupsByPartition.pollFirstEntry()).getValue();
@@ -120,7 +140,7 @@ final class RewritePlanner {
   }
 
   private void emitGroup(Group group) {
-    if (group.fileCount > 1 || group.hasDeletedRows) {
+    if (group.needsRewrite() || erasesDroppedFields) {
       output.accept(group);
     }
   }

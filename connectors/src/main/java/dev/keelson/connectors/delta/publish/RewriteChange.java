@@ -10,6 +10,7 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FingerprintMap;
+import dev.keelson.connectors.delta.schema.DroppedFields;
 import dev.keelson.connectors.file.publish.StagedFiles;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.TableCommands;
@@ -161,15 +162,22 @@ final class RewriteChange implements TableChange {
         && skippedGroups.containsKey(FingerprintMap.hashText(write.getRewriteGroup()));
   }
 
+  /** A kept input is one of a skipped group. */
+  private boolean keepsDroppedField(FileAction file) {
+    return liveCountsByFile.containsKey(RowSetKeys.computeKey(target.tableUri(), file))
+        && DroppedFields.needsErasure(target.definition().getCommandsList(), snapshot)
+        && DroppedFields.hasDroppedField(target, snapshot.getCodec().describeFile(file));
+  }
+
   /**
    * The deleted rows that no committed group erases may now be in any file that has a deletion
    * vector.
    */
   private void checkKeptFile(FileAction file) {
-    if (isVacuum && file.getDeletedRowCount() > 0) {
+    if (isVacuum && (file.getDeletedRowCount() > 0 || keepsDroppedField(file))) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
-          "A concurrent writer has changed files of %s from which VACUUM must remove deleted rows. The job has not changed the table; run it again"
+          "A concurrent writer has changed files of %s from which VACUUM must remove deleted rows or dropped columns. The job has not changed the table; run it again"
               .formatted(target.getDisplayName()));
     }
   }

@@ -1,0 +1,78 @@
+package dev.keelson.connectors.delta.schema;
+
+import dev.keelson.columnar.DataType;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
+import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
+import dev.keelson.connectors.delta.metadata.DeltaFileList;
+import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
+import dev.keelson.connectors.delta.metadata.DeltaTarget;
+import dev.keelson.connectors.file.metadata.ColumnMapping;
+import dev.keelson.protocol.connector.FileSplit;
+import dev.keelson.protocol.plan.TableCommand;
+import dev.keelson.spi.TableCommands;
+import dev.keelson.storage.ObjectMetadata;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Finds the data files that still store a dropped column, or a dropped field of a ROW type. */
+public final class DroppedFields {
+  private DroppedFields() {}
+
+  /**
+   * Returns whether {@code commands} must rewrite such files. That can copy the whole table, so
+   * only {@code VACUUM RETAIN 0 HOURS} does it. A drop requires column mapping.
+   */
+  public static boolean needsErasure(List<TableCommand> commands, DeltaSnapshot snapshot) {
+    return snapshot.getTableMetadata().mapsColumns()
+        && TableCommands.findVacuum(commands)
+            .filter(vacuum -> vacuum.hasRetentionMillis() && vacuum.getRetentionMillis() == 0)
+            .isPresent();
+  }
+
+  /** Reads the footer of {@code file}, and returns whether it has a field that the table lacks. */
+  public static boolean hasDroppedField(DeltaTarget target, FileSplit file) {
+    ColumnMapping mapping =
+        new ColumnMapping(WriteFormats.getPlannedFormat(target).getStoredNamesMap());
+    ObjectMetadata object =
+        DeltaFileList.resolveFiles(target.getStore(), List.of(file)).getFirst().object();
+    try {
+      return !containsFields(
+          target.layout().columns().stream().map(mapping::renameColumn).toList(),
+          target.format().inferColumns(List.of(object)));
+    } catch (KeelsonException e) {
+      // A dropped column can have a type that no query could read.
+      if (e.getErrorCode() != ErrorCode.SCHEMA_MISMATCH
+          && e.getErrorCode() != ErrorCode.UNSUPPORTED) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private static boolean containsFields(List<Field> tableFields, List<Field> fileFields) {
+    return fileFields.stream()
+        .allMatch(
+            fileField ->
+                tableFields.stream()
+                    .anyMatch(
+                        field ->
+                            field.name().equalsIgnoreCase(fileField.name())
+                                && containsType(field.type(), fileField.type())));
+  }
+
+  private static boolean containsType(DataType tableType, DataType fileType) {
+    List<Field> fileFields = fileType.fields();
+    if (fileFields.isEmpty() || tableType.kind() != fileType.kind()) {
+      return fileFields.isEmpty();
+    }
+    return fileType.kind() == TypeKind.ROW
+        ? containsFields(tableType.fields(), fileFields)
+        : IntStream.range(0, fileFields.size())
+            .allMatch(
+                index ->
+                    containsType(
+                        tableType.fields().get(index).type(), fileFields.get(index).type()));
+  }
+}
