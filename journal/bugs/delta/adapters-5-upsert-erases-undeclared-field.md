@@ -6,6 +6,6 @@
 
 **Cause.** The fix of linkage-11 gave the job's rows NULL in such fields, also if they replaced a row.
 
-**Fix.** `OmittedColumns` saves such a column as it does an omitted one, and `AddedFields` copies the further fields. The elements of an ARRAY or a MAP have no identity, so a further field in those, or in a key, refuses the upsert again.
+**Fix.** `OmittedColumns` saves such a column as it does an omitted one, and `AddedFields` copies the further fields. linkage-11 describes further fields in a key, an ARRAY or a MAP.
 
 **Test.** `DeltaFeatureTest.addsRowsThatLackAFieldWhichAnotherEngineHasAdded`.
