@@ -2,6 +2,7 @@ package dev.keelson.master;
 
 import dev.keelson.master.access.Authenticator;
 import dev.keelson.master.configuration.MasterConfiguration;
+import dev.keelson.master.garbage.LogRollbackDetector;
 import dev.keelson.master.leader.LeadershipManager;
 import dev.keelson.master.leader.PlannerWarmup;
 import dev.keelson.master.leader.StorageProbe;
@@ -21,6 +22,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStores;
+import dev.keelson.storage.StorageMarker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -88,7 +90,11 @@ public final class MasterNode implements AutoCloseable {
             configuration.directory().resolve("raft"),
             configuration.masters(),
             options.skipsVoteGate,
-            options.snapshotIntervalEntries);
+            options.snapshotIntervalEntries,
+            () ->
+                LogRollbackDetector.suspendDeletions(
+                    stores,
+                    StorageMarker.getClusterDirectory(configuration.storageUri(), clusterId)));
     ReplicatedLog log = addResource(new ReplicatedLog(raftConfiguration, transport, state));
     LeadershipManager leadership =
         addResource(

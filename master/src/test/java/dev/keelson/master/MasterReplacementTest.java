@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows the replacement procedures of docs/operations.md with masters in this process. */
 @Timeout(90)
@@ -68,6 +70,29 @@ class MasterReplacementTest {
     assertThatThrownBy(() -> client.replaceMaster(oldId, request))
         .hasMessageContaining("empty directory");
     assertThat(client.getCluster().nodes()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logOfAnotherMasterSuspendsDeletionsUnlessItIsRestored(boolean isRestore) throws Exception {
+    startGroup(3);
+    Path positionDirectory = directory.resolve("storage/clusters/cluster/log-positions");
+    while (!Files.exists(positionDirectory)) {
+      Thread.sleep(50);
+    }
+    for (MasterNode node : nodes.values()) {
+      node.close();
+    }
+    Files.writeString(positionDirectory.resolve("1-position"), "0");
+    Files.move(directory.resolve("master-1"), directory.resolve("lost"));
+    Files.move(directory.resolve("master-0"), directory.resolve("master-1"));
+    if (isRestore) {
+      Files.createFile(directory.resolve("master-1/raft/restored"));
+    }
+
+    startMaster(group.get(1), Map.of());
+
+    assertThat(Files.exists(positionDirectory.resolve("copied-log"))).isEqualTo(!isRestore);
   }
 
   @Test

@@ -44,7 +44,23 @@ public final class LogRollbackDetector {
   public LogRollbackDetector(LeaderContext context) {
     this.context = context;
     this.store = context.connectorContext().objectStore();
-    this.directoryUri = context.getClusterDirectory() + "/log-positions";
+    this.directoryUri = getDirectoryUri(context.getClusterDirectory());
+  }
+
+  private static String getDirectoryUri(String clusterDirectory) {
+    return clusterDirectory + "/log-positions";
+  }
+
+  /**
+   * Stores a position that no log has. It precedes the use of a log that was copied from another
+   * master, which may lack decisions that followed the last stored position. Blocks.
+   */
+  public static void suspendDeletions(ObjectStore store, String clusterDirectory) {
+    String directoryUri = getDirectoryUri(clusterDirectory);
+    // Without positions, the operator has already accepted the log, or this is another storage.
+    if (!store.listObjects(directoryUri).isEmpty()) {
+      store.writeObject(directoryUri + "/copied-log", "0".getBytes(UTF_8));
+    }
   }
 
   /** Returns whether the leader may delete the garbage of the records that precede this call. */
@@ -99,7 +115,7 @@ public final class LogRollbackDetector {
     // A deposed leader also finds a later position.
     context.log().confirmLeadership();
     String cause =
-        "The storage has seen decisions that the master log lacks, so no files are deleted. Restore the masters' newer directories, or delete %s to continue with this log"
+        "The master log is a copy that may lack decisions, so no files are deleted. Restore the masters' newer directories, or delete %s to continue with this log"
             .formatted(directoryUri);
     logCause(cause);
     for (JobRecord job : context.state().getJobs().listUnfinishedJobs()) {

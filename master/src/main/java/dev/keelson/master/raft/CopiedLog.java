@@ -29,16 +29,23 @@ public final class CopiedLog {
 
   private CopiedLog() {}
 
-  /** Makes {@code nodeId} the owner of {@code directory}, before Ratis opens its group there. */
-  static void claimDirectory(Path directory, String groupName, String nodeId) throws IOException {
+  /**
+   * Makes {@code nodeId} the owner of {@code directory}, before Ratis opens its group there.
+   *
+   * @param copyListener runs first if the log is another master's and not part of a restore
+   */
+  static void claimDirectory(Path directory, String groupName, String nodeId, Runnable copyListener)
+      throws IOException {
     Path ownerFile = directory.resolve("master-id");
     Path restoreMarkerFile = directory.resolve("restored");
     boolean isOwner = Files.exists(ownerFile) && Files.readString(ownerFile).equals(nodeId);
     Path logDirectory = directory.resolve(groupName, "current");
-    if (Files.exists(restoreMarkerFile)
-        || (!isOwner && Files.exists(ownerFile) && mayBeMember(logDirectory, nodeId))) {
+    if (Files.exists(restoreMarkerFile)) {
       raiseTerm(logDirectory.resolve("raft-meta"));
-      Files.deleteIfExists(restoreMarkerFile);
+      Files.delete(restoreMarkerFile);
+    } else if (!isOwner && Files.exists(ownerFile) && mayBeMember(logDirectory, nodeId)) {
+      copyListener.run();
+      raiseTerm(logDirectory.resolve("raft-meta"));
     }
     if (!isOwner) {
       replaceFile(ownerFile, nodeId);

@@ -9,6 +9,8 @@ import java.util.List;
  * @param initialMembers the group, until the log holds a configuration
  * @param skipsVoteGate the operator's statement that {@code directory} has lost nothing
  * @param snapshotIntervalEntries the number of log entries between snapshots
+ * @param copyListener runs before a copy of another master's log is opened; its failure prevents
+ *     the start
  */
 public record RaftConfiguration(
     String clusterId,
@@ -16,4 +18,5 @@ public record RaftConfiguration(
     Path directory,
     List<RaftMember> initialMembers,
     boolean skipsVoteGate,
-    int snapshotIntervalEntries) {}
+    int snapshotIntervalEntries,
+    Runnable copyListener) {}

@@ -79,7 +79,10 @@ final class RatisMember implements AutoCloseable {
         PosixFilePermissions.fromString("rwx------"));
     checkDirectory(configuration, groupId);
     CopiedLog.claimDirectory(
-        configuration.directory(), groupId.getUuid().toString(), configuration.nodeId());
+        configuration.directory(),
+        groupId.getUuid().toString(),
+        configuration.nodeId(),
+        configuration.copyListener());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(configuration.nodeId()))

@@ -594,7 +594,7 @@ class GarbageCollectorTest {
     assertThat(listFiles("jobs")).isEqualTo(expectedUris);
   }
 
-  /** The known issue operator-2. */
+  /** The known issue operator-2: nothing shows that this log is a copy. */
   @Test
   void olderLogDeletesTheFilesOfDecisionsAfterTheLastStoredPosition() {
     startEpochWithRollbackDetection();
@@ -607,6 +607,30 @@ class GarbageCollectorTest {
     startEpochWithRollbackDetection();
     sweep(4);
 
+    assertThat(listFiles("jobs")).isEmpty();
+  }
+
+  @Test
+  void copiedLogKeepsTheFilesOfDecisionsAfterTheLastStoredPosition() {
+    startEpochWithRollbackDetection();
+    sweep(1);
+    ByteString olderLog = fixture.context.state().createSnapshot();
+    String laterJobId = new JobIds("cluster").reserveId(Instant.EPOCH);
+    String laterUri = writeFile(laterJobId, "state/1/1/a");
+    runStreamJob(laterJobId, laterUri);
+
+    fixture.context.state().restoreSnapshot(olderLog);
+    LogRollbackDetector.suspendDeletions(
+        fixture.connectorContext.objectStore(), fixture.context.getClusterDirectory());
+    for (int epochIndex = 0; epochIndex < 2; epochIndex++) {
+      startEpochWithRollbackDetection();
+      sweep(4);
+      assertThat(listFiles("jobs")).containsExactly(laterUri);
+    }
+
+    listFiles("clusters/cluster/log-positions")
+        .forEach(fixture.connectorContext.objectStore()::deleteObject);
+    sweep(4);
     assertThat(listFiles("jobs")).isEmpty();
   }
 

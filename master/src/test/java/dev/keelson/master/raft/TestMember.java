@@ -64,7 +64,8 @@ final class TestMember implements LogApplication, LeadershipListener, AutoClosea
                 directory,
                 members,
                 skipsVoteGate,
-                snapshotIntervalEntries),
+                snapshotIntervalEntries,
+                () -> {}),
             transport,
             this);
     var _ =
