@@ -61,7 +61,7 @@ final class StreamJobManager {
   private static final long MAX_UNKNOWN_LAG_MILLIS = 15_000;
 
   private static final class ManagedJob {
-    // An earlier leader may have sent the barrier of the next checkpoint, and a rate needs two.
+    // An earlier leader may have sent the barrier of the next checkpoint.
     long firstMeasuredCheckpointId;
     long publicationTimeMillis;
     // The inherited lag is too high until that checkpoint, but a stalled job must not hide it for
@@ -223,7 +223,7 @@ final class StreamJobManager {
     job.publicationTimeMillis = loop.getNowMillis();
     Optional<StreamJobStatus> status = coordinator.getStatus(jobId, loop.getNowMillis());
     if (status.isPresent()) {
-      job.lastSummary = createSummary(job, status.get());
+      job.lastSummary = createSummary(jobId, job, status.get());
       // Restarts under an earlier leader have no cause here, and that leader has logged them.
       if (status.get().restartCount() > job.loggedRestartCount
           && status.get().lastRestartCause() != null) {
@@ -243,17 +243,20 @@ final class StreamJobManager {
         ? JobSummary.EMPTY
         : coordinator
             .getStatus(jobId, loop.getNowMillis())
-            .map(status -> createSummary(job, status))
+            .map(status -> createSummary(jobId, job, status))
             .orElse(job.lastSummary);
   }
 
-  private JobSummary createSummary(ManagedJob job, StreamJobStatus status) {
+  private JobSummary createSummary(String jobId, ManagedJob job, StreamJobStatus status) {
     List<String> unknownFields = new ArrayList<>();
     if (job.publicationTimeMillis == 0) {
       unknownFields.add("checkpointTimeMillis");
     }
+    if (status.recordsPerSecond().isEmpty()) {
+      unknownFields.add("eventsPerSecond");
+    }
     if (status.publishedCheckpointId() < job.firstMeasuredCheckpointId) {
-      unknownFields.addAll(List.of("checkpointDurationMillis", "eventsPerSecond"));
+      unknownFields.add("checkpointDurationMillis");
       if (loop.getNowMillis() < job.unknownLagEndMillis) {
         unknownFields.add("lagMillis");
       }
@@ -264,7 +267,7 @@ final class StreamJobManager {
             job.publicationTimeMillis,
             status.checkpointDurationMillis(),
             status.recordCount(),
-            status.recordsPerSecond(),
+            status.recordsPerSecond().orElse(0),
             status.lagMillis(),
             status.restartCount(),
             status.workerIds(),
@@ -277,12 +280,13 @@ final class StreamJobManager {
             status.stateBytes(),
             status.partitions(),
             unknownFields);
+    String waitCause =
+        status.isThrottled() && deferredDecisionsByJobId.containsKey(jobId)
+            ? "checkpoint %d is waiting for a script that changes an input of the job in the catalog, or for the job that continues the view after that change"
+                .formatted(status.checkpointId() + 1)
+            : status.waitCause();
     return new JobSummary(
-        0,
-        Optional.ofNullable(status.waitCause()).stream().toList(),
-        TaskTotals.EMPTY,
-        List.of(),
-        stream);
+        0, Optional.ofNullable(waitCause).stream().toList(), TaskTotals.EMPTY, List.of(), stream);
   }
 
   /** Returns the longest time in milliseconds until the next call. */

@@ -74,7 +74,7 @@ final class CheckpointCoordinator {
     schedule = new BarrierSchedule(intervalMillis, nowMillis);
     tracer = new CheckpointTracer(job.jobId(), intervalMillis, nowMillis);
     recordLimits = new RecordLimitPolicy(intervalMillis);
-    progress = new ProgressTracker(job.jobId(), job.checkpoint(), nowMillis);
+    progress = new ProgressTracker(job.jobId(), job.checkpoint(), intervalMillis, nowMillis);
     checkpoint = Watermarks.applyReset(job);
     publishedCheckpointId = job.publishedCheckpointId();
   }
@@ -211,7 +211,7 @@ final class CheckpointCoordinator {
     }
     state = new Deciding(decision.checkpoint());
     tracer.recordCompletion(execution, snapshots, nowMillis);
-    progress.recordCompletion(getNextCheckpointId(), snapshots);
+    progress.recordCompletion(getNextCheckpointId(), snapshots, nowMillis);
     return decision;
   }
 

@@ -6,12 +6,18 @@ import dev.keelson.protocol.control.TaskSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 
 /** Derives a job's lag, input rate and restart count from its checkpoints. */
 final class ProgressTracker {
   /** One checkpoint can be much shorter than the interval at which a source delivers records. */
   private static final long MIN_RATE_WINDOW_MILLIS = 5000;
+
+  private static final long MIN_STALL_MILLIS = 3000;
+
+  /** A longer time between two checkpoints was an outage, and does not predict the next one. */
+  private static final long MAX_EXPECTED_GAP_MILLIS = 30_000;
 
   /**
    * The total record count at each recent barrier. It is unknown since when the first has counted.
@@ -24,10 +30,14 @@ final class ProgressTracker {
   /** The sinks show all events that were appended before this time. */
   private long visibleTimeMillis;
 
+  private final long intervalMillis;
   private long barrierTimeMillis;
+
+  /** The next checkpoint is overdue after this time. */
+  private long stallTimeMillis;
+
   private int restartCount;
   private long totalRecordCount;
-  private double recordsPerSecond;
   private long unreadAgeMillis;
   private boolean isCatchingUp;
 
@@ -35,7 +45,9 @@ final class ProgressTracker {
   private boolean mayAdoptSnapshots;
 
   /** Continues from {@code checkpoint}, which another leader or job may have written. */
-  ProgressTracker(String jobId, StreamCheckpoint checkpoint, long nowMillis) {
+  ProgressTracker(String jobId, StreamCheckpoint checkpoint, long intervalMillis, long nowMillis) {
+    this.intervalMillis = intervalMillis;
+    stallTimeMillis = computeStallTime(nowMillis, 0);
     mayAdoptSnapshots = checkpoint.hasVisibleTimeMillis();
     visibleTimeMillis =
         mayAdoptSnapshots ? Math.min(nowMillis, checkpoint.getVisibleTimeMillis()) : nowMillis;
@@ -61,8 +73,14 @@ final class ProgressTracker {
     barrierTimeMillis = nowMillis;
   }
 
-  void recordCompletion(long checkpointId, List<TaskSnapshot> snapshots) {
-    updateRate(snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum());
+  void recordCompletion(long checkpointId, List<TaskSnapshot> snapshots, long nowMillis) {
+    stallTimeMillis =
+        computeStallTime(
+            nowMillis,
+            recordCountsByTimeMillis.isEmpty()
+                ? 0
+                : barrierTimeMillis - recordCountsByTimeMillis.lastKey());
+    addRecordCount(snapshots.stream().mapToLong(TaskSnapshot::getRecordCount).sum());
     List<TaskSnapshot> readers =
         snapshots.stream().filter(snapshot -> snapshot.getSourcesCount() > 0).toList();
     // A reader that has never reached its source cannot tell what the checkpoint lacks.
@@ -75,7 +93,12 @@ final class ProgressTracker {
     mayAdoptSnapshots = false;
   }
 
-  private void updateRate(long recordCount) {
+  private long computeStallTime(long nowMillis, long lastGapMillis) {
+    long gapMillis = Math.max(intervalMillis, Math.min(lastGapMillis, MAX_EXPECTED_GAP_MILLIS));
+    return nowMillis + Math.max(MIN_STALL_MILLIS, 2 * gapMillis);
+  }
+
+  private void addRecordCount(long recordCount) {
     totalRecordCount += recordCount;
     recordCountsByTimeMillis.put(barrierTimeMillis, totalRecordCount);
     Long startMillis =
@@ -83,11 +106,6 @@ final class ProgressTracker {
     if (startMillis != null) {
       recordCountsByTimeMillis.headMap(startMillis).clear();
     }
-    Map.Entry<Long, Long> start = recordCountsByTimeMillis.sequencedEntrySet().getFirst();
-    recordsPerSecond =
-        (totalRecordCount - start.getValue())
-            * 1000.0
-            / Math.max(1, barrierTimeMillis - start.getKey());
   }
 
   /**
@@ -120,7 +138,23 @@ final class ProgressTracker {
     return isCatchingUp;
   }
 
-  double getRecordsPerSecond() {
-    return recordsPerSecond;
+  /** Returns whether the next checkpoint is overdue. */
+  boolean isStalled(long nowMillis) {
+    return nowMillis > stallTimeMillis;
+  }
+
+  /** Returns 0 for a stalled job, and nothing until the checkpoints span the rate's window. */
+  OptionalDouble getRecordsPerSecond(long nowMillis) {
+    if (isStalled(nowMillis)) {
+      return OptionalDouble.of(0);
+    }
+    if (recordCountsByTimeMillis.isEmpty()) {
+      return OptionalDouble.empty();
+    }
+    Map.Entry<Long, Long> start = recordCountsByTimeMillis.sequencedEntrySet().getFirst();
+    long windowMillis = recordCountsByTimeMillis.lastKey() - start.getKey();
+    return windowMillis < MIN_RATE_WINDOW_MILLIS
+        ? OptionalDouble.empty()
+        : OptionalDouble.of((totalRecordCount - start.getValue()) * 1000.0 / windowMillis);
   }
 }

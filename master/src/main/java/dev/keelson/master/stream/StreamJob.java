@@ -21,6 +21,7 @@ import dev.keelson.protocol.plan.StreamSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -145,6 +146,7 @@ final class StreamJob {
     this.actions = actions;
     this.restartPolicy = new RestartPolicy(definition.failures(), nowMillis);
     this.loggedFailures = definition.failures();
+    usedWorkerIds.addAll(loggedFailures.getSilencedWorkerIdsList());
     this.spareWarmer = new SpareWarmer(workers, actions);
     this.sourceProgress = new SourceProgress(definition);
     this.checkpoints =
@@ -221,6 +223,8 @@ final class StreamJob {
       return;
     }
     if (report != null) {
+      // These tasks of an earlier leader can still crash the worker.
+      usedWorkerIds.add(workerId);
       actions.accept(Execution.createCancellation(workerId, report.getExecution()));
     }
     if (current != null && current.getWorkerIds().contains(workerId)) {
@@ -631,8 +635,10 @@ final class StreamJob {
         checkpoints.getPublishedCheckpointId(),
         checkpoint.getRecordCount(),
         checkpoint.getDeadLetterCount(),
-        execution == null ? 0 : checkpoints.getProgress().getRecordsPerSecond(),
-        execution == null ? OptionalLong.empty() : execution.getBacklogRecordCount(),
+        execution == null && state != State.ADOPTING
+            ? OptionalDouble.of(0)
+            : checkpoints.getProgress().getRecordsPerSecond(nowMillis),
+        getBacklogRecordCount(nowMillis),
         execution == null ? 0 : execution.getUnreachableReaderCount(),
         CheckpointAssembler.listStateFiles(checkpoint).values().stream()
             .mapToLong(Long::longValue)
@@ -644,6 +650,15 @@ final class StreamJob {
         isThrottled,
         describeWait().orElse(null),
         lastRestartCause);
+  }
+
+  private OptionalLong getBacklogRecordCount(long nowMillis) {
+    OptionalLong count =
+        execution == null ? OptionalLong.empty() : execution.getBacklogRecordCount();
+    // The readers of a stalled job can go on reading events that no checkpoint covers.
+    return checkpoints.getProgress().isStalled(nowMillis) && count.equals(OptionalLong.of(0))
+        ? OptionalLong.empty()
+        : count;
   }
 
   private Optional<String> describeWait() {

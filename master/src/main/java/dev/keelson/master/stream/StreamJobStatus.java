@@ -2,6 +2,7 @@ package dev.keelson.master.stream;
 
 import dev.keelson.api.client.PartitionStatus;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordCount the input records that the last decided checkpoint covers
  * @param checkpointDurationMillis from the barrier to the publication of the last checkpoint
  * @param lagMillis an upper bound of the age of the oldest event that the sinks do not show
+ * @param recordsPerSecond empty if not yet measured
  * @param backlogRecordCount empty if unknown
  * @param waitCause why the job makes no progress or is throttled, if it is
  * @param lastRestartCause why the previous execution ended
@@ -23,7 +25,7 @@ public record StreamJobStatus(
     long publishedCheckpointId,
     long recordCount,
     long deadLetterCount,
-    double recordsPerSecond,
+    OptionalDouble recordsPerSecond,
     OptionalLong backlogRecordCount,
     int unreachableReaderCount,
     long stateBytes,

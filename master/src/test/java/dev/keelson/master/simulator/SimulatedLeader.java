@@ -179,7 +179,11 @@ final class SimulatedLeader extends SimulatedProcess {
   }
 
   Optional<JobSummary> getProgress(SimulatedJob job) {
-    return state.getJobs().findJob(job.id).map(core.getJobs()::getSummary);
+    return getProgress(job.id);
+  }
+
+  Optional<JobSummary> getProgress(String jobId) {
+    return state.getJobs().findJob(jobId).map(core.getJobs()::getSummary);
   }
 
   void drainWorker(SimulatedHost host) {

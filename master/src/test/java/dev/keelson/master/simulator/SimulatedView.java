@@ -32,6 +32,9 @@ final class SimulatedView {
   /** Stands for the lock that keeps a continuation from starting before the fill is logged. */
   private boolean isLocked;
 
+  /** Gives the next continuation an input that has changed, and lets no job replace it. */
+  boolean hasChangedInput;
+
   SimulatedView(SimulatedCluster cluster) {
     this.cluster = cluster;
     startMaintainers();
@@ -120,6 +123,10 @@ final class SimulatedView {
             .setResumedJobId(job.getJobId())
             .setResumedCommit(job.getLastCommit());
     submission.getViewJobBuilder().setFreshnessMillis(FRESHNESS_MILLIS);
+    if (hasChangedInput) {
+      submission.addCatalogDependenciesBuilder().setSchemaName("s").setTableName("input");
+      isLocked = true;
+    }
     String jobId = "refresh-" + ++refreshCount;
     submitJob(leader, jobId, submission);
     return jobId;

@@ -3,8 +3,10 @@ package dev.keelson.master.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.master.state.JobStore;
+import dev.keelson.protocol.log.JobRecord;
 import java.util.HashSet;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,6 +56,23 @@ class ViewSimulationTest {
       }
     }
     assertThat(filledStatesAtFault).containsOnly(false, true);
+  }
+
+  @Test
+  void namesTheChangeOfAnInputForWhichACheckpointWaits() {
+    SimulatedCluster cluster = new SimulatedCluster(0, 2, 6, 1);
+    cluster.advanceTime(1_000);
+    SimulatedView view = new SimulatedView(cluster);
+    view.hasChangedInput = true;
+
+    view.fillTable(1);
+    cluster.advanceTime(8_000);
+
+    JobRecord job = cluster.leader.state.getJobs().listUnfinishedJobs().getFirst();
+    assertThat(cluster.leader.getProgress(job.getJobId()).orElseThrow().waitCauses())
+        .singleElement()
+        .asString()
+        .contains("changes an input");
   }
 
   private static void readView(SimulatedCluster cluster, SimulatedView view, int durationMillis) {

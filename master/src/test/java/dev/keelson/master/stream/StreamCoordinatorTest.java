@@ -303,6 +303,20 @@ final class StreamCoordinatorTest {
   }
 
   @Test
+  void showsNeitherARateNorAnEmptyBacklogWhileSinkIsDown() {
+    cluster.runFor(10_000);
+    cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + 10_000;
+    cluster.runFor(9_000);
+
+    assertThat(cluster.getStatus().recordsPerSecond()).hasValue(0);
+    assertThat(cluster.getStatus().backlogRecordCount()).isEmpty();
+
+    cluster.runFor(20_000);
+    assertThat(cluster.getStatus().recordsPerSecond().orElseThrow()).isPositive();
+    assertThat(cluster.getStatus().backlogRecordCount()).hasValue(0);
+  }
+
+  @Test
   void survivesWorkerRestartsWhileSinkIsDown() {
     cluster.sinkUnavailableUntilMillis = cluster.getTimeMillis() + 120_000;
     for (int restartCount = 0; restartCount < 20; restartCount++) {

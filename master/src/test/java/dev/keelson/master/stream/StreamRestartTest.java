@@ -245,6 +245,26 @@ final class StreamRestartTest {
   }
 
   @Test
+  void takesNoWorkerThatTheJobHasSilencedBeforeAFailoverForAnUnrelatedCrash() {
+    cluster = new SimulatedStreamCluster(1, 20, 1);
+    reachSteadyState();
+    cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
+    cluster.runFor(2_000);
+
+    for (int count = 0; count < 5; count++) {
+      String workerId = cluster.getStatus().workerIds().getFirst();
+      cluster.setLiveness(workerId, Liveness.SUSPECT);
+      cluster.runFor(32_000);
+      cluster.replaceLeader();
+      cluster.runFor(5_000);
+      cluster.setLiveness(workerId, Liveness.LOST_AFTER_SILENCE);
+      cluster.runFor(1_000);
+    }
+
+    assertFailure("WORKER_CRASHED");
+  }
+
+  @Test
   void failsJobThatSilencesItsWorkers() {
     cluster.workers.forEach(worker -> worker.snapshotDelayMillis = 600_000);
     cluster.runFor(2_000);
