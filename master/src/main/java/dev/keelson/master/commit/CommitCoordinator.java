@@ -111,13 +111,14 @@ public final class CommitCoordinator {
         job.getPendingCommitsList().stream()
             .map(Commit::getCheckpointId)
             .collect(Collectors.toSet());
+    boolean hasNoMoreCommits = !JobRecords.isLive(job) && pendingIds.isEmpty();
     Set<Long> queuedIds = new HashSet<>();
     for (QueuedOperation queued : listCommitOperations(jobId)) {
       if (queued.operation instanceof Publication publication
           && pendingIds.contains(publication.commit().getCheckpointId())) {
         queuedIds.add(publication.commit().getCheckpointId());
         queued.findPublication().orElseThrow().setLoggedProgress(job.getPublicationProgress());
-      } else if (queued.operation instanceof Publication || JobRecords.isFinished(job)) {
+      } else if (queued.operation instanceof Publication || hasNoMoreCommits) {
         if (queued.getState() instanceof Waiting) {
           queued.findPublication().ifPresent(known -> prober.logKnownOutcomes(job, known));
         }
@@ -128,7 +129,7 @@ public final class CommitCoordinator {
     job.getPendingCommitsList().stream()
         .filter(commit -> !queuedIds.contains(commit.getCheckpointId()))
         .forEach(commit -> addPublication(createPublication(job, commit, false)));
-    if (JobRecords.isFinished(job)) {
+    if (hasNoMoreCommits) {
       endRequestMillisByJobId.remove(jobId);
       sinkWarningsByJobId.remove(jobId);
       Optional.ofNullable(idlePublishersByJobId.remove(jobId)).ifPresent(pool::closePublisher);

@@ -1,5 +1,6 @@
 package dev.keelson.master.commit;
 
+import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.state.TableOutcomes;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.control.WriteOutcome;
@@ -15,8 +16,9 @@ import java.util.function.Consumer;
 
 /**
  * Fences and probes the tables of abandoned jobs, until the log shows each as published or
- * unpublished. It is a part of the {@link CommitCoordinator}'s state machine. Each table has its
- * own publisher, so that one which hangs delays no other.
+ * unpublished, and those of a failed job whose commit a copied log may lack. It is a part of the
+ * {@link CommitCoordinator}'s state machine. Each table has its own publisher, so that one which
+ * hangs delays no other.
  *
  * <p>Invariant: a probe starts after the job's publishers were abandoned, so its token is higher
  * than that of every write in doubt.
@@ -154,7 +156,12 @@ final class OutcomeProber {
                     (nowMillis - probe.startMillis) / 10,
                     MIN_RETRY_DELAY_MILLIS,
                     MAX_RETRY_DELAY_MILLIS);
-        if (!failure.getCode().equals(probe.loggedErrorCode)) {
+        // An UNKNOWN table abandons a job that could otherwise end as FAILED or CANCELLED.
+        boolean isAbandonmentDelayed =
+            JobRecords.isProbingLostCommit(probe.operation.job())
+                && nowMillis - probe.startMillis
+                    < CommitCoordinator.FINAL_PUBLICATION_TIMEOUT_MILLIS;
+        if (!isAbandonmentDelayed && !failure.getCode().equals(probe.loggedErrorCode)) {
           probe.loggedErrorCode = failure.getCode();
           logOutcome(key, TableOutcome.State.UNKNOWN, failure.getMessage());
         }

@@ -93,7 +93,8 @@ public final class PublishRequests {
 
   /** Returns whether the tables may hold a commit of {@code job} that only a newer log had. */
   static boolean lacksPublishedCommit(JobRecord job) {
-    return job.getMayHaveLostCommit() && job.getIsResolved();
+    return job.getMayHaveLostCommit()
+        && (job.getIsResolved() || JobRecords.isProbingLostCommit(job));
   }
 
   private static PublishRequest createPublicationRequest(

@@ -61,7 +61,9 @@ public final class OperatorCommands {
     } else if (!JobRecords.isFinished(job)) {
       context.log().appendRecord(LogRecord.newBuilder().setJobId(jobId).setIsCancelRequested(true));
     }
-    return statusReporter.awaitJobStatus(jobId, Duration.ZERO);
+    return statusReporter.awaitJobStatus(
+        jobId,
+        JobRecords.isProbingLostCommit(statusReporter.getJob(jobId)) ? PROBE_WAIT : Duration.ZERO);
   }
 
   public JobStatus stopJob(String jobId) throws InterruptedException {

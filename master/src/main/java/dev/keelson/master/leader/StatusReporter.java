@@ -215,6 +215,11 @@ public final class StatusReporter {
       waitCauses.addAll(context.waitCauses().listCauses(job.getJobId()));
       waitCauses.addAll(summary.waitCauses());
     }
+    if (JobRecords.isProbingLostCommit(job)) {
+      waitCauses.add(
+          "The job ends as %s once a worker has found that its tables hold no commit that the copied master log lacks"
+              .formatted(job.getOutcome()));
+    }
     if (state == JobState.QUEUED) {
       String groupName = job.getSubmission().getGroupName();
       waitCauses.add(

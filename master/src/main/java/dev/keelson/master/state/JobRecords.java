@@ -21,9 +21,19 @@ public final class JobRecords {
     return job.getOutcome() == JobOutcome.UNDECIDED;
   }
 
-  /** Returns whether the job has an outcome and nothing left to publish. */
+  /** Returns whether the job has an outcome and nothing left to publish or to probe. */
   public static boolean isFinished(JobRecord job) {
-    return !isLive(job) && job.getPendingCommitsCount() == 0;
+    return !isLive(job) && job.getPendingCommitsCount() == 0 && !isProbingLostCommit(job);
+  }
+
+  /**
+   * Returns whether the job has failed or is cancelled, but one of its tables may hold a commit
+   * that only a newer log had.
+   */
+  public static boolean isProbingLostCommit(JobRecord job) {
+    return job.getMayHaveLostCommit()
+        && (job.getOutcome() == JobOutcome.FAILED || job.getOutcome() == JobOutcome.CANCELLED)
+        && job.getTableOutcomesCount() < job.getSubmission().getSinksCount();
   }
 
   /** Returns the commits whose content a finished job keeps, of which the last is its latest. */

@@ -22,6 +22,7 @@ import java.util.List;
  * <pre>
  * live       batch commit decision, job end  -> ended
  * ended      last publication, resolution    -> finished (at once if nothing is pending)
+ * ended      last probe for a lost commit    -> finished
  * any        job end that abandons commits   -> finished
  * </pre>
  */
@@ -97,15 +98,6 @@ final class JobTransitions {
   }
 
   private static void finishJob(JobRecord.Builder job, LogRecord record) {
-    if (job.getMayHaveLostCommit()
-        && (job.getOutcome() == JobOutcome.FAILED || job.getOutcome() == JobOutcome.CANCELLED)) {
-      job.setOutcome(JobOutcome.ABANDONED).setIsResolved(true).clearPublicationProgress();
-      addEvent(
-          job,
-          record,
-          "WARN",
-          "The master log is a copy that may lack this job's commit, so its tables are probed");
-    }
     job.setEndTimeMillis(record.getTimeMillis());
     addEvent(job, record, "INFO", "Finished as " + job.getOutcome());
   }
@@ -189,6 +181,10 @@ final class JobTransitions {
           throw new IllegalArgumentException(
               "record kind " + record.getKindCase() + " does not change a job");
     }
+    if (job.getMayHaveLostCommit() && JobRecords.isProbingLostCommit(next.build())) {
+      // Only the tables know what the newer log has published.
+      next.clearPublicationProgress();
+    }
     if (!JobRecords.isFinished(job) && JobRecords.isFinished(next.build())) {
       finishJob(next, record);
     }
@@ -207,7 +203,9 @@ final class JobTransitions {
               && job.getPendingCommits(0).getCheckpointId()
                   == record.getPublicationProgress().getCheckpointId();
       case IS_CANCEL_REQUESTED ->
-          !JobRecords.isLive(job) && !JobRecords.isFinished(job) && !job.hasEndRequestTimeMillis();
+          !JobRecords.isLive(job)
+              && job.getPendingCommitsCount() > 0
+              && !job.hasEndRequestTimeMillis();
       case PUBLICATION_CRASH_COUNT -> job.getPendingCommitsCount() > 0;
       case IS_VIEW_DROPPED -> !job.getIsDeleted();
       case PUBLISHED_CHECKPOINT_ID, JOB_EVENT, LEADER -> !JobRecords.isFinished(job);
@@ -290,6 +288,15 @@ final class JobTransitions {
 
   private static void setTableOutcome(JobRecord.Builder job, LogRecord record) {
     TableOutcome outcome = record.getTableOutcome();
+    if (outcome.getState() != TableOutcome.State.UNPUBLISHED
+        && JobRecords.isProbingLostCommit(job.build())) {
+      job.setOutcome(JobOutcome.ABANDONED).setIsResolved(true);
+      addEvent(
+          job,
+          record,
+          "WARN",
+          "The master log is a copy, and the job's tables may hold a commit that it lacks");
+    }
     job.putTableOutcomes(outcome.getSinkIndex(), outcome);
     if (outcome.getState() != TableOutcome.State.UNKNOWN) {
       String name = job.getSubmission().getSinks(outcome.getSinkIndex()).getTable().getName();

@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 public final class TableOutcomes {
   private TableOutcomes() {}
 
-  /** Returns one outcome per sink, or none if the job is not abandoned. */
+  /** Returns one outcome per sink, or none if the job is neither abandoned nor being probed. */
   public static List<TableOutcome> listOutcomes(JobRecord job) {
-    if (job.getOutcome() != JobOutcome.ABANDONED) {
+    if (job.getOutcome() != JobOutcome.ABANDONED && !JobRecords.isProbingLostCommit(job)) {
       return List.of();
     }
     return IntStream.range(0, job.getSubmission().getSinksCount())

@@ -16,7 +16,6 @@ import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.client.StatementTicket;
 import dev.keelson.protocol.http.ServerRequest;
 import dev.keelson.protocol.http.ServerResponse;
-import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -207,13 +206,11 @@ final class StatementRunner implements AutoCloseable {
     JobRecord job = leader.getStatusReporter().getJob(jobId);
     // A client also sends this request to close a result that it has not read to its end.
     boolean closesResult = JobRecords.isFinished(job) && job.getSubmission().getResultsCount() > 0;
-    if (!closesResult
-        && job.getOutcome() != JobOutcome.CANCELLED
-        && job.getOutcome() != JobOutcome.FAILED) {
+    JobState jobState = JobRecords.getState(job);
+    if (!closesResult && jobState != JobState.CANCELLED && jobState != JobState.FAILED) {
       throw new RequestRefusedException(
           Reason.INVALID_STATE,
-          "The statement was not cancelled, because its job %s is %s"
-              .formatted(jobId, JobRecords.getState(job)));
+          "The statement was not cancelled, because its job %s is %s".formatted(jobId, jobState));
     }
   }
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomeProberTest {
@@ -76,6 +77,61 @@ class OutcomeProberTest {
                 .getOperation())
         .isEqualTo(PublishRequest.Operation.ABORT);
     assertThat(fixture.getJob("later").getOutcome()).isEqualTo(JobOutcome.FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILED", "CANCELLED"})
+  void jobOfACopiedLogKeepsItsOutcomeOnceItsTablesAreKnownToLackItsCommit(JobOutcome outcome) {
+    submitLoadBeforeLogIsCopied();
+    fixture.failSteps(".* b", ErrorCode.SERVICE_UNAVAILABLE);
+
+    fixture.endJob("job", outcome);
+    fixture.advanceTime(5000);
+    assertThat(JobRecords.getState(fixture.getJob("job"))).isEqualTo(JobState.COMMITTING);
+    assertThat(fixture.context.state().getJobs().findJobByLoadKey("key")).isPresent();
+    fixture.failOver();
+    fixture.stepHook = _ -> {};
+    fixture.advanceTime(1000);
+
+    assertThat(JobRecords.getState(fixture.getJob("job")).name()).isEqualTo(outcome.name());
+    assertThat(fixture.getJob("job").getEndTimeMillis()).isPositive();
+    assertThat(fixture.context.state().getJobs().findJobByLoadKey("key")).isEmpty();
+    assertThat(listTableStates()).isEmpty();
+  }
+
+  @Test
+  void jobOfACopiedLogIsAbandonedIfATableDoesNotAnswer() {
+    submitLoadBeforeLogIsCopied();
+    fixture.failSteps(".* b", ErrorCode.SERVICE_UNAVAILABLE);
+
+    fixture.endJob("job", JobOutcome.FAILED);
+    fixture.advanceTime(20_000);
+
+    assertThat(JobRecords.getState(fixture.getJob("job"))).isEqualTo(JobState.ABANDONED);
+    assertThat(listTableStates()).containsExactly(UNPUBLISHED, UNKNOWN);
+    assertThat(fixture.context.state().getJobs().findJobByLoadKey("key")).isPresent();
+  }
+
+  private void submitLoadBeforeLogIsCopied() {
+    fixture.context.log().appendRecord(LogRecord.newBuilder().setProtocolVersion(7));
+    fixture.submitJob("template", false, "a", "b");
+    fixture.endJob("template", JobOutcome.CANCELLED);
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setJobId("job")
+                .setSubmission(
+                    fixture.getJob("template").getSubmission().toBuilder()
+                        .setRequestId("job")
+                        .setLoadKey("key")));
+    fixture
+        .context
+        .log()
+        .appendRecord(
+            LogRecord.newBuilder()
+                .setLeader(LeaderDescriptor.newBuilder().setEpoch(1_800_000_000)));
   }
 
   @ParameterizedTest
