@@ -29,7 +29,7 @@ Each record that ends a decided batch commit was traced back to its evidence.
   The publisher now probes the other tables in doubt. Thanks to the intents, this needs no answer from a table that was never written.
 - The Kafka committer reported a commit as absent before it had checked whether the broker was a deposed leader, which shows committed records as lost.
   Lost records no longer prove the absence of a batch commit. This was found by reading, and has no test.
-- A master log that is restored from an older copy runs a committed job again, and that run can fail. This stays a stated limit of a restore.
+- A master log that is restored from an older copy runs a committed job again, and that run can fail. Its tables are then probed before it gets its final state.
 
 ## Tests
 

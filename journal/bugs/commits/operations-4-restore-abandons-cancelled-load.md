@@ -4,8 +4,10 @@
 
 **Symptom.** A keyed load runs at the backup, and is cancelled after the restore. It is `ABANDONED` with its only table `UNPUBLISHED`, and its key gets `SINK_CONFLICT` forever.
 
-**Cause.** A regression of the fix for operator-2. `JobTransitions.finishJob` treats a consistent restore like an outdated log, and `JobRecords.holdsLoadKey` holds the key even after all tables are known to be unpublished.
+**Cause.** A regression of the fix for operator-2. The job became `ABANDONED` before its tables were probed.
 
-**Fix.** Open, and not attempted.
+**Fix.** The job is `COMMITTING` during the probes, and keeps its key meanwhile. If all tables lack the commit, it finishes as `FAILED` or `CANCELLED`, which releases the key. It is `ABANDONED` if a table has the commit, or is still unknown after 15 s. That includes a Delta table that does not exist, because a write of the newer log could still create it.
 
-**Test.** `system-tests/known-issues/masters/restore_abandons_cancelled_load.py`, an expected failure.
+Changing `ABANDONED` back after the probes was rejected: clients and the archive of load keys take a finished job's state for final.
+
+**Test.** `OutcomeProberTest.jobOfACopiedLogKeepsItsOutcomeOnceItsTablesAreKnownToLackItsCommit` and `jobOfACopiedLogIsAbandonedIfATableDoesNotAnswer`.

@@ -12,4 +12,8 @@ An older copy of the log has the right id, and can reach the same epoch and inde
 
 Cost: up to two small writes a second, log format 4, and one manual step after a restore. Limit: the position is written before each pass of the collector, so decisions of the last half second before the newer log stopped may have none. If the write fails, deletions go on, because only they can free a full storage.
 
-**Test.** `MasterNodeTest.stopsWithAnEmptyLogBesideTheClustersStorage` and `stopsWithAnEmptyLogBesideTheStorageOfAnEarlierRelease`; `GarbageCollectorTest.olderLogDeletesNothingUntilTheOperatorAcceptsIt`. `olderLogDeletesTheFilesOfDecisionsAfterTheLastStoredPosition` asserts the limit.
+The recovery from one surviving master is the documented way to get a log that is older by only that much. A master that starts with another master's log therefore first stores a position that no log has. The procedure already ended with the deletion of the positions.
+
+An unmarked copy has no fix. The files of a decision are written before its record, so the storage is the same whether the record was never committed, or was committed and is missing from the copy. A write of the position before each acknowledgement would only shorten that time, and put the storage on the path of every commit.
+
+**Test.** `MasterReplacementTest.logOfAnotherMasterSuspendsDeletionsUnlessItIsRestored`, `GarbageCollectorTest.copiedLogKeepsTheFilesOfDecisionsAfterTheLastStoredPosition`, `MasterNodeTest.stopsWithAnEmptyLogBesideTheClustersStorage` and `stopsWithAnEmptyLogBesideTheStorageOfAnEarlierRelease`; `GarbageCollectorTest.olderLogDeletesNothingUntilTheOperatorAcceptsIt`. `olderLogDeletesTheFilesOfDecisionsAfterTheLastStoredPosition` asserts the limit.

@@ -6,7 +6,6 @@
 
 **Cause.** Only a job that reaches its commit looks for its marker.
 
-**Fix.** A copied log continues in a much later epoch. That gap marks the live batch jobs with sinks, from protocol version 7. If such a job fails or is cancelled, it is `ABANDONED`, keeps its load key and its staged files, and each table is probed for its marker.
-The cost: it is `ABANDONED` also if no table has changed. The [deletion of the newer log's last files](operator-2-empty-log-deletes-storage.md) is unchanged.
+**Fix.** A copied log continues in a much later epoch. That gap marks the live batch jobs with sinks, from protocol version 7. If such a job fails or is cancelled, each table is probed for its marker. [If one may have it](operations-4-restore-abandons-cancelled-load.md), the job is `ABANDONED`, and keeps its load key and its staged files.
 
 **Test.** `OutcomeProberTest.jobThatFailsAfterARecoveryFromAnOlderLogReportsTheTablesThatItHasChanged`.
