@@ -8,11 +8,10 @@ This is trino-1, and L23.
 
 **Cause.** The readers of all formats replace `-0.0` by `0.0`, since hashing, sorting and joins compare bits.
 
-**Fix.** Open. Two designs were rejected without an implementation:
+**Fix.** In a batch job, each reader reports a `-0.0`, and the scan fails if the query converts that column to text or divides by it without comparing it. The other zeros are then known to be positive.
+Cost: the scan also fails for a row that the query drops, or for a column of a view that the query does not read.
 
-- A scan that fails at a `-0.0` in a column that reaches a division or text makes every other stored zero positive. But it also fails queries that are right today, such as `x / y WHERE y <> 0`, on any table to which another engine has written `round(-0.3)`.
-- Treating the sign in text as unknown refuses `CAST(x AS varchar)` for every column with a zero.
-
+**Remaining.** Stream jobs, materialized views and computed columns have no check. A divisor that the script compares, or that belongs to the target of a correction, still fails at a zero: checking it would refuse `x / y WHERE y <> 0`.
 An exact fix needs each reader to supply the sign as a hidden column, and `ZeroSignRewriter` to pass that column through operators.
 
-**Test.** `stored_negative_zero_loses_sign.py` and `division_by_stored_zero_fails.py` in `system-tests/known-issues/sql`.
+**Test.** `StoredNegativeZeroTest`, and `trino_zeros.txt` of `CatalogStatementTest`.

@@ -44,6 +44,7 @@ import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.TableSource;
 import dev.keelson.spi.TaskSplits;
 import dev.keelson.spi.function.SqlVersions;
+import dev.keelson.spi.read.NegativeZeroCheck;
 import dev.keelson.spi.read.ScanConsumer;
 import dev.keelson.spi.read.TableCopier;
 import dev.keelson.storage.ObjectStores;
@@ -474,7 +475,11 @@ public final class LocalJobRunner {
           source.createSplitFilter(runner.listScanConditions(nodeIndex));
       for (ScanSplit split : TaskSplits.listSplits(task, nodeIndex, node.getScan(), source)) {
         if (canMatch.test(split.getSplit())) {
-          source.readSplit(split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output);
+          NegativeZeroCheck.runScan(
+              node.getScan().getTable(),
+              () ->
+                  source.readSplit(
+                      split.getSplit(), Ints.toArray(node.getScan().getColumnsList()), output));
         }
       }
       return;

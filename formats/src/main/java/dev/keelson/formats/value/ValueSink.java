@@ -17,6 +17,7 @@ import dev.keelson.formats.text.BatchParser;
 import dev.keelson.formats.text.ColumnParser;
 import dev.keelson.formats.text.TextValues;
 import dev.keelson.formats.text.ValueParser;
+import dev.keelson.spi.read.NegativeZeroCheck;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -177,7 +178,11 @@ public final class ValueSink {
 
   /** The type is a floating-point number. */
   public void writeDouble(double value) {
-    writeStoredValue(LongColumn.encodeDouble(type.kind() == TypeKind.REAL ? (float) value : value));
+    double converted = type.kind() == TypeKind.REAL ? (float) value : value;
+    if (Double.doubleToRawLongBits(converted) == Long.MIN_VALUE) {
+      NegativeZeroCheck.reportNegativeZero(columnName);
+    }
+    writeStoredValue(LongColumn.encodeDouble(converted));
   }
 
   /** The type is a number, and the bytes are an unscaled value in big-endian two's complement. */

@@ -7,6 +7,7 @@ import dev.keelson.planner.relational.RexNodes;
 import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
@@ -25,12 +26,7 @@ record TrinoOperators(Calls calls, TrinoCasts casts) {
     List<RexNode> operands = coerceOperands(left, right);
     TrinoKind typeKind = getType(operands.getFirst()).kind();
     if (kind == SqlKind.IS_DISTINCT_FROM || kind == SqlKind.IS_NOT_DISTINCT_FROM) {
-      return calls.createCall(
-          kind == SqlKind.IS_DISTINCT_FROM
-              ? SqlStdOperatorTable.IS_DISTINCT_FROM
-              : SqlStdOperatorTable.IS_NOT_DISTINCT_FROM,
-          TrinoType.BOOLEAN,
-          operands);
+      return testDistinctness(kind == SqlKind.IS_DISTINCT_FROM, operands);
     }
     RexNode standard =
         calls.createCall(SyntaxOperators.getComparison(kind), TrinoType.BOOLEAN, operands);
@@ -77,6 +73,84 @@ record TrinoOperators(Calls calls, TrinoCasts casts) {
             : exact;
       }
     };
+  }
+
+  /** Trino looks up a map's keys by equality, so a map with a NaN key differs from every map. */
+  private RexNode testDistinctness(boolean isDistinct, List<RexNode> operands) {
+    RexNode standard =
+        calls.createCall(
+            isDistinct
+                ? SqlStdOperatorTable.IS_DISTINCT_FROM
+                : SqlStdOperatorTable.IS_NOT_DISTINCT_FROM,
+            TrinoType.BOOLEAN,
+            operands);
+    if (!mayHaveNanKey(getType(operands.getFirst()))) {
+      return standard;
+    }
+    RexNode hasNanKey = testNanKey(Calls.requireDeterministic(operands.getFirst()));
+    return calls.createCondition(
+        isDistinct ? SqlStdOperatorTable.OR : SqlStdOperatorTable.AND,
+        standard,
+        calls.createCondition(
+            isDistinct
+                ? SqlStdOperatorTable.IS_NOT_DISTINCT_FROM
+                : SqlStdOperatorTable.IS_DISTINCT_FROM,
+            hasNanKey,
+            Calls.createBoolean(true)));
+  }
+
+  private static boolean mayHaveNanKey(TrinoType type) {
+    return type.streamParts()
+        .filter(part -> part.kind() == TrinoKind.MAP)
+        .flatMap(map -> map.components().getFirst().streamParts())
+        .anyMatch(part -> part.kind().isFloatingPoint());
+  }
+
+  /** Returns an expression that is TRUE if a key of a map in {@code value} is or contains NaN. */
+  private RexNode testNanKey(RexNode value) {
+    TrinoType type = getType(value);
+    if (!mayHaveNanKey(type)) {
+      return Calls.createBoolean(false);
+    }
+    return switch (type.kind()) {
+      case ARRAY -> testAnyElement(value, this::testNanKey);
+      case MAP ->
+          calls.createCondition(
+              SqlStdOperatorTable.OR,
+              testAnyElement(
+                  calls.createCall(
+                      BuiltInScalar.MAP_KEYS,
+                      TrinoType.createArray(type.components().getFirst()),
+                      value),
+                  key -> compareValues(SqlKind.NOT_EQUALS, key, key)),
+              testAnyElement(
+                  calls.createCall(
+                      BuiltInScalar.MAP_VALUES,
+                      TrinoType.createArray(type.components().getLast()),
+                      value),
+                  this::testNanKey));
+      default ->
+          RexNodes.combineTerms(
+              SqlStdOperatorTable.OR,
+              IntStream.range(0, type.components().size())
+                  .mapToObj(index -> testNanKey(Calls.selectField(value, index)))
+                  .toList());
+    };
+  }
+
+  private RexNode testAnyElement(RexNode array, UnaryOperator<RexNode> condition) {
+    RexNode element = calls.createVariable(getType(array).components().getFirst());
+    RexNode matches =
+        calls.createClosure(
+            BuiltInScalar.ARRAY_FILTER,
+            getType(array),
+            List.of(array),
+            List.of(element),
+            condition.apply(element));
+    return calls.createCondition(
+        SqlStdOperatorTable.GREATER_THAN,
+        calls.createCall(BuiltInScalar.CARDINALITY, TrinoType.BIGINT, matches),
+        Calls.createLong(0));
   }
 
   /** Exact numbers compare by value, without a cast. */

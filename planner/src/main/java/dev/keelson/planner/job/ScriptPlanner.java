@@ -24,9 +24,13 @@ import dev.keelson.spi.function.Release;
 import dev.keelson.spi.option.BatchOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Compiles a script into a job. */
 public final class ScriptPlanner {
+  /** The workers of earlier versions ignore {@code positive_zero_columns}. */
+  private static final int MIN_ZERO_CHECK_PROTOCOL_VERSION = 7;
+
   /**
    * {@code isRepeatable} is false if the plan holds the current time or a description of the
    * catalog.
@@ -73,23 +77,44 @@ public final class ScriptPlanner {
 
   static PlannedScript planScript(
       ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
+    boolean checksZeros =
+        request.resume().isEmpty() && request.protocolVersion() >= MIN_ZERO_CHECK_PROTOCOL_VERSION;
+    return tryPlanScript(request, jobContext, connectors, checksZeros)
+        .or(() -> tryPlanScript(request, jobContext, connectors, false))
+        .orElseThrow();
+  }
+
+  /** Returns nothing if a stream job would depend on a check of zeros, which its scans lack. */
+  private static Optional<PlannedScript> tryPlanScript(
+      ScriptRequest request,
+      ConnectorContext jobContext,
+      ConnectorRegistry connectors,
+      boolean checksZeros) {
     try (ScriptAnalyzer analyzer =
         new ScriptAnalyzer(request, jobContext, connectors, OptimizedPlan::optimizePlan)) {
+      if (checksZeros) {
+        analyzer.getStoredZeroChecks().enableChecks();
+      }
       ScriptAnalysis analysis = analyzer.analyzeScript();
       JobPlan plan =
           analysis
               .findViewJob()
               .map(view -> planViewJob(analysis, view))
               .orElseGet(() -> planJob(analysis));
+      if ((plan.hasStream() || plan.hasViewJob())
+          && analyzer.getStoredZeroChecks().hasChangedScan()) {
+        return Optional.empty();
+      }
       if (!plan.hasStream()) {
         plan = plan.toBuilder().putAllLinesByRelation(analyzer.getLinesByRelation()).build();
       }
       CatalogTransaction transaction = analysis.buildCatalogTransaction(plan.hasStream());
-      return new PlannedScript(
-          transaction.getSerializedSize() == 0
-              ? plan
-              : plan.toBuilder().setCatalogTransaction(transaction).build(),
-          !analysis.readsMetadata() && !analysis.getScope().readsCurrentTime());
+      return Optional.of(
+          new PlannedScript(
+              transaction.getSerializedSize() == 0
+                  ? plan
+                  : plan.toBuilder().setCatalogTransaction(transaction).build(),
+              !analysis.readsMetadata() && !analysis.getScope().readsCurrentTime()));
     }
   }
 
