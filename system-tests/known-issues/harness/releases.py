@@ -1,0 +1,28 @@
+"""Runs the nodes of one cluster with different releases. KEELSON_E39A200F names the launcher of that release."""
+
+import os
+from unittest import mock
+
+from harness.cluster import Cluster
+from harness.scenario import Environment
+
+
+def get_previous_launcher() -> str:
+    return os.environ["KEELSON_E39A200F"]
+
+
+def start_cluster(environment: Environment, launcher: str) -> Cluster:
+    with mock.patch.dict(os.environ, KEELSON=launcher):
+        return Cluster(environment).wait_for_nodes()
+
+
+def restart_nodes(cluster: Cluster, launcher: str, *node_ids: str) -> None:
+    """Restarts one node at a time with launcher."""
+    cluster.launcher = launcher
+    for node_id in node_ids:
+        process = cluster.nodes[node_id].process
+        assert process
+        process.terminate()
+        process.wait()
+        cluster.start_node(node_id)
+        cluster.wait_for_nodes()
