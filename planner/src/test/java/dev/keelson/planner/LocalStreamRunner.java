@@ -144,6 +144,9 @@ public final class LocalStreamRunner implements AutoCloseable {
   private StreamCheckpoint checkpoint = StreamCheckpoint.getDefaultInstance();
   private JobPlan plan;
   private boolean endsWhenCaughtUp;
+  private long barrierCount;
+  private long readThroughCheckpointId;
+  private boolean hasUnreadInput;
   private int protocolVersion = ProtocolVersions.CURRENT.max();
 
   public LocalStreamRunner(JobPlan plan, Path directory, Random random) {
@@ -224,6 +227,11 @@ public final class LocalStreamRunner implements AutoCloseable {
     this.endsWhenCaughtUp = endsWhenCaughtUp;
   }
 
+  /** Sets whether the barriers state that a reader is behind. */
+  public void setHasUnreadInput(boolean hasUnreadInput) {
+    this.hasUnreadInput = hasUnreadInput;
+  }
+
   public JobPlan getPlan() {
     return plan;
   }
@@ -246,7 +254,13 @@ public final class LocalStreamRunner implements AutoCloseable {
   }
 
   private void completeBarrier(Barrier.Builder barrier) {
+    barrierCount++;
+    if (!hasUnreadInput) {
+      readThroughCheckpointId = barrierCount;
+    }
     barrier
+        .setCheckpointId(barrierCount)
+        .setReadThroughCheckpointId(readThroughCheckpointId)
         .setProtocolVersion(protocolVersion)
         .setEndsWhenCaughtUp(endsWhenCaughtUp)
         .putAllVersionWatermarks(checkpoint.getVersionWatermarksMap())

@@ -185,10 +185,14 @@ c 1 2 1 1 1; c 3 4 2 2 2; d 3 5 2 2 -                           | DEFERRABLE
     assertThat(committedCents).containsExactly(4L, 4L);
 
     job.getRunner().restart(job.getRunner().getPlan());
-    while (!job.getStreamRows().contains(List.of(0, 5L))) {
-      Thread.sleep(200);
-      job.getRunner().takeCheckpoint();
-    }
+    job.getRunner().setHasUnreadInput(true);
+    Thread.sleep(10_100);
+    job.getRunner().takeCheckpoint();
+    assertThat(job.getStreamRows()).as("while a reader is behind").containsExactly(List.of(0, 4L));
+
+    job.getRunner().setHasUnreadInput(false);
+    job.getRunner().takeCheckpoint();
+    assertThat(job.getStreamRows()).containsExactly(List.of(0, 5L));
 
     addEvents("d 130 140 4 20 -");
     assertThat(job.getStreamRows()).isEmpty();

@@ -45,6 +45,14 @@ public interface StreamReader extends RowOrigins, AutoCloseable {
     return true;
   }
 
+  /**
+   * As {@link ReaderStatus#completeTimeMillis}, but for all partitions that existed then, and
+   * without an estimate from other clocks. Only a changelog that omits values needs it.
+   */
+  default long getReadThroughTimeMillis() {
+    return Long.MAX_VALUE;
+  }
+
   /** Makes {@link ReaderStatus#discoveryTimeMillis} advance soon. */
   default void requestPartitionDiscovery() {}
 

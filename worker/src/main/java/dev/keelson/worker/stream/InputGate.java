@@ -1,5 +1,6 @@
 package dev.keelson.worker.stream;
 
+import dev.keelson.protocol.control.Barrier;
 import dev.keelson.protocol.control.ChannelId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,8 +33,8 @@ final class InputGate {
 
   private int blockedCount;
 
-  /** The aligned barrier is partial if that of any channel is. */
-  private Optional<ChannelItem> partialBarrier = Optional.empty();
+  /** Combines the barriers of the blocked channels. */
+  private Barrier alignedBarrier = Barrier.getDefaultInstance();
 
   private double batchTimeNanos = (double) TARGET_DRAIN_TIME.toNanos() / INITIAL_CREDIT_COUNT;
 
@@ -57,20 +58,25 @@ final class InputGate {
         return new Delivery(channel, item);
       }
       channel.isBlocked = true;
-      if (barrier.getIsPartial()) {
-        partialBarrier = Optional.of(item);
-      }
+      alignedBarrier = blockedCount == 0 ? barrier : mergeBarriers(alignedBarrier, barrier);
       if (++blockedCount == channels.size()) {
         blockedCount = 0;
         for (Channel alignedChannel : channels) {
           alignedChannel.isBlocked = false;
           scheduleIfReady(alignedChannel);
         }
-        Delivery delivery = new Delivery(channel, partialBarrier.orElse(item));
-        partialBarrier = Optional.empty();
-        return delivery;
+        return new Delivery(channel, new ChannelItem.CheckpointBarrier(alignedBarrier));
       }
     }
+  }
+
+  /** The result is partial if either barrier is, and has the progress of the slower reader. */
+  private static Barrier mergeBarriers(Barrier earlier, Barrier later) {
+    return (earlier.getIsPartial() && !later.getIsPartial() ? earlier : later)
+        .toBuilder()
+            .setReadThroughCheckpointId(
+                Math.min(earlier.getReadThroughCheckpointId(), later.getReadThroughCheckpointId()))
+            .build();
   }
 
   /** Returns a channel whose barrier is missing, while others have delivered theirs. */

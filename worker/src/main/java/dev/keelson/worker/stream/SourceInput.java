@@ -52,6 +52,7 @@ final class SourceInput implements TaskInput {
   private final StreamReader reader;
   private final Optional<PositionLog> positionLog;
   private final Duration idlePollTimeout;
+  private final ReadThroughTracker readThrough = new ReadThroughTracker();
   private final long openTimeMillis = System.currentTimeMillis();
 
   /** For how long a barrier waits for the reader to finish its range. */
@@ -152,7 +153,11 @@ final class SourceInput implements TaskInput {
       }
       updateStatus();
       filter.handleBarrier(barrier);
-      return Optional.of(barrier);
+      long readThroughCheckpointId =
+          readThrough.addBarrier(
+              checkpointId, System.currentTimeMillis(), reader.getReadThroughTimeMillis());
+      return Optional.of(
+          barrier.toBuilder().setReadThroughCheckpointId(readThroughCheckpointId).build());
     }
     long startNanos = System.nanoTime();
     if (startNanos - statusTimeNanos >= STATUS_INTERVAL_NANOS) {

@@ -42,6 +42,30 @@ final class InputGateTest {
   }
 
   @Test
+  void alignedBarrierHasTheProgressOfTheSlowerReader() throws InterruptedException {
+    Barrier.Builder barrier = Barrier.newBuilder().setCheckpointId(9);
+    slow.addItem(new ChannelItem.CheckpointBarrier(barrier.setReadThroughCheckpointId(3).build()));
+    fast.addItem(
+        new ChannelItem.CheckpointBarrier(
+            barrier.setReadThroughCheckpointId(8).setIsPartial(true).build()));
+
+    assertThat(takeItems(1))
+        .containsExactly(
+            new ChannelItem.CheckpointBarrier(barrier.setReadThroughCheckpointId(3).build()));
+  }
+
+  @Test
+  void readerPassesBarrierOnceItHasEmittedTheRecordsOfItsTime() {
+    ReadThroughTracker tracker = new ReadThroughTracker();
+
+    assertThat(tracker.addBarrier(5, 1000, 900)).isZero();
+    assertThat(tracker.addBarrier(6, 2000, 1000)).isZero();
+    assertThat(tracker.addBarrier(7, 3000, 1001)).isEqualTo(5);
+    assertThat(tracker.addBarrier(8, 4000, 2900)).isEqualTo(5);
+    assertThat(tracker.addBarrier(9, 5000, 4900)).isEqualTo(7);
+  }
+
+  @Test
   void sizesWindowByDrainTime() {
     AtomicInteger creditCount = new AtomicInteger();
     fast.connectProducer(creditCount::addAndGet);

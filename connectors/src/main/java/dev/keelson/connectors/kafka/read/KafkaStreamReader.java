@@ -123,6 +123,14 @@ public final class KafkaStreamReader implements StreamReader {
   }
 
   @Override
+  public long getReadThroughTimeMillis() {
+    addNewPartitions();
+    return reader.getCursors().values().stream()
+        .mapToLong(PartitionCursor::getReadThroughTimeMillis)
+        .reduce(reader.getStatus().discoveryTimeMillis(), Math::min);
+  }
+
+  @Override
   public void requestPartitionDiscovery() {
     reader.requestMetadata();
   }

@@ -171,6 +171,15 @@ public final class MultiTopicReader implements StreamReader {
   }
 
   @Override
+  public long getReadThroughTimeMillis() {
+    long listingMillis = discovery.getListingTimeMillis();
+    openNewTopics();
+    return readers.stream()
+        .mapToLong(StreamReader::getReadThroughTimeMillis)
+        .reduce(listingMillis, Math::min);
+  }
+
+  @Override
   public void requestPartitionDiscovery() {
     discovery.requestListing();
     readers.forEach(StreamReader::requestPartitionDiscovery);

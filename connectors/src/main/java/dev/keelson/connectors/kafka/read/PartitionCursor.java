@@ -171,6 +171,11 @@ final class PartitionCursor {
         : completeTimeMillis;
   }
 
+  /** Returns the latest time at which the partition had only records that have been emitted. */
+  long getReadThroughTimeMillis() {
+    return completeTimeMillis;
+  }
+
   /**
    * Records a response that the broker created no earlier than {@code timeMillis}. {@code
    * logEndOffset} includes the records that are not replicated yet, or is -1.
