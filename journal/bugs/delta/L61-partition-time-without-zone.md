@@ -6,6 +6,11 @@
 
 **Cause.** Neither the log nor the file records that zone.
 
-**Fix.** A job that depends on such a value fails, unless the table option `partition.on-missing-time-zone` is `utc`. The tables that delta-rs partitions by an instant now need that option. Release f316c2a wrote UTC without a zone, so files in Keelson's own directories only get the warning. A commit that removes another engine's file with such a value therefore adds a `txn` marker, after which Keelson's own files need the option too. Nothing identifies the copies that e39a200f or an earlier release has made, so they only get the warning.
+**Fix.** A job that depends on such a value fails, unless the table option `partition.on-missing-time-zone` is `utc`. The tables that delta-rs partitions by an instant now need that option. Release f316c2a wrote UTC without a zone, so its files only get the warning. Their directories have the text of the log, whereas a copy by a later release is in a directory with a zone, and needs the option.
+An upsert writes the remaining rows of such a file separately with the original text, and a stream job does not compact it. A copy of a file of f316c2a gets its zone.
 
-**Test.** `DeltaFeatureTest.usesPartitionTimeWithoutZoneOnlyWithOption`, `needsOptionForPartitionTimeWithoutZoneAfterRewrite` and `DeltaStreamModelTest.failsAtPartitionTimeWithoutZone`.
+**Failed attempt.** A `txn` marker recorded the removal of another engine's file. It missed the copies of e39a200f, and upserts and compactions still wrote the value back as UTC.
+
+**Still open.** The upserts and compactions of earlier releases left files that equal those of correct rows.
+
+**Test.** `DeltaPartitionTimeTest`, `DeltaFeatureTest.usesPartitionTimeWithoutZoneOnlyWithOption`, `needsOptionForPartitionTimeWithoutZoneAfterRewrite` and `DeltaStreamModelTest.failsAtPartitionTimeWithoutZone`.

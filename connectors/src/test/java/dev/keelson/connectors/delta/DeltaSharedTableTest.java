@@ -305,9 +305,18 @@ class DeltaSharedTableTest extends DeltaTableFixture {
     String content = new String(store.readObject(getCommitUri(0)).orElseThrow(), UTF_8);
     assertThat(content).contains("\"region\":\"2027-01-04T05:06:07.123456Z\"");
     assertThat(listScanWarnings(1)).isEmpty();
+    // Release f316c2a has this text in both the log and the directory name.
+    String uri = listLiveFiles().getFirst().uri();
+    store.writeObject(
+        uri.replace("04T05", "04 05").replace("123456Z", "123456"),
+        store.readObject(uri).orElseThrow());
     store.writeObject(
         getCommitUri(0),
-        content.replace(time.toString(), "2027-01-04 05:06:07.123456").getBytes(UTF_8));
+        content
+            .replace(time.toString(), "2027-01-04 05:06:07.123456")
+            .replace("04T05%25", "04%2005%25")
+            .replace("123456Z/", "123456/")
+            .getBytes(UTF_8));
 
     assertThat(listScanWarnings(0)).isEmpty();
     assertThat(listScanWarnings(1))

@@ -115,9 +115,7 @@ public final class CommandWriter implements SinkWriter {
               files.stream()
                   .map(file -> FileEditor.describeRemoval(file).setLength(file.getLength())),
               writer.completeFiles().stream()
-                  .map(
-                      file ->
-                          FileEditor.describeCopy(file, files.getFirst().getPartitionValuesList())))
+                  .map(file -> FileEditor.describeCopy(file, target.tableUri(), files)))
           .forEach(
               write ->
                   writes.add(

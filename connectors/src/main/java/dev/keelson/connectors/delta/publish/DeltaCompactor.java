@@ -9,6 +9,7 @@ import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.schema.WriteFormats;
+import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.formats.io.ParallelRequests;
@@ -128,10 +129,12 @@ final class DeltaCompactor {
     boolean purgesDeletedRows = upsertsWithVectors(snapshot);
     Predicate<FileAction> isSmall = file -> isSmall(file, purgesDeletedRows);
     Predicate<FileAction> needsPurge = file -> purgesDeletedRows && hasManyDeletedRows(file);
+    Predicate<FileAction> hasUnknownZone = ZonelessPartitionTimes.createUnknownZoneFilter(snapshot);
     Deque<FileAction> candidates = new ArrayDeque<>();
     Consumer<FileAction> collector =
         file -> {
           if ((isSmall.test(file) || needsPurge.test(file))
+              && !hasUnknownZone.test(file)
               && candidates.add(file)
               && candidates.size() > MAX_CANDIDATE_COUNT) {
             candidates.removeFirst();

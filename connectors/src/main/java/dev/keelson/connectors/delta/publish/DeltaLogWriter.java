@@ -20,7 +20,6 @@ import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.LogEntries;
-import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.file.write.DataFileWriter;
 import dev.keelson.formats.parquet.ParquetFormat;
 import dev.keelson.storage.ChunkBuffer;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -78,17 +76,7 @@ final class DeltaLogWriter {
     try (CommitUpload commit =
         new CommitUpload(log.getFiles().getCommitUri(log.getSnapshot().getVersion() + 1))) {
       commit.addEntry(DeltaJson.createEntry("commitInfo", information));
-      Predicate<JsonNode> needsCopyMarker =
-          ZonelessPartitionTimes.createRemovalFilter(log.getSnapshot());
-      AtomicBoolean hasCopyMarker = new AtomicBoolean();
-      entries.forEachEntry(
-          entry -> {
-            commit.addEntry(entry);
-            if (needsCopyMarker.test(entry) && !hasCopyMarker.getAndSet(true)) {
-              commit.addEntry(
-                  DeltaTransactions.createEntry(ZonelessPartitionTimes.COPY_MARKER_ID, 1));
-            }
-          });
+      entries.forEachEntry(commit::addEntry);
       Optional<CommitFile> created = commit.completeIfAbsent();
       if (created.isEmpty() || log.confirmCommit(created.get())) {
         return created.isPresent();

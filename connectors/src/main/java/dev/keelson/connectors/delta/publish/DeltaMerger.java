@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
@@ -11,20 +13,25 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.delta.write.ChangeDataWriter;
 import dev.keelson.connectors.delta.write.DeltaWriterFactory;
 import dev.keelson.connectors.delta.write.FileEditor;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.connectors.write.RowStagingWriter;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.write.TaskServices;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +55,7 @@ final class DeltaMerger implements AutoCloseable {
   private final FileEditor editor;
   private final int[] jobColumns;
   private final boolean mayHaveStoredRows;
+  private final Predicate<FileAction> hasUnknownZone;
 
   /**
    * The layout of {@code writers} has the job's columns, followed by those that only the table has.
@@ -72,6 +80,7 @@ final class DeltaMerger implements AutoCloseable {
             new TaskServices(target.context()::createMemoryReservation, () -> {}));
     jobColumns = IntStream.range(0, target.layout().columns().size()).toArray();
     mayHaveStoredRows = snapshot.getFiles().mayHaveFiles();
+    hasUnknownZone = ZonelessPartitionTimes.createUnknownZoneFilter(snapshot);
   }
 
   /** Reads all that {@link #mergeChanges} would, because a file may be missing or corrupt. */
@@ -98,19 +107,24 @@ final class DeltaMerger implements AutoCloseable {
     try (PartitionedWriter writer = rewrittenFiles.createWriter(writers);
         ChangeDataWriter changeData = rewrittenFiles.createChangeDataWriter(writers)) {
       writer.setTargetFileRowCount(FILE_ROW_COUNT);
-      List<StagedFile> changes =
-          editor.removeRows(removals, writer, createRemovedRowConsumer(changeData::addOldRows));
-      var _ = editor.completeVectorFiles();
-      for (int index = 0; index < changes.size(); index++) {
-        FileAction file = changedFiles.get(index).file();
-        StagedFile change = changes.get(index);
-        output.accept(file.createRemoveEntry(true, commit.isStream()));
-        if (change.hasAddedVector()) {
-          output.accept(
-              file.createAddAction(true)
-                  .withDeletionVector(
-                      target.tableUri(), change.getAddedVector(), change.getRowCount())
-                  .createEntry());
+      BiConsumer<RowBatch, IntPredicate> removedRows =
+          createRemovedRowConsumer(changeData::addOldRows);
+      // Without deletion vectors, the remaining rows of a file are copied.
+      Map<Boolean, List<ChangedRowFinder.ChangedFile>> filesByNeedsOwnCopy =
+          changedFiles.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      changed ->
+                          !writers.format().getHasDeletionVectors()
+                              && hasUnknownZone.test(changed.file())));
+      removeRows(requireNonNull(filesByNeedsOwnCopy.get(false)), writer, removedRows, output);
+      for (ChangedRowFinder.ChangedFile changed : requireNonNull(filesByNeedsOwnCopy.get(true))) {
+        try (PartitionedWriter copyWriter = rewrittenFiles.createWriter(writers)) {
+          removeRows(List.of(changed), copyWriter, removedRows, output);
+          List<FileSplit> originals = List.of(changed.removal().file());
+          for (StagedFile copy : copyWriter.completeFiles()) {
+            addedFiles.accept(FileEditor.describeCopy(copy, target.tableUri(), originals).build());
+          }
         }
       }
       emitNewRows(
@@ -131,6 +145,31 @@ final class DeltaMerger implements AutoCloseable {
     editor.close();
     finder.close();
     omittedColumns.close();
+  }
+
+  private void removeRows(
+      List<ChangedRowFinder.ChangedFile> changedFiles,
+      BatchConsumer copiedRows,
+      @Nullable BiConsumer<RowBatch, IntPredicate> removedRows,
+      Consumer<JsonNode> output) {
+    List<StagedFile> changes =
+        editor.removeRows(
+            Lists.transform(changedFiles, ChangedRowFinder.ChangedFile::removal),
+            copiedRows,
+            removedRows);
+    var _ = editor.completeVectorFiles();
+    for (int index = 0; index < changes.size(); index++) {
+      FileAction file = changedFiles.get(index).file();
+      StagedFile change = changes.get(index);
+      output.accept(file.createRemoveEntry(true, commit.isStream()));
+      if (change.hasAddedVector()) {
+        output.accept(
+            file.createAddAction(true)
+                .withDeletionVector(
+                    target.tableUri(), change.getAddedVector(), change.getRowCount())
+                .createEntry());
+      }
+    }
   }
 
   private List<ChangedRowFinder.ChangedFile> findChangedFiles() {

@@ -1,6 +1,5 @@
 package dev.keelson.connectors.delta.schema;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -8,6 +7,8 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaMetadata;
 import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.spi.TableOptions;
 import java.util.List;
@@ -18,21 +19,14 @@ import java.util.regex.Pattern;
 
 /**
  * Refuses the partition values of TIMESTAMP_LTZ columns that lack a time zone. Such a value is in
- * the zone of its writer's session, which the log does not record. Keelson's own files are
- * accepted, because release f316c2a wrote UTC in that form, unless they may be copies of other
- * files.
+ * the zone of its writer's session, which the log does not record. The files of release f316c2a are
+ * accepted, because it wrote UTC in that form.
  *
  * @param isUtc whether the user has chosen to read them as UTC
  */
 public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
 
   public static final String OPTION = "partition.on-missing-time-zone";
-
-  /**
-   * The {@code txn} action that Keelson adds when it removes another engine's file with such a
-   * value.
-   */
-  public static final String COPY_MARKER_ID = "keelson/v1/copied-zoneless-times";
 
   private static final Pattern ZONELESS_TIME = Pattern.compile("[-+]?[\\d-]+([ T][\\d:.]+)?");
 
@@ -43,8 +37,7 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
 
   /**
    * Checks all files, also those of pruned partitions, because another zone could select them.
-   * Returns warnings about Keelson's own files, since earlier releases did not record that they had
-   * rewritten another engine's file.
+   * Returns warnings about the files of f316c2a, which may be rewrites of another engine's files.
    */
   public List<String> checkTable(DeltaSnapshot snapshot, List<Field> usedColumns) {
     List<String> columnNames = listCheckedColumns(snapshot.getTableMetadata(), usedColumns);
@@ -54,11 +47,7 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
           .getFiles()
           .forEachFile(
               file ->
-                  checkFile(
-                          file.uri(),
-                          snapshot.getCodec().getPartitionValues(file),
-                          columnNames,
-                          hasCopyMarker(snapshot))
+                  checkFile(file.uri(), snapshot.getCodec().getPartitionValues(file), columnNames)
                       .forEach(value -> examplesByColumn.putIfAbsent(value.getColumn(), value)));
     }
     return examplesByColumn.values().stream()
@@ -86,32 +75,57 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
             .toList();
   }
 
-  public static boolean hasCopyMarker(DeltaSnapshot snapshot) {
-    return snapshot.getTransactions().containsKey(COPY_MARKER_ID);
-  }
-
-  /** Returns a test for the entries of the next commit that need {@link #COPY_MARKER_ID}. */
-  public static Predicate<JsonNode> createRemovalFilter(DeltaSnapshot snapshot) {
-    if (!snapshot.exists() || hasCopyMarker(snapshot)) {
+  /**
+   * Returns a test for the files whose values have an unknown zone. A copy of their rows must keep
+   * the text of those values, or later readers would take it for UTC without the option.
+   */
+  public static Predicate<FileAction> createUnknownZoneFilter(DeltaSnapshot snapshot) {
+    if (!snapshot.exists()) {
       return _ -> false;
     }
-    ZonelessPartitionTimes times = new ZonelessPartitionTimes(snapshot.getTableUri(), false);
+    String tableUri = snapshot.getTableUri();
     DeltaMetadata metadata = snapshot.getTableMetadata();
-    List<String> columnNames = times.listCheckedColumns(metadata, metadata.getColumns());
-    return entry ->
-        !columnNames.isEmpty()
-            && FileAction.parseEntry(times.tableUri, entry)
-                .filter(file -> !file.isAdd() && !times.isOwnFile(file.uri()))
-                .filter(
-                    file ->
-                        !selectZonelessValues(
-                                snapshot.getCodec().getPartitionValues(file), columnNames)
-                            .isEmpty())
-                .isPresent();
+    List<String> columnNames =
+        new ZonelessPartitionTimes(tableUri, false)
+            .listCheckedColumns(metadata, metadata.getColumns());
+    if (columnNames.isEmpty()) {
+      return _ -> false;
+    }
+    return file -> {
+      List<PartitionValue> values = snapshot.getCodec().getPartitionValues(file);
+      return !selectZonelessValues(values, columnNames).isEmpty()
+          && !isFirstReleaseFile(tableUri, file.uri(), values);
+    };
   }
 
-  private boolean isOwnFile(String uri) {
-    return uri.startsWith(tableUri + "/job-") || uri.startsWith(tableUri + "/merged/");
+  /**
+   * Returns whether the partition times of all {@code files} are in UTC although without a zone.
+   */
+  public static boolean hasImpliedUtc(String tableUri, List<FileSplit> files) {
+    return files.stream()
+        .allMatch(
+            file -> isFirstReleaseFile(tableUri, file.getUri(), file.getPartitionValuesList()));
+  }
+
+  /**
+   * The directories of f316c2a have the same texts as its log. Those of later releases have an
+   * instant in ISO 8601, also if the log entry of a copy keeps its original's text.
+   */
+  private static boolean isFirstReleaseFile(
+      String tableUri, String uri, List<PartitionValue> values) {
+    if (!uri.startsWith(tableUri + "/job-") && !uri.startsWith(tableUri + "/merged/")) {
+      return false;
+    }
+    List<String> times =
+        values.stream()
+            .map(PartitionValue::getText)
+            .filter(text -> text.contains(" ") && ZONELESS_TIME.matcher(text).matches())
+            .toList();
+    String path = PartitionPaths.decodePath(uri.substring(tableUri.length()));
+    return !times.isEmpty()
+        && values.stream()
+            .allMatch(value -> !value.hasText() || path.contains("=" + value.getText() + "/"))
+        && times.stream().noneMatch(text -> path.contains("=" + text.replace(' ', 'T')));
   }
 
   private static List<PartitionValue> selectZonelessValues(
@@ -129,9 +143,9 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
    * have written them.
    */
   public List<PartitionValue> checkFile(
-      String uri, List<PartitionValue> values, List<String> columnNames, boolean hasCopyMarker) {
+      String uri, List<PartitionValue> values, List<String> columnNames) {
     List<PartitionValue> zonelessValues = selectZonelessValues(values, columnNames);
-    if (!zonelessValues.isEmpty() && (hasCopyMarker || !isOwnFile(uri))) {
+    if (!zonelessValues.isEmpty() && !isFirstReleaseFile(tableUri, uri, values)) {
       throw new KeelsonException(
           ErrorCode.INVALID_OPTION,
           "%s. To read them as UTC, as delta-rs writes them, add the table option '%s' = 'utc'. If their writer's session had another zone, also convert the column in the query"

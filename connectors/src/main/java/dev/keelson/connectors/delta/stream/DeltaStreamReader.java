@@ -14,7 +14,6 @@ import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.FileAction;
 import dev.keelson.connectors.delta.metadata.FileActionCodec;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
-import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.connectors.delta.stream.FileChanges.FileChange;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.protocol.connector.FileSplit;
@@ -50,7 +49,6 @@ final class DeltaStreamReader extends VersionedReader {
   private DeltaMetadata metadata = DeltaMetadata.NONE;
   private long metadataVersion = -1;
   private List<String> timeColumnNames = List.of();
-  private boolean hasCopiedTimes;
 
   /** The last version that this reader has found to be the latest. */
   private Optional<SourceVersion> latestVersion = Optional.empty();
@@ -171,7 +169,6 @@ final class DeltaStreamReader extends VersionedReader {
   private void setMetadata(DeltaSnapshot snapshot) {
     metadata = snapshot.getTableMetadata();
     timeColumnNames = table.zonelessTimes().listCheckedColumns(metadata, columns);
-    hasCopiedTimes = ZonelessPartitionTimes.hasCopyMarker(snapshot);
   }
 
   private static int findFirstUnit(long[] sortedHashes, FileAction file) {
@@ -219,11 +216,7 @@ final class DeltaStreamReader extends VersionedReader {
     }
     checkCompaction(commit);
     metadataVersion++;
-    if (commit.hasEntry(
-        entry ->
-            entry.hasNonNull("metaData")
-                || entry.hasNonNull("protocol")
-                || entry.at("/txn/appId").asText().equals(ZonelessPartitionTimes.COPY_MARKER_ID))) {
+    if (commit.hasEntry(entry -> entry.hasNonNull("metaData") || entry.hasNonNull("protocol"))) {
       try (DeltaLog log = table.openLog()) {
         DeltaSnapshot next = loadSnapshot(log, metadataVersion);
         columns.forEach(column -> checkColumn(column, next.getTableMetadata()));
@@ -341,11 +334,7 @@ final class DeltaStreamReader extends VersionedReader {
             file ->
                 table
                     .zonelessTimes()
-                    .checkFile(
-                        file.getUri(),
-                        file.getPartitionValuesList(),
-                        timeColumnNames,
-                        hasCopiedTimes));
+                    .checkFile(file.getUri(), file.getPartitionValuesList(), timeColumnNames));
         units.add(
             new Unit(
                 firstIndex + index,

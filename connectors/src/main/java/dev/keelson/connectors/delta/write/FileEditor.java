@@ -6,9 +6,9 @@ import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.read.DeltaFileReader;
 import dev.keelson.connectors.delta.read.PositionedFile;
+import dev.keelson.connectors.delta.schema.ZonelessPartitionTimes;
 import dev.keelson.formats.io.ParallelRequests;
 import dev.keelson.protocol.connector.FileSplit;
-import dev.keelson.protocol.connector.PartitionValue;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.write.TaskServices;
 import java.util.ArrayList;
@@ -62,15 +62,17 @@ public final class FileEditor implements AutoCloseable {
   }
 
   /**
-   * A file of copied rows keeps the text of {@code partitionValues}, which another engine may read
-   * differently.
+   * A file of rows that are copied from {@code originals}, which are of one partition, keeps the
+   * text of their partition values, which another engine may read differently. Only a time that is
+   * known to be in UTC gets its zone.
    */
   public static StagedFile.Builder describeCopy(
-      StagedFile file, List<PartitionValue> partitionValues) {
-    return file.toBuilder()
-        .setHasRemainingRows(true)
-        .clearPartitionValues()
-        .addAllPartitionValues(partitionValues);
+      StagedFile file, String tableUri, List<FileSplit> originals) {
+    StagedFile.Builder copy = file.toBuilder().setHasRemainingRows(true);
+    return ZonelessPartitionTimes.hasImpliedUtc(tableUri, originals)
+        ? copy
+        : copy.clearPartitionValues()
+            .addAllPartitionValues(originals.getFirst().getPartitionValuesList());
   }
 
   /** Returns the pending write that removes {@code file} from its table. */

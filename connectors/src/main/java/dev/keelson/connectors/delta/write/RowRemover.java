@@ -10,7 +10,7 @@ import dev.keelson.columnar.RowBatch;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.delta.read.RowIdSource;
 import dev.keelson.connectors.file.write.PartitionedWriter;
-import dev.keelson.protocol.connector.PartitionValue;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import dev.keelson.spi.RowIds;
 import dev.keelson.spi.write.SinkWriter;
@@ -34,6 +34,7 @@ public final class RowRemover implements SinkWriter {
   /** The two bitmaps need at most this much per position, and 2 bits where positions are dense. */
   private static final int MAX_POSITION_BYTES = 4;
 
+  private final String tableUri;
   private final FileEditor editor;
   private final PartitionedWriter remainingRows;
   private final @Nullable ChangeDataWriter changeData;
@@ -47,6 +48,7 @@ public final class RowRemover implements SinkWriter {
   public RowRemover(DeltaTarget target, String jobId, String writerName, TaskServices task) {
     DeltaWriterFactory writers = DeltaWriterFactory.createForTask(target);
     editor = new FileEditor(writers, target.getStagingUri(jobId), task);
+    tableUri = target.tableUri();
     remainingRows = writers.createFileWriter(target.getStagingUri(jobId), writerName);
     remainingRows.assumeSinglePartition();
     changeData =
@@ -107,6 +109,7 @@ public final class RowRemover implements SinkWriter {
   public void finishInput() {
     removalsByFile.values().stream()
         .collect(Collectors.groupingBy(removal -> removal.file().getPartitionValuesList()))
+        .values()
         .forEach(this::editPartition);
     changes.addAll(editor.completeVectorFiles());
     if (changeData != null) {
@@ -132,13 +135,13 @@ public final class RowRemover implements SinkWriter {
     memory.close();
   }
 
-  private void editPartition(
-      List<PartitionValue> partitionValues, List<FileEditor.Removal> removals) {
+  private void editPartition(List<FileEditor.Removal> removals) {
     changes.addAll(
         editor.removeRows(
             removals, remainingRows, changeData == null ? null : changeData::addOldRows));
+    List<FileSplit> originals = removals.stream().map(FileEditor.Removal::file).toList();
     remainingRows
         .completeFiles()
-        .forEach(file -> changes.add(FileEditor.describeCopy(file, partitionValues).build()));
+        .forEach(file -> changes.add(FileEditor.describeCopy(file, tableUri, originals).build()));
   }
 }
