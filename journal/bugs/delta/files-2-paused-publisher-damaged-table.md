@@ -14,4 +14,4 @@ before the withdrawal, remains unprotected, as in other engines. A checkpoint co
 
 **Test.** `DeltaPausedPublisherTest`.
 
-**Why the rest has no fix.** The publisher sends the same deletion whether the file is garbage, or another engine restores it just after the last check. A condition on the file itself cannot tell those apart, because `RESTORE` does not touch data files, and other engines take no lock. `DeltaPausedPublisherTest.deletesFileThatAnotherEngineRestoresAfterTheLastCheck` asserts the loss.
+**Why the rest has no fix.** The publisher sends the same deletion whether the file is garbage, or another engine restores it just after the last check. A condition on the file itself cannot tell those apart, because `RESTORE` does not touch data files, and other engines take no lock. Moving the file aside and checking the log again fails too, because the `RESTORE` can verify the file before the move and commit after the check. `DeltaPausedPublisherTest.deletesFileThatAnotherEngineRestoresAfterTheLastCheck` asserts the loss.

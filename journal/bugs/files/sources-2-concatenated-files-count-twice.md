@@ -18,6 +18,6 @@ Neither is an append to an existing file, which would add a comparison to every 
 
 A [contract](../../monitored-file-identity.md) has since replaced this fix and its test. `DirectoryScannerModelTest`, `FileMatcherTest`, `CopyDetectorTest` and `ConcatenationDetectorTest` cover it.
 
-**Later fix.** A position has the hash of its last 16 records. A new uncompressed file that starts like no known file is read at its end first, and stops the job if it ends with those records and they all differ. That covers `tail`, the last part of `split` and a copy with an edited head, before any of their lines counts. The hash of two records was too weak, because footers and events without an id repeat. The cost is one more read of 16 KiB per new file. `CopyDetectorTest.stopsAtFileThatEndsLikeAKnownOneUnderAnotherPath` and `readsFilesThatShareOnlyAFooterOrOneRepeatedRecord` show it.
+**Later fix.** A position has the hash of its last 16 records. A new file that starts like no known file is read at its end first, and stops the job if it ends with those records and they all differ. That covers `tail`, the last part of `split` and a copy with an edited head, before any of their lines counts. The hash of two records was too weak, because footers and events without an id repeat. The cost is one more read of 16 KiB per new file, or of all of a compressed one. `CopyDetectorTest.stopsAtFileThatEndsLikeAKnownOneUnderAnotherPath`, `stopsAtCompressedFileThatEndsLikeAKnownOne` and `readsFilesThatShareOnlyAFooterOrOneRepeatedRecord` show it.
 
-**Still open.** Lines from the middle of a file, fewer than 16 last records, and a compressed tail count again. Recognizing a middle part needs a hash of every record that was ever read, and `sed -n 100,200p a > b` leaves the same bytes as a producer that writes those events again. The script now uses that command.
+**Still open.** Lines from the middle of a file, fewer than 16 last records, and a tail that is listed before its end is written count again. Recognizing a middle part needs a hash of every record that was ever read, and `sed -n 100,200p a > b` leaves the same bytes as a producer that writes those events again. The script now uses that command.

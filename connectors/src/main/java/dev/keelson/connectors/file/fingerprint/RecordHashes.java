@@ -95,13 +95,13 @@ public final class RecordHashes {
   }
 
   /**
-   * Returns the long tail hash of a plain file. It is 0 unless the last records are {@linkplain
-   * #isDistinctive distinctive}.
+   * Returns the long tail hash of a file. It is 0 unless the last records are {@linkplain
+   * #isDistinctive distinctive}. A file that is not plain text is decoded from its start.
    */
   public static long readLongTailHash(ListedFile file) {
-    long length = file.metadata().length();
+    long length = file.isPlainText() ? file.metadata().length() : Long.MAX_VALUE;
     for (long byteCount = EXPECTED_TAIL_BYTES; ; byteCount *= 16) {
-      long startOffset = Math.max(0, length - byteCount);
+      long startOffset = file.isPlainText() ? Math.max(0, length - byteCount) : 0;
       RecordHashes tail = new RecordHashes(HEAD_RECORD_COUNT + 1);
       try (TextInput input = file.openText(startOffset, length)) {
         if (startOffset > 0) {

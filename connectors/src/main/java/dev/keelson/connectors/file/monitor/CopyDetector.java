@@ -1,6 +1,8 @@
 package dev.keelson.connectors.file.monitor;
 
 import com.google.common.primitives.Longs;
+import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.file.fingerprint.HeadIndex;
 import dev.keelson.connectors.file.fingerprint.ListedFile;
 import dev.keelson.connectors.file.fingerprint.RecordHashes;
@@ -95,19 +97,29 @@ record CopyDetector(
 
   /**
    * Throws if a new file ends like a known one and starts like none, as the output of {@code tail}
-   * and a copy with an edited head do. The end of a compressed file cannot be read first.
+   * and a copy with an edited head do.
    */
   private void checkTail(UnreadFile unread, RecordHashes head) {
     if (directory.repeatedTextPolicy() == RepeatedTextPolicy.READ
-        || !unread.file().isPlainText()
         || head.getRecordCount() < RecordHashes.HEAD_RECORD_COUNT
         || findOriginalKeys(unread, head).findAny().isPresent()) {
       return;
     }
-    Optional<String> key =
-        knownFiles.findKeyByLongTailHash(RecordHashes.readLongTailHash(unread.file()));
+    Optional<String> key = knownFiles.findKeyByLongTailHash(readLongTailHash(unread.file()));
     if (key.isPresent()) {
       throw createPartialCopyError(unread.file(), knownFiles.getPosition(key.get()).getName());
+    }
+  }
+
+  /** Returns 0 for an unfinished compressed file, whose complete lines can be read already. */
+  private static long readLongTailHash(ListedFile file) {
+    try {
+      return RecordHashes.readLongTailHash(file);
+    } catch (KeelsonException e) {
+      if (file.isPlainText() || e.getErrorCode() != ErrorCode.MALFORMED_INPUT) {
+        throw e;
+      }
+      return 0;
     }
   }
 

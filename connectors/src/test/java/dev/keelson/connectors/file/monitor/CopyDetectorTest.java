@@ -235,6 +235,17 @@ final class CopyDetectorTest extends ScannerTestBase {
     assertThat(ids.size()).isGreaterThanOrEqualTo(60_000 + keptLineCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16", "50000"})
+  void stopsAtCompressedFileThatEndsLikeAKnownOne(int keptLineCount) throws IOException {
+    writeFile("a.json", createEvents(60_000));
+    scanDirectory();
+    writeFile("b.json.gz", formatEvents(LongStream.range(eventCount - keptLineCount, eventCount)));
+
+    assertEveryRestartFails("b.json.gz repeats only a part of the text that was read from a.json");
+    assertEachEventReadOnce();
+  }
+
   @Test
   void readsFilesThatShareOnlyAFooterOrOneRepeatedRecord() throws IOException {
     for (int index = 0; index < 3; index++) {
