@@ -74,14 +74,23 @@ class PostgresRowOrderTest {
 
   /** A sequence survives rollbacks, so it counts the attempts to insert a row. */
   @ParameterizedTest
-  @CsvSource({"code, 0", "code, 1", "abs(code), -1"})
-  void stopsSearchAtUniqueValueThatNoRowOfTheCommitReleases(String indexKey, long codeFactor)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE UNIQUE INDEX ON codes (code) | 0
+          CREATE UNIQUE INDEX ON codes (code) | 1
+          CREATE UNIQUE INDEX ON codes (abs(code)) | -1
+          ALTER TABLE codes ADD EXCLUDE (code WITH =) | 0
+          ALTER TABLE codes ADD EXCLUDE USING gist (numrange(code, code + 1) WITH &&) WHERE (code > 0) | 1
+          """)
+  void stopsSearchAtUniqueValueThatNoRowOfTheCommitReleases(String constraint, long codeFactor)
       throws SQLException {
     postgres.execute(
         """
-        CREATE TABLE codes (id bigint PRIMARY KEY, code bigint, attempt bigserial); CREATE UNIQUE INDEX ON codes (%s);
+        CREATE TABLE codes (id bigint PRIMARY KEY, code bigint, attempt bigserial); %s;
         INSERT INTO codes SELECT -n, n, 0 FROM generate_series(1, 5000) n"""
-            .formatted(indexKey));
+            .formatted(constraint));
     GroupMember member =
         stageBatches(
             "codes",
@@ -97,12 +106,37 @@ class PostgresRowOrderTest {
         .containsExactly("t");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appliesManyRowsWhoseUniqueValuesLaterRowsRelease(boolean isReleasedByTrigger)
-      throws SQLException {
+  /**
+   * This is the expected failure of the known issue scans-3: a trigger may release any value. The
+   * bisection of one pass makes two attempts per row.
+   */
+  @Test
+  void triesEveryRowInOnePassBeforeItFailsOnTableWithTrigger() throws SQLException {
     postgres.execute(
-        "CREATE TABLE codes (id bigint PRIMARY KEY, code bigint UNIQUE); INSERT INTO codes SELECT -n, n FROM generate_series(1, 200) n");
+        """
+        CREATE TABLE codes (id bigint PRIMARY KEY, code bigint UNIQUE, attempt bigserial); INSERT INTO codes VALUES (0, 0, 0);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep BEFORE INSERT ON codes FOR EACH ROW EXECUTE FUNCTION keep_row()""");
+    GroupMember member =
+        stageBatches(
+            "codes",
+            List.of(
+                LongStream.rangeClosed(1, 200).mapToObj(id -> createRow(id, 0L, false)).toList()),
+            false);
+
+    assertThatThrownBy(() -> member.committer().publishGroup(List.of(member)))
+        .hasMessageContaining("rejects a row");
+    assertThat(postgres.queryColumn("SELECT last_value BETWEEN 200 AND 500 FROM codes_attempt_seq"))
+        .containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNIQUE (code)", "true, UNIQUE (code)", "false, EXCLUDE (code WITH =)"})
+  void appliesManyRowsWhoseUniqueValuesLaterRowsRelease(
+      boolean isReleasedByTrigger, String constraint) throws SQLException {
+    postgres.execute(
+        "CREATE TABLE codes (id bigint PRIMARY KEY, code bigint, %s); INSERT INTO codes SELECT -n, n FROM generate_series(1, 200) n"
+            .formatted(constraint));
     List<List<Object>> changes = new ArrayList<>();
     LongStream.rangeClosed(1, 200).forEach(id -> changes.add(createRow(id, id, false)));
     if (isReleasedByTrigger) {

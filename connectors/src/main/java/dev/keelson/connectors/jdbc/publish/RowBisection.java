@@ -16,7 +16,7 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  * Applies the rows of one transaction that its tables accept in some order. A commit has each key
  * once, but not in the order of its changes, so a row can need a unique value that a later row
  * releases, or a parent that a later row adds. Such a row is tried again in further passes, until a
- * pass applies none.
+ * pass applies no row after it.
  */
 final class RowBisection {
   /** The SQLSTATEs of restrict, foreign key, unique and exclusion violations. */
@@ -46,6 +46,9 @@ final class RowBisection {
   private long nextCheckRowCount;
   private boolean postponesRows;
 
+  /** Whether the tables may have changed since the current pass postponed its first row. */
+  private boolean hasChangedTables;
+
   RowBisection(RowSavepoints savepoints, RejectionAction action) {
     this.savepoints = savepoints;
     this.action = action;
@@ -62,11 +65,11 @@ final class RowBisection {
     nextCheckRowCount = Long.MAX_VALUE;
     long retryCount = 0;
     while (!postponedRows.isEmpty()) {
-      Roaring64Bitmap retriedRows = postponedRows;
-      runPass(Optional.of(retriedRows));
-      if (postponedRows.getLongCardinality() == retriedRows.getLongCardinality()) {
-        postponesRows = false;
-      } else if ((retryCount += postponedRows.getLongCardinality()) > MAX_RETRY_COUNT) {
+      // In unchanged tables, each postponed row would fail again.
+      postponesRows &= hasChangedTables;
+      runPass(Optional.of(postponedRows));
+      if (hasChangedTables
+          && (retryCount += postponedRows.getLongCardinality()) > MAX_RETRY_COUNT) {
         handleLimit();
       }
     }
@@ -90,6 +93,7 @@ final class RowBisection {
   /** Applies {@code selectedRows}, or else all rows. */
   private void runPass(Optional<Roaring64Bitmap> selectedRows) throws SQLException {
     postponedRows = new Roaring64Bitmap();
+    hasChangedTables = false;
     nextRowIndex = 0;
     for (CommitRows table : savepoints.tables()) {
       tableStartIndex = nextRowIndex;
@@ -156,6 +160,7 @@ final class RowBisection {
       RowBatch range = batch.gather(rows, offset, count);
       Optional<KeelsonException> error = savepoints.tryAction(() -> table.applyBatch(range));
       if (error.isEmpty()) {
+        hasChangedTables |= !postponedRows.isEmpty();
         return;
       }
       if (count > 1) {
@@ -169,6 +174,7 @@ final class RowBisection {
         postponeRow(rejection);
       } else {
         action.handleRejection(rejection);
+        hasChangedTables |= !postponedRows.isEmpty();
       }
     }
   }

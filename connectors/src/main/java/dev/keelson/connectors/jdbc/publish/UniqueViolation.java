@@ -19,8 +19,9 @@ import org.postgresql.util.PSQLState;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
- * The violation of a unique index by one row. It is permanent if no unapplied row of the commit has
- * the key of the stored row that holds the value: then no order of the rows is valid.
+ * The violation of a unique index or an exclusion constraint by one row. It is permanent if no
+ * unapplied row of the commit has the key of the stored row that holds the value: then no order of
+ * the rows is valid.
  *
  * @param table the table or partition that has the index
  */
@@ -31,7 +32,8 @@ record UniqueViolation(
 
   static Optional<UniqueViolation> parseRejection(RowSavepoints savepoints, Rejection rejection) {
     return rejection.error().getCause() instanceof PSQLException cause
-            && PSQLState.UNIQUE_VIOLATION.getState().equals(cause.getSQLState())
+            && (PSQLState.UNIQUE_VIOLATION.getState().equals(cause.getSQLState())
+                || PSQLState.EXCLUSION_VIOLATION.getState().equals(cause.getSQLState()))
             && cause.getServerErrorMessage() instanceof ServerErrorMessage message
             && message.getSchema() instanceof String schema
             && message.getTable() instanceof String table
@@ -98,15 +100,23 @@ record UniqueViolation(
     return false;
   }
 
-  /** Returns the {@code ctid} of each stored row that has the rejected row's value in the index. */
+  /**
+   * Returns the {@code ctid} of each stored row that conflicts with the rejected row in the index.
+   */
   private String[] listHolderIds() throws SQLException {
     SqlSession session = savepoints.session();
     List<List<String>> definitions =
         session.execute(
             """
             SELECT string_agg(pg_get_indexdef(indexrelid, number, false), ', ' ORDER BY number),
+              string_agg('key_' || number, ', ' ORDER BY number),
+              string_agg(format('(%s) %s (SELECT key_%s FROM rejected_value)', pg_get_indexdef(indexrelid, number, false),
+                coalesce('OPERATOR(' || CAST(oprnamespace AS regnamespace) || '.' || oprname || ')', '='), number), ' AND '),
               coalesce(min(pg_get_expr(indpred, indrelid)), 'true')
-            FROM pg_index, generate_series(1, indnkeyatts) number WHERE indexrelid = to_regclass(?) GROUP BY indexrelid
+            FROM pg_index CROSS JOIN generate_series(1, indnkeyatts) number
+              LEFT JOIN pg_constraint ON conindid = indexrelid AND indisexclusion AND contype <> 'f'
+              LEFT JOIN pg_operator ON pg_operator.oid = conexclop[number]
+            WHERE indexrelid = to_regclass(?) GROUP BY indexrelid
             """,
             index.getQualifiedName());
     // The driver would parse the operator ? as a parameter.
@@ -117,16 +127,18 @@ record UniqueViolation(
     return session
         .execute(
             """
-            WITH rejected_value AS (SELECT %1$s FROM (SELECT %2$s FROM (%3$s) staged) rejected_row)
-            SELECT ctid FROM ONLY %4$s WHERE (%1$s) IN (TABLE rejected_value) AND %5$s
+            WITH rejected_value (%s) AS (SELECT %s FROM (SELECT %s FROM (%s) staged) rejected_row)
+            SELECT ctid FROM ONLY %s WHERE %s AND %s
             """
                 .formatted(
+                    definitions.getFirst().get(1),
                     definitions.getFirst().getFirst(),
                     columns.stream()
                         .map(column -> column.createStoredValue() + " AS " + column.name())
                         .collect(Collectors.joining(", ")),
                     RowStatements.createSelect(columns),
                     table.getQualifiedName(),
+                    definitions.getFirst().get(2),
                     definitions.getFirst().getLast()),
             RowStatements.createArrays(columns, rejection.row()))
         .stream()
