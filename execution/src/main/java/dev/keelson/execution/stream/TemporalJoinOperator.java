@@ -29,6 +29,8 @@ import dev.keelson.protocol.plan.TemporalJoinNode;
 import dev.keelson.spi.Changelog;
 import dev.keelson.spi.option.ResumeOptions;
 import dev.keelson.spi.option.StreamOptions;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -224,10 +226,7 @@ final class TemporalJoinOperator implements Operator {
                   batch.rows(), batch.getRowIndex(batch.rowsByKey().getStart(keyIndex))),
               versions.setValue(batch.storedValues(), keyIndex),
               minEventTimeMicros);
-      for (int position = batch.rowsByKey().getStart(keyIndex);
-          position < batch.rowsByKey().getEnd(keyIndex);
-          position++) {
-        int rowIndex = batch.getRowIndex(position);
+      for (int rowIndex : orderVersions(batch, changes, keyIndex)) {
         ByteString content =
             changes.isDeletion(rowIndex)
                 ? ByteString.EMPTY
@@ -239,6 +238,32 @@ final class TemporalJoinOperator implements Operator {
     }
     versionStore.writeValues(
         batch.keys(), new BytesColumn(offsets.length - 1, lists.getArray(), offsets, null));
+  }
+
+  /**
+   * Returns the row indexes of a key, with each run of new rows sorted by time, so that the editor
+   * rewrites a page once per run. Only the order of a deletion, of a possibly late version, and of
+   * equal times affects the result.
+   */
+  private List<Integer> orderVersions(KeyedBatch batch, ChangeRows changes, int keyIndex) {
+    LongColumn times = batch.rows().getLongColumn(timeColumn);
+    Comparator<Integer> timeOrder = Comparator.comparingLong(times::getLong);
+    List<Integer> rowIndexes = new ArrayList<>();
+    int runStart = 0;
+    for (int position = batch.rowsByKey().getStart(keyIndex);
+        position < batch.rowsByKey().getEnd(keyIndex);
+        position++) {
+      int rowIndex = batch.getRowIndex(position);
+      if (changes.isDeletion(rowIndex)
+          || times.isNull(rowIndex)
+          || times.getLong(rowIndex) <= state.getJoinedTimeMicros()) {
+        rowIndexes.subList(runStart, rowIndexes.size()).sort(timeOrder);
+        runStart = rowIndexes.size() + 1;
+      }
+      rowIndexes.add(rowIndex);
+    }
+    rowIndexes.subList(runStart, rowIndexes.size()).sort(timeOrder);
+    return rowIndexes;
   }
 
   private void addVersion(
