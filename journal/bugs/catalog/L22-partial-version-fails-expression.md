@@ -10,8 +10,10 @@
 need no migration, and get them at their next resume. A hold's id has the digest of its rows; a resume inside a version whose plan lacks that id keeps the former plan, or is refused. They need protocol version 7, because an earlier leader's resume would drop the held rows.
 The cost is a buffer of those changes between two barriers, and their storage inside a version; it was not measured.
 
-A `SUM` that overflows only on a part of a version still fails inside its operator. A hold before it would store every input row of each snapshot.
+A `SUM` that overflows only on a part of a version fails inside its operator, and a hold before it would store every input row of each snapshot. The operator therefore holds its input only after an overflow:
+at a partial barrier, it moves the changes that still overflow to a `held-changes` store, which gets all its further input and disappears with the version's last barrier. An edit that converts such an operator's state is refused.
+In one run on a loaded machine, the overflow of all 200,000 groups in a version of 96 million rows needed over 2 GB of state, and slowed the job to about a million rows per second.
 
-**Test.** `PartialVersionTest`.
+**Test.** `PartialVersionTest` and `ResumedRangesTest`.
 
 In single runs on a loaded machine, a view that divides after a large join filled 1.7 to 2.2 times as slowly as on e39a200f.

@@ -31,6 +31,11 @@ final class DeferredChanges implements BatchConsumer, AutoCloseable {
     file.addBatch(batch);
   }
 
+  /** Passes all changes to {@code consumer}. */
+  void emitRows(BatchConsumer consumer) {
+    file.readBatches().forEachRemaining(consumer::addBatch);
+  }
+
   /** Passes the changes to {@code consumer} in groups that have no key in common. */
   void emitGroups(Consumer<RowSource> consumer) {
     emitGroups(file, 0, consumer);

@@ -28,6 +28,7 @@ import dev.keelson.protocol.plan.TimeBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * replaces the evaluation of the most common bodies.
  *
  * <p>The rows between two barriers may be in no result, so an aggregate that overflows on them must
- * not fail the job. After such an error, the operator holds its input until the barrier.
+ * not fail the job. After such an error, the operator holds its input until the barrier, or, with
+ * {@code StreamNode.defers_errors_in_version}, until a barrier that is not partial.
  */
 final class IncrementalOperator implements Operator {
   /** Keeps the tables of one evaluation in the cache, and little work for the barrier. */
@@ -84,8 +86,16 @@ final class IncrementalOperator implements Operator {
   private final OperatorState state;
   private final @Nullable ListSweeper sweeper;
   private final boolean canDeferErrors;
+  private final boolean defersErrorsInVersion;
+  private final BooleanSupplier isBarrierPartial;
   private boolean isAtBarrier;
   private @Nullable DeferredChanges deferredChanges;
+
+  /**
+   * The input that was deferred at partial barriers. While it is present all input is deferred,
+   * because a deletion must not precede its insertion.
+   */
+  private @Nullable HeldChanges heldChanges;
 
   /**
    * That of the previous barrier. Upstream operators emit earlier changes during the flush for the
@@ -103,8 +113,10 @@ final class IncrementalOperator implements Operator {
       OperatorSpecification specification,
       OperatorState state,
       @Nullable ChangeEvaluator evaluator,
-      LongSupplier effectiveWatermarkMicros) {
+      LongSupplier effectiveWatermarkMicros,
+      BooleanSupplier isBarrierPartial) {
     this.evaluator = evaluator;
+    this.isBarrierPartial = isBarrierPartial;
     this.effectiveWatermarkMicros = effectiveWatermarkMicros;
     this.state = state;
     node = specification.node().getStream().getIncremental();
@@ -145,6 +157,14 @@ final class IncrementalOperator implements Operator {
         inputs.size() == 1
             && overflow == null
             && body.hasNode(step -> step.hasAggregate() || step.hasWindow());
+    defersErrorsInVersion =
+        canDeferErrors
+            && specification.node().getStream().getDefersErrorsInVersion()
+            && !node.hasRowExpiry()
+            && !node.hasListExpiry();
+    if (state.hasRestoredStore(StoreNames.HELD_CHANGES)) {
+      var _ = openHeldChanges();
+    }
     sweeper =
         node.hasListExpiry()
             ? new ListSweeper(inputs.getFirst().stored, node.getListExpiry(), context)
@@ -158,8 +178,8 @@ final class IncrementalOperator implements Operator {
   @Override
   public void addBatch(int inputIndex, RowBatch batch) {
     state.recordInputTimes(inputIndex, batch);
-    if (deferredChanges != null) {
-      deferredChanges.addBatch(batch);
+    if (deferredChanges != null || heldChanges != null) {
+      openDeferredChanges().addBatch(batch);
       return;
     }
     Input input = inputs.get(inputIndex);
@@ -181,6 +201,17 @@ final class IncrementalOperator implements Operator {
 
   @Override
   public void flushOutput() {
+    if (isBarrierPartial.getAsBoolean() && (defersErrorsInVersion || heldChanges != null)) {
+      if (heldChanges == null) {
+        // The changes that still overflow are deferred again.
+        applyDeferredChanges();
+        applyChanges(inputs.getFirst());
+      }
+      holdDeferredChanges();
+      appliedWatermarkMicros = effectiveWatermarkMicros.getAsLong();
+      return;
+    }
+    releaseHeldChanges();
     isAtBarrier = true;
     applyDeferredChanges();
     inputs.reversed().forEach(this::applyChanges);
@@ -191,21 +222,70 @@ final class IncrementalOperator implements Operator {
     appliedWatermarkMicros = effectiveWatermarkMicros.getAsLong();
   }
 
-  private void deferChanges(Input input, List<RowBatch> insertions, List<RowBatch> deletions) {
-    boolean isChanging = input.definition.getIsChanging();
+  private DeferredChanges openDeferredChanges() {
     if (deferredChanges == null) {
+      Input input = inputs.getFirst();
       List<DataType> types = input.stored.getTypes();
       deferredChanges =
           new DeferredChanges(
-              isChanging ? Changes.addWeightType(types) : types,
+              input.definition.getIsChanging() ? Changes.addWeightType(types) : types,
               Ints.toArray(input.definition.getKeyColumnsList()),
               context);
     }
-    for (RowBatch rows : insertions) {
-      deferredChanges.addBatch(isChanging ? Changes.addWeights(rows, Changes.INSERTION) : rows);
+    return deferredChanges;
+  }
+
+  private void deferChanges(List<RowBatch> insertions, List<RowBatch> deletions) {
+    insertions.forEach(rows -> deferRows(rows, Changes.INSERTION));
+    deletions.forEach(rows -> deferRows(rows, Changes.DELETION));
+  }
+
+  private void deferRows(RowBatch rows, long weight) {
+    openDeferredChanges()
+        .addBatch(node.getInputs(0).getIsChanging() ? Changes.addWeights(rows, weight) : rows);
+  }
+
+  private HeldChanges openHeldChanges() {
+    if (heldChanges == null) {
+      heldChanges =
+          new HeldChanges(
+              inputs.getFirst().stored.getTypes(), node.getInputs(0).getKeyColumnsList(), state);
     }
-    for (RowBatch rows : deletions) {
-      deferredChanges.addBatch(Changes.addWeights(rows, Changes.DELETION));
+    return heldChanges;
+  }
+
+  /** Moves the deferred changes to a store, so that the checkpoint has them. */
+  private void holdDeferredChanges() {
+    if (deferredChanges == null) {
+      return;
+    }
+    try (DeferredChanges deferred = deferredChanges;
+        SpillScope scope = new SpillScope(context)) {
+      deferredChanges = null;
+      ChangeBuffer changes = new ChangeBuffer(inputs.getFirst().stored.getTypes(), scope);
+      deferred.emitRows(
+          rows ->
+              changes.addChanges(
+                  node.getInputs(0).getIsChanging()
+                      ? rows
+                      : Changes.addWeights(rows, Changes.INSERTION)));
+      openHeldChanges().addChanges(changes);
+    }
+  }
+
+  /** Moves the held changes to the deferred ones. */
+  private void releaseHeldChanges() {
+    if (heldChanges == null) {
+      return;
+    }
+    try (SpillScope scope = new SpillScope(context)) {
+      ChangeBuffer changes = new ChangeBuffer(inputs.getFirst().stored.getTypes(), scope);
+      heldChanges.moveChanges(changes);
+      heldChanges.removeStore();
+      heldChanges = null;
+      for (long weight : new long[] {Changes.INSERTION, Changes.DELETION}) {
+        changes.emitRows(weight, rows -> deferRows(rows, weight));
+      }
     }
   }
 
@@ -336,7 +416,7 @@ final class IncrementalOperator implements Operator {
             || e.getErrorCode().getCategory() != ErrorCode.Category.DATA) {
           throw e;
         }
-        deferChanges(input, insertions, deletions);
+        deferChanges(insertions, deletions);
         return OptionalLong.of(readRowCount);
       }
       RowSource neededRows = emitDifference(rows, input, newRows, newResult, scope);

@@ -149,6 +149,12 @@ final class OperatorState implements AutoCloseable {
     return emptyStore;
   }
 
+  /** Closes {@code store}, and omits it from later snapshots. */
+  void removeStore(KeyedStateStore store) {
+    stores.removeIf(named -> named.store().equals(store));
+    store.close();
+  }
+
   /**
    * Returns a number that no task of the operator has used in this execution or before the restored
    * checkpoint.

@@ -207,7 +207,12 @@ public final class StreamFragment implements AutoCloseable {
         settings.getUsesGeneralOperators()
             ? null
             : ChangeEvaluator.findEvaluator(specification).orElse(null);
-    return new IncrementalOperator(specification, state, evaluator, () -> effectiveWatermarkMicros);
+    return new IncrementalOperator(
+        specification,
+        state,
+        evaluator,
+        () -> effectiveWatermarkMicros,
+        () -> lastBarrier.getIsPartial());
   }
 
   /** Reads the bounded tables that the stream is joined with. Precedes the first batch. */

@@ -52,6 +52,11 @@ final class InputHolds {
     return heldRelations.computeIfAbsent(input, _ -> addHold(input, relation));
   }
 
+  /** Returns whether an overflow in {@code node} may wait for the end of a version. */
+  boolean canDeferErrors(LogicalNode node) {
+    return isEnabled && sources.readsVersions(node);
+  }
+
   /** The id identifies the held rows, so a resume can tell whether its plan continues them. */
   private StreamRelation addHold(LogicalNode input, StreamRelation relation) {
     String digest = digests.computeOperatorDigest(input);

@@ -552,6 +552,7 @@ final class RelationPlanner extends NodeAnalysis<StreamRelation> {
   private StreamNode.Builder createKeyedOperator(
       String kind, LogicalNode node, Optional<TimeBound> keyExpiry) {
     return createOperator(kind, node, keyExpiry)
+        .setDefersErrorsInVersion(keyExpiry.isEmpty() && holds.canDeferErrors(node))
         .setKeyConditions(KeyConditions.newBuilder().addAllConjuncts(node.getKeyConditions()));
   }
 

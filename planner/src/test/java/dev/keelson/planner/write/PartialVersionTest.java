@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query over followed tables fails only if it fails for whole versions of them. */
 final class PartialVersionTest {
@@ -100,6 +101,57 @@ final class PartialVersionTest {
       runner.takePartialCheckpoint();
 
       assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("zero");
+    }
+  }
+
+  /** The first query stores one row per group, and the others store the rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, SUM(a) FROM scans GROUP BY k",
+        "SELECT 1, SUM(a) FROM scans HAVING COUNT(*) > 0",
+        "SELECT k, SUM(a) FROM scans GROUP BY k HAVING COUNT(DISTINCT b) > 0 AND MAX(b) > 0",
+        "SELECT k, MAX(s) FROM (SELECT k, SUM(a) OVER (PARTITION BY k) AS s FROM scans) GROUP BY k"
+      })
+  void defersOverflowOfSumUntilVersionIsComplete(String query) {
+    JobPlan plan = planQuery(query);
+    for (long seed = 0; seed < 4; seed++) {
+      try (LocalStreamRunner runner = new LocalStreamRunner(plan, directory, new Random(seed))) {
+        addChange(runner, Long.MAX_VALUE - 9, 1, 1);
+        runner.takeCheckpoint();
+        addChange(runner, Long.MAX_VALUE - 8, 2, 1);
+        addChange(runner, 100, 3, 1);
+        runner.takePartialCheckpoint();
+        addChange(runner, 100, 3, -1);
+        addChange(runner, 2, 4, 1);
+        runner.takePartialCheckpoint();
+        runner.restart(plan);
+        addChange(runner, 2, 4, 1);
+        runner.takePartialCheckpoint();
+        assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, Long.MAX_VALUE - 9));
+
+        addChange(runner, Long.MAX_VALUE - 9, 1, -1);
+        runner.takeCheckpoint();
+        assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, Long.MAX_VALUE - 4));
+
+        runner.restart(plan);
+        addChange(runner, 1, 5, 1);
+        runner.takeCheckpoint();
+        assertThat(runner.getCommittedRows(0)).containsExactly(List.of(1L, Long.MAX_VALUE - 3));
+      }
+    }
+  }
+
+  @Test
+  void failsIfSumOfWholeVersionOverflows() {
+    try (LocalStreamRunner runner =
+        new LocalStreamRunner(
+            planQuery("SELECT k, SUM(a) FROM scans GROUP BY k"), directory, new Random(1))) {
+      addChange(runner, Long.MAX_VALUE, 0, 1);
+      addChange(runner, 1, 0, 1);
+      runner.takePartialCheckpoint();
+
+      assertThatThrownBy(runner::takeCheckpoint).hasMessageContaining("out of range");
     }
   }
 

@@ -41,6 +41,21 @@ final class ResumedRanges {
         .anyMatch(store -> !operatorIds.contains(StoreNames.getOperatorId(store)));
   }
 
+  /** Throws if {@code converted} changes the stores of an operator that has held changes. */
+  static void requireUnconvertedHolds(StreamCheckpoint original, StreamCheckpoint converted)
+      throws IncompatibleResumeException {
+    for (OperatorSnapshot store : original.getOperatorsList()) {
+      String operatorId = StoreNames.getOperatorId(store);
+      if (hasHeldChanges(store)
+          && store.getFilesCount() > 0
+          && converted.getOperatorsList().stream()
+              .filter(other -> StoreNames.getOperatorId(other).equals(operatorId))
+              .anyMatch(other -> !original.getOperatorsList().contains(other))) {
+        throw createPartialReadError("a version of a table");
+      }
+    }
+  }
+
   /**
    * Returns {@code plan} with the splits of its finite sources that the predecessor has yet to
    * read.

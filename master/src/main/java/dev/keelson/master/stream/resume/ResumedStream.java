@@ -56,6 +56,7 @@ public record ResumedStream(StreamPlan plan, StreamCheckpoint checkpoint, List<S
     StreamPlan plan = ResumedRanges.continueRanges(choosePlan(job, predecessor), predecessor);
     StreamCheckpoint previous =
         transfer.map(StateTransfer::checkpoint).orElse(predecessor.checkpoint());
+    ResumedRanges.requireUnconvertedHolds(predecessor.checkpoint(), previous);
     StreamCheckpoint.Builder checkpoint = previous.toBuilder().clearOperators();
     checkpoint.clearSources().addAllSources(predecessor.indexPositions().values());
     if (checkpoint.getCheckpointId() == 0 && checkpoint.getSourcesCount() == 0) {
