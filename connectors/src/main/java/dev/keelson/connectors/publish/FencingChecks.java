@@ -42,7 +42,7 @@ public final class FencingChecks {
       if (commit.isStream() && !ownerId.equals(commit.ownerId())) {
         throw new KeelsonException(
             ErrorCode.SINK_CONFLICT,
-            "%s holds the results of stream job %s; continue that job with --resume, or write to another table"
+            "%s holds the results of stream job %s; continue that job with --resume, or write to another table. A materialized view continues with REFRESH, and needs another dead-letter table to be filled again"
                 .formatted(tableName, ownerId));
       }
     }

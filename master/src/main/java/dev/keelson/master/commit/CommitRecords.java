@@ -1,13 +1,16 @@
 package dev.keelson.master.commit;
 
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.FailureCodec;
 import dev.keelson.protocol.control.PublishResponse;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LogRecord;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.Failure;
+import dev.keelson.protocol.plan.ViewJob;
 import java.util.List;
 
 /** Creates the log records that end a {@link SinkOperation}, with their messages for the user. */
@@ -27,7 +30,10 @@ public final class CommitRecords {
     String cause = "%s failed: %s".formatted(queued.describeStep(response), failure.getMessage());
     if (operation.submission().getIsStream()) {
       return createStreamEnd(
-          operation.jobId(), JobOutcome.FAILED, failure.toBuilder().setMessage(cause).build());
+          operation.jobId(),
+          operation.submission(),
+          JobOutcome.FAILED,
+          failure.toBuilder().setMessage(cause).build());
     }
     return createBatchEnd(
         operation.jobId(), JobOutcome.FAILED, failure.toBuilder().setMessage(cause).build());
@@ -40,7 +46,7 @@ public final class CommitRecords {
             ErrorCode.SERVICE_UNAVAILABLE,
             "The job ended while its commit was waiting (%s)".formatted(waitCause));
     return operation.submission().getIsStream()
-        ? createStreamEnd(operation.jobId(), JobOutcome.STOPPED, failure)
+        ? createStreamEnd(operation.jobId(), operation.submission(), JobOutcome.STOPPED, failure)
         : createBatchEnd(operation.jobId(), JobOutcome.CANCELLED, failure);
   }
 
@@ -62,6 +68,7 @@ public final class CommitRecords {
       LogRecord.Builder record =
           createStreamEnd(
               job.getJobId(),
+              job.getSubmission(),
               JobOutcome.ABANDONED,
               FailureCodec.createFailure(
                   ErrorCode.CANCELLED, "The operator has stopped the publication"));
@@ -83,10 +90,16 @@ public final class CommitRecords {
    * @param outcome applies only if the job has none yet
    */
   public static LogRecord.Builder createStreamEnd(
-      String jobId, JobOutcome outcome, Failure failure) {
+      String jobId, Submission submission, JobOutcome outcome, Failure failure) {
+    ViewJob view = submission.getViewJob();
+    String command =
+        submission.hasViewJob()
+            ? "REFRESH MATERIALIZED VIEW "
+                + new TableName(view.getSchemaName(), view.getTableName())
+            : "the script with --resume " + jobId;
     String message =
-        "%s. The job keeps its unpublished checkpoints. To publish them and continue, repair the sink and run the script with --resume %s"
-            .formatted(failure.getMessage(), jobId);
+        "%s. The job keeps its unpublished checkpoints. To publish them and continue, repair the sink and run %s"
+            .formatted(failure.getMessage(), command);
     if (FailureCodec.getErrorCode(failure) == ErrorCode.ROW_REJECTED) {
       message +=
           ". To continue without the rejected rows, resume with a 'stream.dead-letter-table' or with -D stream.rejected-rows=skip";

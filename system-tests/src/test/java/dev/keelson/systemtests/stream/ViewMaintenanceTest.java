@@ -243,7 +243,8 @@ class ViewMaintenanceTest {
       runFill("SET 'stream.dead-letter-table' = 'malformed';" + ON_DEMAND_VIEW);
 
       assertThatThrownBy(() -> runFill(REFRESH + " FULL"))
-          .hasMessageContaining("holds the results of stream job");
+          .hasMessageContainingAll("holds the results of stream job", "another dead-letter table")
+          .hasMessageNotContaining("run the script with --resume");
 
       runFill("SET 'stream.dead-letter-table' = 'other'; CREATE TABLE other;" + ON_DEMAND_VIEW);
       assertThat(readTotal()).isEqualTo("100");

@@ -202,7 +202,7 @@ record CommitResolver(
     if (intents.getHighestSequenceNumber() == 0) {
       throw new KeelsonException(
           ErrorCode.SINK_CONFLICT,
-          "%s holds the results of stream job %s; continue it with --resume, or delete %s"
+          "%s holds the results of stream job %s; continue it with --resume, or delete %s. A materialized view continues with REFRESH, and needs another dead-letter table to be filled again"
               .formatted(probe.table(), marker.get().ownerId(), copy.uri()));
     }
     return Optional.empty();
