@@ -268,6 +268,22 @@ class CatalogStorageTest {
     assertThat(catalog.runScript("TABLE s.w")).containsExactly(expectedRow);
   }
 
+  /** The expected failure of the known issue merge-3: both orders leave the same entry. */
+  @Test
+  void cannotDistinguishEarlierViewFromOneCreatedAfterAddedColumn() {
+    String view = "CREATE OR REPLACE VIEW s.v AS SELECT u.fee FROM s.t NATURAL JOIN s.u";
+    catalog.runScript(
+        "CREATE TABLE s.t AS SELECT 1 AS id; CREATE TABLE s.u AS SELECT 100 AS fee;" + view);
+    CatalogEntry earlierView = removeViewInputs();
+    assertThat(catalog.runScript("TABLE s.v")).containsExactly("100");
+
+    catalog.runScript("ALTER TABLE s.t ADD fee INT");
+
+    assertThat(catalog.runScript("TABLE s.v")).isEmpty();
+    catalog.runScript(view);
+    assertThat(removeViewInputs().getDefinition()).isEqualTo(earlierView.getDefinition());
+  }
+
   /** Gives view {@code s.v} the entry that e39a200f stored. */
   private CatalogEntry removeViewInputs() {
     CatalogEntry view = catalog.getSnapshot().findEntry(new TableName("s", "v")).orElseThrow();
