@@ -31,7 +31,12 @@ public final class TestRecords {
 
   /** {@code options} alternate keys and values. */
   public static TableOptions createOptions(String... options) {
-    TableDefinition.Builder table = TableDefinition.newBuilder().setName("test");
+    return createOptions(false, options);
+  }
+
+  public static TableOptions createOptions(boolean hasFormerValues, String... options) {
+    TableDefinition.Builder table =
+        TableDefinition.newBuilder().setName("test").setHasFormerValues(hasFormerValues);
     for (int index = 0; index < options.length; index += 2) {
       table.putOptions(options[index], options[index + 1]);
     }

@@ -25,9 +25,6 @@ import java.util.regex.Pattern;
 public final class TableOptions {
   public static final String CONNECTOR = "connector";
 
-  /** Has no effect, but makes a worker of e39a200f refuse the table as having an unknown option. */
-  public static final String REQUIRES_UPGRADE = "requires-workers-later-than-e39a200f";
-
   public static final String PATH = "path";
   public static final String VARIABLE_PREFIX = "${env:";
   public static final Pattern VARIABLE = Pattern.compile("\\$\\{env:([^}]*)}");
@@ -39,6 +36,11 @@ public final class TableOptions {
   public TableOptions(TableDefinition table, ConnectorContext context) {
     this.table = table;
     this.environment = context.environment();
+  }
+
+  /** Returns whether a format must give the values that the workers of e39a200f give. */
+  public boolean hasFormerValues() {
+    return table.getHasFormerValues();
   }
 
   public Optional<String> findString(String key) {
@@ -145,7 +147,7 @@ public final class TableOptions {
   /** Throws if the table has an option that has not been read. */
   public void rejectUnknownOptions() {
     for (String key : new TreeSet<>(table.getOptionsMap().keySet())) {
-      if (!knownKeys.contains(key) && !key.equals(REQUIRES_UPGRADE)) {
+      if (!knownKeys.contains(key)) {
         throw new KeelsonException(
             ErrorCode.INVALID_OPTION,
             "Table %s has the unknown option '%s'; expected one of %s"

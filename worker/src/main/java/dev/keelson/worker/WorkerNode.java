@@ -15,6 +15,7 @@ import dev.keelson.protocol.transport.Transport;
 import dev.keelson.protocol.transport.TransportServer;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
+import dev.keelson.spi.function.Release;
 import dev.keelson.storage.GuardedObjectStore;
 import dev.keelson.storage.ObjectStore;
 import dev.keelson.storage.ObjectStores;
@@ -278,6 +279,7 @@ public final class WorkerNode implements AutoCloseable {
     return WorkerDescriptor.newBuilder()
         .setWorkerId(configuration.nodeId())
         .setIncarnation(services.incarnation())
+        .setReleaseNumber(Release.CURRENT.getNumber())
         .setFollowsOrderlyStop(followsOrderlyStop)
         .setHostMarkerPath(hostMarker.toAbsolutePath().toString())
         .setRack(configuration.rack())

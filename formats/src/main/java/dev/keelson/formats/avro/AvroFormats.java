@@ -28,7 +28,7 @@ public final class AvroFormats {
     Schema schema =
         parseSchemaOption(options, key, columns)
             .orElseGet(() -> deriveSchema(options, key, columns, notNullNames));
-    return readColumns -> new PlainDecoder(schema, readColumns);
+    return readColumns -> new PlainDecoder(schema, readColumns, options.hasFormerValues());
   }
 
   /** Each record names its writer schema in a schema registry. */
@@ -37,7 +37,8 @@ public final class AvroFormats {
     SchemaRegistry registry =
         SchemaRegistry.parseOptions(options, prefix, SchemaRegistry.SchemaType.AVRO);
     Schema readerSchema = parseSchemaOption(options, prefix + "schema", columns).orElse(null);
-    return readColumns -> new ConfluentDecoder(registry, readerSchema, readColumns);
+    return readColumns ->
+        new ConfluentDecoder(registry, readerSchema, readColumns, options.hasFormerValues());
   }
 
   private static Optional<Schema> parseSchemaOption(
@@ -113,8 +114,8 @@ public final class AvroFormats {
     private final AvroReader reader;
     private final BinaryInput input = new BinaryInput();
 
-    PlainDecoder(Schema schema, List<Field> columns) {
-      super(columns);
+    PlainDecoder(Schema schema, List<Field> columns, boolean hasFormerValues) {
+      super(columns, hasFormerValues);
       reader = AvroReaders.createRecordReader(schema, null, columns, getSinks());
     }
 

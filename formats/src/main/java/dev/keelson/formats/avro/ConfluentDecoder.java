@@ -17,8 +17,12 @@ final class ConfluentDecoder extends SequentialDecoder {
   private final BinaryInput input = new BinaryInput();
   private final SchemaCache<AvroReader> readers;
 
-  ConfluentDecoder(SchemaRegistry registry, @Nullable Schema readerSchema, List<Field> columns) {
-    super(columns);
+  ConfluentDecoder(
+      SchemaRegistry registry,
+      @Nullable Schema readerSchema,
+      List<Field> columns,
+      boolean hasFormerValues) {
+    super(columns, hasFormerValues);
     this.readerSchema = readerSchema;
     this.columns = columns;
     readers = new SchemaCache<>(registry, this::parseSchema, ConfluentDecoder::createFailingReader);

@@ -117,7 +117,9 @@ public final class DebeziumFormat implements RecordFormat {
     return binaryMode;
   }
 
-  /** Returns whether an encoded value in a VARCHAR column is its JSON, as in e39a200f. */
+  /**
+   * Returns whether an encoded value in a VARCHAR or an ARRAY is read as its JSON, as in e39a200f.
+   */
   boolean keepsEncodedText() {
     return table.getHasFormerValues();
   }

@@ -69,7 +69,7 @@ final class FieldConverter {
     keepsEncodedText = format.keepsEncodedText();
     lacksPlaceholder = encoding.lacksPlaceholder(type);
     elementConverter =
-        type.kind() == TypeKind.ARRAY
+        type.kind() == TypeKind.ARRAY && !keepsEncodedText
             ? new FieldConverter(
                 new Field(column.name(), type.fields().getFirst().type()),
                 sink.listChildren().getFirst(),

@@ -62,15 +62,14 @@ final class FieldReader {
 
   private Object getDefaultObject() {
     boolean isText = sink.getType().kind() == TypeKind.VARCHAR;
+    boolean isUnsigned = UNSIGNED_TYPES.contains(field.getType()) && !sink.hasFormerValues();
     return switch (field.getDefaultValue()) {
       case EnumValueDescriptor constant ->
           isText ? constant.getName() : (Object) constant.getNumber();
       case ByteString bytes -> isText ? bytes.toStringUtf8() : bytes.toByteArray();
       case String text -> isText ? text : text.getBytes(UTF_8);
-      case Integer value when UNSIGNED_TYPES.contains(field.getType()) ->
-          Integer.toUnsignedLong(value);
-      case Long value when UNSIGNED_TYPES.contains(field.getType()) ->
-          new BigDecimal(Long.toUnsignedString(value));
+      case Integer value when isUnsigned -> Integer.toUnsignedLong(value);
+      case Long value when isUnsigned -> new BigDecimal(Long.toUnsignedString(value));
       case Object value -> value;
     };
   }

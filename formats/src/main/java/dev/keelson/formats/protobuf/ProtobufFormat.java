@@ -169,7 +169,7 @@ public final class ProtobufFormat implements RecordFormat {
             .orElse(null);
 
     Decoder(Descriptor type, List<Field> columns) {
-      super(columns);
+      super(columns, options.hasFormerValues());
       messageIndexes = new MessageIndexes(type, mapEntryKey, countsMapEntries);
       reader = new MessageReader(type, columns, getSinks(), readsDefaults, readsDefaults);
     }

@@ -16,8 +16,12 @@ public abstract class SequentialDecoder implements RecordDecoder {
   private final List<ValueSink> sinks;
 
   protected SequentialDecoder(List<Field> columns) {
+    this(columns, false);
+  }
+
+  protected SequentialDecoder(List<Field> columns, boolean hasFormerValues) {
     batch = new BatchParser(columns);
-    sinks = ValueSink.createSinks(batch);
+    sinks = ValueSink.createSinks(batch, hasFormerValues);
   }
 
   protected final List<ValueSink> getSinks() {

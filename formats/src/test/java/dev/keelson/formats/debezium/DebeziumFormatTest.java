@@ -200,6 +200,28 @@ class DebeziumFormatTest {
         .containsExactly(List.of(expectedDate, expectedDecimal));
   }
 
+  @Test
+  void batchJobOfEarlierReleaseKeepsEncodedArrayElements() {
+    List<Field> columns =
+        List.of(
+            new Field("days", createArrayType(DataType.VARCHAR)),
+            new Field("fees", createArrayType(DataType.ofDecimal(10, 2))));
+    String record =
+        """
+        {"schema":{"fields":[{"field":"after","fields":[
+        {"field":"days","type":"array","items":{"type":"int32","name":"io.debezium.time.Date"}},
+        {"field":"fees","type":"array","items":{"type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"}}}]}]},
+        "payload":{"op":"c","after":{"days":[20822],"fees":["1234"]}}}""";
+    RecordFormat format =
+        new DebeziumFormat(
+            TestRecords.createOptions(),
+            "",
+            TableDefinition.newBuilder().setHasFormerValues(true).build());
+
+    assertThat(TestRecords.decodeRecords(format, columns, List.of(record.getBytes(UTF_8))))
+        .containsExactly(List.of(List.of("20822"), List.of(new BigDecimal("1234.00"))));
+  }
+
   private static DataType createArrayType(DataType elementType) {
     return new DataType(TypeKind.ARRAY, 0, 0, List.of(new Field("element", elementType)));
   }

@@ -44,7 +44,13 @@ public final class StreamCoordinator {
     jobs.put(
         definition.jobId(),
         new StreamJob(
-            definition, publications, epoch, protocolVersion, workers, actions::add, nowMillis));
+            definition,
+            publications,
+            epoch,
+            protocolVersion,
+            new WorkerPool(workers, definition.plan().getMinWorkerReleaseNumber()),
+            actions::add,
+            nowMillis));
   }
 
   /** Cancels the job's tasks and forgets the job. */

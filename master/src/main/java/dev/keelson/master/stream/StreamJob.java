@@ -509,7 +509,7 @@ final class StreamJob {
     long durationMillis = nowMillis - workers.getUnhealthySinceMillis(slot);
     return switch (health) {
       case HEALTHY -> false;
-      case RESTARTED, STOPPED -> true;
+      case RESTARTED, STOPPED, OUTDATED -> true;
       case UNREGISTERED -> nowMillis >= adoptionDeadlineMillis;
       case DISCONNECTED -> durationMillis >= RECONNECTION_TIMEOUT_MILLIS;
       case SUSPECT ->
@@ -668,7 +668,7 @@ final class StreamJob {
       }
       return Optional.of(
           workers.getUsableSlotCount() == 0
-              ? "waiting for a worker"
+              ? "waiting for a worker" + (workers.hasOutdatedWorker() ? " of this release" : "")
               : lastRestartCause == null ? "starting" : "restarting because " + lastRestartCause);
     }
     if (!execution.isRunning()) {

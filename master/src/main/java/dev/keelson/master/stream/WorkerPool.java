@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /** The latest status of each worker, and the slots that executions reserve. */
@@ -28,14 +29,31 @@ final class WorkerPool {
     /** The worker has announced its exit, and has ended or become silent. */
     STOPPED,
     RESTARTED,
+    /** The worker's release would give the job other results. */
+    OUTDATED,
     DRAINING,
     SLOW
   }
 
-  private final Map<String, WorkerStatus> workers = new TreeMap<>();
-  private final Map<String, Integer> reservedSlotCounts = new HashMap<>();
+  private final Map<String, WorkerStatus> workers;
+  private final Map<String, Integer> reservedSlotCounts;
+  private final AtomicReference<Set<String>> reservedWorkerIds;
+  private final int minReleaseNumber;
 
-  private volatile Set<String> reservedWorkerIds = Set.of();
+  WorkerPool() {
+    workers = new TreeMap<>();
+    reservedSlotCounts = new HashMap<>();
+    reservedWorkerIds = new AtomicReference<>(Set.of());
+    minReleaseNumber = 0;
+  }
+
+  /** Creates a view of {@code pool} in which the workers of earlier releases are not usable. */
+  WorkerPool(WorkerPool pool, int minReleaseNumber) {
+    workers = pool.workers;
+    reservedSlotCounts = pool.reservedSlotCounts;
+    reservedWorkerIds = pool.reservedWorkerIds;
+    this.minReleaseNumber = minReleaseNumber;
+  }
 
   void updateWorker(WorkerStatus status) {
     workers.put(status.getWorkerId(), status);
@@ -55,14 +73,18 @@ final class WorkerPool {
         : Health.RESTARTED;
   }
 
-  private static Health getHealth(WorkerStatus worker) {
+  private Health getHealth(WorkerStatus worker) {
     if (worker.lifecycle() == Lifecycle.STOPPED
         || (worker.lifecycle().isExitAnnounced() && !worker.isResponsive())) {
       return Health.STOPPED;
     }
     return switch (worker.liveness()) {
       case RESPONSIVE ->
-          worker.isLeaving() ? Health.DRAINING : worker.isSlow() ? Health.SLOW : Health.HEALTHY;
+          worker.descriptor().getReleaseNumber() < minReleaseNumber
+              ? Health.OUTDATED
+              : worker.isLeaving()
+                  ? Health.DRAINING
+                  : worker.isSlow() ? Health.SLOW : Health.HEALTHY;
       case SILENT, SUSPECT, LOST_AFTER_SILENCE -> Health.SUSPECT;
       case DISCONNECTED, EXITED, LOST_AFTER_EXIT -> Health.DISCONNECTED;
     };
@@ -82,6 +104,10 @@ final class WorkerPool {
   boolean hasUsableWorkerOutside(Set<String> workerIds) {
     return listUsableWorkers().stream()
         .anyMatch(worker -> !workerIds.contains(worker.getWorkerId()));
+  }
+
+  boolean hasOutdatedWorker() {
+    return workers.values().stream().anyMatch(worker -> getHealth(worker) == Health.OUTDATED);
   }
 
   boolean isRegistered(String workerId) {
@@ -111,7 +137,7 @@ final class WorkerPool {
   }
 
   Set<String> getReservedWorkerIds() {
-    return reservedWorkerIds;
+    return Objects.requireNonNull(reservedWorkerIds.get());
   }
 
   int getReservedSlotCount(String workerId) {
@@ -196,7 +222,7 @@ final class WorkerPool {
     for (Slot slot : placement.getSlotsList()) {
       reservedSlotCounts.merge(slot.getWorkerId(), 1, Integer::sum);
     }
-    reservedWorkerIds = Set.copyOf(reservedSlotCounts.keySet());
+    reservedWorkerIds.set(Set.copyOf(reservedSlotCounts.keySet()));
   }
 
   void releaseSlots(StreamPlacement placement) {
@@ -204,7 +230,7 @@ final class WorkerPool {
       reservedSlotCounts.computeIfPresent(
           slot.getWorkerId(), (_, count) -> count == 1 ? null : count - 1);
     }
-    reservedWorkerIds = Set.copyOf(reservedSlotCounts.keySet());
+    reservedWorkerIds.set(Set.copyOf(reservedSlotCounts.keySet()));
   }
 
   List<WorkerDescriptor> listUsableWorkers() {

@@ -3,9 +3,6 @@ package dev.keelson.planner.migration;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.PlanNode;
-import dev.keelson.protocol.plan.Stage;
-import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.function.Release;
 import java.util.List;
 
@@ -30,30 +27,20 @@ public final class MixedReleases {
         .toList();
   }
 
-  /** Makes all workers read a batch job's values as those of the previous release do. */
+  /**
+   * Makes all workers read and compute a batch job's values as those of the previous release do.
+   */
   public static JobPlan selectBatchRelease(JobPlan plan, int protocolVersion) {
     return protocolVersion >= MIN_PROTOCOL_VERSION
         ? plan
         : plan.toBuilder().setSettings(plan.getSettings().toBuilder().clearReleaseNumber()).build();
   }
 
-  /** Returns a plan to deploy, whose sources a worker refuses if it would give other results. */
+  /** Returns a plan to deploy, which runs on no worker that would give other results. */
   public static JobPlan excludePreviousWorkers(
       JobPlan plan, StreamCheckpoint checkpoint, int protocolVersion) {
-    if (protocolVersion >= MIN_PROTOCOL_VERSION || listChangeIds(plan, checkpoint).isEmpty()) {
-      return plan;
-    }
-    JobPlan.Builder result = plan.toBuilder();
-    for (Stage.Builder stage : result.getStreamBuilder().getStagesBuilderList()) {
-      for (PlanNode.Builder node : stage.getFragmentBuilder().getNodesBuilderList()) {
-        if (node.getStream().hasSource()) {
-          node.getStreamBuilder()
-              .getSourceBuilder()
-              .getTableBuilder()
-              .putOptions(TableOptions.REQUIRES_UPGRADE, "");
-        }
-      }
-    }
-    return result.build();
+    return protocolVersion >= MIN_PROTOCOL_VERSION || listChangeIds(plan, checkpoint).isEmpty()
+        ? plan
+        : plan.toBuilder().setMinWorkerReleaseNumber(Release.CURRENT.getNumber()).build();
   }
 }

@@ -17,9 +17,7 @@ import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.control.StreamDeployment;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
-import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.ConnectorRegistry;
-import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.testservices.KafkaServer;
@@ -216,22 +214,13 @@ final class KafkaStreamPlanTest {
 
   @ParameterizedTest
   @CsvSource({"avro, 6, true", "avro, 7, false", "json, 6, false"})
-  void changedJobHasOptionThatPreviousWorkersRefuse(
-      String format, int protocolVersion, boolean isRefused) {
+  void changedJobExcludesPreviousWorkers(String format, int protocolVersion, boolean isExcluded) {
     JobPlan plan =
         MixedReleases.excludePreviousWorkers(
             planCopy(format), StreamCheckpoint.getDefaultInstance(), protocolVersion);
-    TableDefinition table =
-        plan.getStream().getStagesList().stream()
-            .flatMap(stage -> stage.getFragment().getNodesList().stream())
-            .filter(node -> node.getStream().hasSource())
-            .map(node -> node.getStream().getSource().getTable())
-            .findFirst()
-            .orElseThrow();
 
-    assertThat(table.containsOptions(TableOptions.REQUIRES_UPGRADE)).isEqualTo(isRefused);
-    assertThat(new ConnectorRegistry(LocalJobRunner.createContext(directory)).createSource(table))
-        .isNotNull();
+    assertThat(plan.getMinWorkerReleaseNumber())
+        .isEqualTo(isExcluded ? Release.CURRENT.getNumber() : 0);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.keelson.worker.batch;
 import com.google.protobuf.ByteString;
 import dev.keelson.execution.join.SharedJoinBuilds;
 import dev.keelson.execution.memory.MemoryManager;
+import dev.keelson.execution.migration.PreviousKernels;
 import dev.keelson.protocol.control.InputStage;
 import dev.keelson.protocol.control.PartitionHistogram;
 import dev.keelson.protocol.control.StageDefinition;
@@ -52,7 +53,7 @@ final class StageRuntime {
   private long meanRunMicros = INITIAL_RUN_MICROS;
 
   StageRuntime(StageDefinition definition, MemoryManager memoryManager) {
-    this.definition = definition;
+    this.definition = PreviousKernels.selectKernels(definition);
     this.memoryManager = memoryManager;
   }
 

@@ -1,0 +1,46 @@
+package dev.keelson.execution.migration;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.keelson.protocol.control.StageDefinition;
+import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Fragment;
+import dev.keelson.spi.function.Release;
+import java.util.List;
+
+/** Gives a batch task the function results of e39a200f, whose workers may run its job too. */
+public final class PreviousKernels {
+  private PreviousKernels() {}
+
+  /**
+   * Returns the stage to run, which differs from {@code stage} if its job was planned before
+   * protocol version 7 became active. A call that already names a release keeps it.
+   */
+  public static StageDefinition selectKernels(StageDefinition stage) {
+    return stage.getSettings().getReleaseNumber() == 0
+        ? stage.toBuilder().setFragment((Fragment) rewriteCalls(stage.getFragment())).build()
+        : stage;
+  }
+
+  private static Message rewriteCalls(Message message) {
+    Message.Builder result = message.toBuilder();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField()) {
+                result.setField(field, rewriteValue(value));
+              }
+            });
+    if (result instanceof Call.Builder call && call.getFormerRelease() == 0) {
+      call.setFormerRelease(Release.FOURTH.getNumber());
+    }
+    return result.build();
+  }
+
+  private static Object rewriteValue(Object value) {
+    return value instanceof List<?> elements
+        ? elements.stream().map(PreviousKernels::rewriteValue).toList()
+        : rewriteCalls((Message) value);
+  }
+}
