@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** An unfinished assignment: queued, fetching, ready or running. Belongs to the event loop. */
 final class Attempt {
   final Assignment assignment;
+  final AttemptTimeline timeline = new AttemptTimeline();
 
   /** Null for a copy. */
   final @Nullable StageRuntime stage;
@@ -107,6 +108,7 @@ final class Attempt {
     broadcastInputs.values().forEach(input -> inputStates.put(input.getState(), input));
     if (fetchCost == null && isReady()) {
       fetchCost = FetchCounters.readCounters(fetcher).subtractCounters(fetchStart);
+      timeline.recordReadiness();
     }
   }
 

@@ -317,6 +317,7 @@ public final class BatchRuntime implements AutoCloseable {
 
   private void removeAttempt(Attempt attempt) {
     attempts.remove(attempt.getId());
+    attempt.timeline.logEnd(attempt.assignment);
     prefetcher.closeInputs(attempt);
     StageRuntime stage = attempt.stage;
     if (stage != null && --stage.unfinishedTaskCount == 0) {
@@ -441,6 +442,7 @@ public final class BatchRuntime implements AutoCloseable {
       attempt.run = run;
       attempt.chain = chain;
       attempt.slotOwner = first;
+      attempt.timeline.recordStart();
     }
     if (chain.getAttempts().size() > 1) {
       services.eventLoop().scheduleOnce(TaskChain.MAX_DURATION, () -> stopChain(chain));
@@ -546,6 +548,7 @@ public final class BatchRuntime implements AutoCloseable {
       attempt.stage.addHistograms(success.histograms());
     }
     reporter.reportResult(success.result());
+    attempt.timeline.recordResult(success.result());
     removeAttempt(attempt);
   }
 
