@@ -150,6 +150,7 @@ of its decision; the [manual](../README.md#documentation) describes the present.
 - [TPC-H and TPC-DS against DuckDB](tpc-queries.md)
 - [Scale: the bottleneck at 20, 60, 600 and 1,000 workers](scale.md)
 - [The night run on 598 workers, beside the first release](night-run-at-scale.md)
+- [Where the night run's time goes on 600 workers](time-profile.md)
 - [600 workers on one machine](packed-cluster.md)
 - [300 million scans per worker](real-volume.md)
 - [Earlier figures](first-release-figures.md)

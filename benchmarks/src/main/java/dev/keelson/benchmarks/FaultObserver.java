@@ -18,6 +18,9 @@ final class FaultObserver {
   /** After an election every worker is absent for a sample or two. */
   private static final int MIN_ABSENT_SAMPLE_COUNT = 4;
 
+  /** A worker that is excluded as slow still answers. */
+  private static final Set<String> RESPONSIVE_STATES = Set.of(NodeStatus.ALIVE_STATE, "EXCLUDED");
+
   private final Map<String, Integer> absentSampleCounts = new HashMap<>();
   private final Set<String> returnedWorkerIds = new HashSet<>();
   private final long firstEpoch;
@@ -32,7 +35,7 @@ final class FaultObserver {
   private static Set<String> findAliveWorkers(ClusterStatus status) {
     return status.nodes().stream()
         .filter(node -> node.role().equals(NodeStatus.WORKER_ROLE))
-        .filter(node -> node.state().equals(NodeStatus.ALIVE_STATE))
+        .filter(node -> RESPONSIVE_STATES.contains(node.state()))
         .map(NodeStatus::id)
         .collect(Collectors.toSet());
   }

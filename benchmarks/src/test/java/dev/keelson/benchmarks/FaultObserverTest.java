@@ -37,23 +37,28 @@ class FaultObserverTest {
             "Observed: 1 workers were silent and returned, the leader did not change, and 1 workers are gone.");
   }
 
+  @Test
+  void doesNotTakeSlowWorkerForFault() {
+    for (int count = 0; count < 10; count++) {
+      observer.addSample(createStatusInState(1, "EXCLUDED", "a", "b"));
+    }
+    assertThat(observer.listUnobservedFaults(ALL_KINDS)).contains(Kind.WORKER_LOSS);
+
+    observer.addSample(createStatus(1, "a", "b"));
+    assertThat(observer.listUnobservedFaults(ALL_KINDS)).contains(Kind.RACK_PAUSE);
+  }
+
   private static ClusterStatus createStatus(long epoch, String... aliveWorkerIds) {
+    return createStatusInState(epoch, NodeStatus.ALIVE_STATE, aliveWorkerIds);
+  }
+
+  private static ClusterStatus createStatusInState(long epoch, String state, String... workerIds) {
     return new ClusterStatus(
         "cluster",
         epoch,
         0,
-        Stream.of(aliveWorkerIds)
-            .map(
-                id ->
-                    new NodeStatus(
-                        id,
-                        NodeStatus.WORKER_ROLE,
-                        "rack",
-                        "",
-                        NodeStatus.ALIVE_STATE,
-                        false,
-                        1,
-                        0))
+        Stream.of(workerIds)
+            .map(id -> new NodeStatus(id, NodeStatus.WORKER_ROLE, "rack", "", state, false, 1, 0))
             .toList());
   }
 }
