@@ -36,6 +36,7 @@ public final class BrokerClient implements AutoCloseable {
   private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
   private final NetworkClient client;
+  private final MetadataFallback fallback;
   private long metadataRequestCount;
 
   public BrokerClient(KafkaTable table, AbstractConfig configuration) {
@@ -62,8 +63,7 @@ public final class BrokerClient implements AutoCloseable {
             new ClusterResourceListeners()) {
           @Override
           protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            metadataRequestCount++;
-            return MetadataRequest.Builder.forTopicNames(topics, false);
+            return createMetadataRequest(topics);
           }
         };
     List<String> servers = configuration.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
@@ -79,6 +79,14 @@ public final class BrokerClient implements AutoCloseable {
                 apiVersions,
                 time,
                 logContext);
+    fallback =
+        new MetadataFallback(
+            client, apiVersions, metadata, () -> createMetadataRequest(topics), time);
+  }
+
+  private MetadataRequest.Builder createMetadataRequest(List<String> topics) {
+    metadataRequestCount++;
+    return MetadataRequest.Builder.forTopicNames(topics, false);
   }
 
   /** Returns how often the client has refreshed its metadata, or begun to. */
@@ -105,6 +113,11 @@ public final class BrokerClient implements AutoCloseable {
   public boolean prepareConnection(Node broker) {
     NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     return client.ready(broker, time.milliseconds());
+  }
+
+  /** The callbacks of its pending requests are called in the next {@link #pollNetwork}. */
+  public void closeConnection(Node broker) {
+    client.disconnect(broker.idString());
   }
 
   public boolean hasConnectionFailed(Node broker) {
@@ -158,6 +171,7 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Receives at most one response per connection. */
   public void pollNetwork(long timeoutMillis) {
+    fallback.sendRequests();
     client.poll(timeoutMillis, time.milliseconds());
     metadata.maybeThrowAnyException();
   }

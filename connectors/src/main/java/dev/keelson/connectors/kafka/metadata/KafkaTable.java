@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -135,9 +136,16 @@ public final class KafkaTable {
     return runRequest(() -> getClients().createAdmin(configuration));
   }
 
-  /** Returns, without blocking, a client for requests that do not concern the topic. */
+  /** Returns a client for requests that do not concern the topic. */
   Admin createClusterAdmin() {
-    return runRequest(() -> getClients().createAdmin(createAdminConfiguration()));
+    Map<String, Object> configuration = createAdminConfiguration();
+    configuration.put(
+        AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, runRequest(this::probeBootstrapServers));
+    return runRequest(() -> getClients().createAdmin(configuration));
+  }
+
+  private String probeBootstrapServers() throws ExecutionException, InterruptedException {
+    return new BrokerProbe(new AdminClientConfig(createAdminConfiguration())).findBroker();
   }
 
   private Map<String, Object> createAdminConfiguration() {
@@ -153,8 +161,7 @@ public final class KafkaTable {
   private String findBroker() {
     return runRequest(
         () -> {
-          String address =
-              new BrokerProbe(new AdminClientConfig(createAdminConfiguration())).findBroker();
+          String address = probeBootstrapServers();
           Map<String, Object> configuration =
               createFetchConfiguration(Duration.ofMillis(500)).originals();
           configuration.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, address);

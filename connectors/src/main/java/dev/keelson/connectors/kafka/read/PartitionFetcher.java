@@ -49,6 +49,7 @@ final class PartitionFetcher implements AutoCloseable {
   private static final int MAX_THROTTLED_FETCH_BYTES = 1 << 20;
   private static final long LOG_END_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
   static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
 
@@ -129,6 +130,10 @@ final class PartitionFetcher implements AutoCloseable {
 
     boolean isIdle;
     long requestTimeMillis;
+
+    /** When the pending request was sent, or last found to be unanswered. */
+    long requestNanos;
+
     boolean canDetectTruncation;
 
     /** Finds the records that a failed follower keeps above the high watermark. */
@@ -247,6 +252,7 @@ final class PartitionFetcher implements AutoCloseable {
         fetched.stream().mapToLong(FetchedBatches::getByteCount).sum()
             >= configuration.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG);
     leaders.pollDiscovery();
+    brokers.values().forEach(this::checkSilentBroker);
     if (!checkTopicId()) {
       return false;
     }
@@ -281,6 +287,22 @@ final class PartitionFetcher implements AutoCloseable {
       }
     }
     return hasSent;
+  }
+
+  /** Keeps the partitions of a paused broker from waiting for the timeout of their request. */
+  private void checkSilentBroker(BrokerState broker) {
+    if (broker.requestedPartitions.isEmpty()
+        || broker.response != null
+        || System.nanoTime() - broker.requestNanos < SILENCE_TIMEOUT_NANOS) {
+      return;
+    }
+    broker.requestNanos = System.nanoTime();
+    client.getMetadata().requestUpdate(false);
+    if (broker.requestedPartitions.stream()
+        .flatMap(state -> client.getMetadata().currentLeader(state.partition).leader.stream())
+        .anyMatch(leader -> leader.id() != broker.node.id())) {
+      client.closeConnection(broker.node);
+    }
   }
 
   /** Returns whether a query was due. The broker answers it before the fetch that follows. */
@@ -357,6 +379,7 @@ final class PartitionFetcher implements AutoCloseable {
     broker.requestedPartitions = states;
     broker.hasQueriedLogEnds = false;
     broker.requestTimeMillis = System.currentTimeMillis();
+    broker.requestNanos = System.nanoTime();
     client.sendRequest(
         leader,
         request,
