@@ -8,6 +8,6 @@
 
 **Fix.** The marker records which text each column has (linkage-10). For a marker of e39a200f, the commit tries both texts.
 
-A role with only column privileges still needs `sink.last-applied-commit` after `DROP COLUMN`. It can compute neither the checksum nor the age of the rows, so nothing shows that they are unchanged.
+A renamed column is found by its number, which needs no further privilege. After `DROP COLUMN`, a role with only column privileges needs `SELECT (xmin)` or `sink.last-applied-commit`. Otherwise it can compute neither the checksum nor the age of the rows, so nothing shows that they are unchanged.
 
-**Test.** `PostgresColumnChangeTest.verifiesDroppedColumnsThatHadNarrowerDeclaredTypes`.
+**Test.** `PostgresColumnChangeTest.verifiesDroppedColumnsThatHadNarrowerDeclaredTypes` and `verifiesAlteredTableWithColumnPrivileges`.

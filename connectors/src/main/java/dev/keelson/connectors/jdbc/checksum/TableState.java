@@ -2,7 +2,10 @@ package dev.keelson.connectors.jdbc.checksum;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /**
  * What a stream job's marker records about its table.
@@ -14,6 +17,7 @@ import java.util.OptionalLong;
  * @param horizonId a row with a later transaction id is not known to be as old as the last commit
  * @param addedRowCount by how many rows the last commit has enlarged a table that had rows
  * @param typeBits selects the hashed text of each column; absent in the markers of e39a200f
+ * @param columnNumbers the {@code attnum} of each hashed column, which a rename keeps; may be empty
  */
 public record TableState(
     RowChecksum checksum,
@@ -24,7 +28,8 @@ public record TableState(
     long precedingId,
     long horizonId,
     long addedRowCount,
-    OptionalLong typeBits) {
+    OptionalLong typeBits,
+    List<Long> columnNumbers) {
 
   /** {@code details} is the result of {@link #formatDetails}. */
   public static TableState parseState(RowChecksum checksum, boolean hasRows, String details) {
@@ -38,7 +43,8 @@ public record TableState(
         numbers[4],
         numbers[5],
         numbers[6],
-        numbers.length > 7 ? OptionalLong.of(numbers[7]) : OptionalLong.empty());
+        numbers.length > 7 ? OptionalLong.of(numbers[7]) : OptionalLong.empty(),
+        Arrays.stream(numbers).skip(8).boxed().toList());
   }
 
   /** Returns the components for which the marker table has no column. */
@@ -52,6 +58,7 @@ public record TableState(
             precedingId,
             horizonId,
             addedRowCount)
-        + (typeBits.isPresent() ? "," + typeBits.getAsLong() : "");
+        + (typeBits.isPresent() ? "," + typeBits.getAsLong() : "")
+        + columnNumbers.stream().map(number -> "," + number).collect(Collectors.joining());
   }
 }

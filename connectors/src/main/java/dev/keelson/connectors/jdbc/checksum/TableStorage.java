@@ -60,8 +60,9 @@ public record TableStorage(SqlSession session, TableName name) {
             session.execute(
                 TableName.WITH_RELATED_TABLES
                     + """
-                    SELECT CAST(oid AS regclass) FROM pg_class WHERE oid = ANY (ARRAY (TABLE related)) AND relkind = 'r'
-                      AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid
+                    SELECT CAST(oid AS regclass) FROM pg_class WHERE oid = ANY (ARRAY (TABLE related))
+                      AND CASE relkind WHEN 'r' THEN has_column_privilege(oid, 'xmin', 'SELECT') END
+                      AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid
                     """,
                 name.getQualifiedName()),
             List::getFirst);

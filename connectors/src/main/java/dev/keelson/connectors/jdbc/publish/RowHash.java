@@ -1,5 +1,7 @@
 package dev.keelson.connectors.jdbc.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -8,10 +10,12 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.jdbc.checksum.RowChecksum;
 import dev.keelson.connectors.jdbc.checksum.TableState;
 import dev.keelson.connectors.jdbc.metadata.PostgresTypes;
+import dev.keelson.connectors.jdbc.metadata.SqlSession;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,7 +27,7 @@ import java.util.stream.IntStream;
  * The hash of the columns that a job writes. It is part of the stored markers, and does not change
  * when a column gets a wider type.
  *
- * @param columns in the order of their names
+ * @param columns in the order of the names that they had when the hash was stored
  * @param isReturnable whether an INSERT can always return the hash. That fails for some views, and
  *     for a row that row security hides.
  * @param storedTypeBits replaces {@link #computeDeclaredTypeBits}, because the jobs that write a
@@ -137,6 +141,48 @@ record RowHash(List<TargetColumn> columns, boolean isReturnable, OptionalLong st
         searchColumnChanges(ImmutableSet.copyOf(columns), formerDigest)
             .or(() -> searchColumnChanges(allColumns, formerDigest));
     return formerHash.isPresent() ? createHash(target, formerHash.get().columns) : formerHash;
+  }
+
+  /** Returns {@link TableState#columnNumbers}, or nothing if the type bits lack some columns. */
+  List<Long> readColumnNumbers(TargetTable target) throws SQLException {
+    if (columns.size() > Long.SIZE) {
+      return List.of();
+    }
+    Map<String, Long> numbersByName = readNumbersByName(target);
+    return columns.stream()
+        .map(column -> requireNonNull(numbersByName.get(column.name())))
+        .toList();
+  }
+
+  /** Returns the hash of {@code state}, if the role can read all its columns under any names. */
+  static Optional<RowHash> findRenamedHash(TargetTable target, TableState state)
+      throws SQLException {
+    Map<String, Long> numbersByName = readNumbersByName(target);
+    List<Long> numbers = state.columnNumbers();
+    List<TargetColumn> columns =
+        TargetColumn.listStoredColumns(target.session(), target.getQualifiedName()).stream()
+            .filter(column -> numbers.contains(numbersByName.get(column.name())))
+            .sorted(
+                Comparator.comparingInt(
+                    column -> numbers.indexOf(numbersByName.get(column.name()))))
+            .toList();
+    return numbers.isEmpty() || columns.size() < numbers.size()
+        ? Optional.empty()
+        : createHash(target, columns)
+            .map(hash -> new RowHash(columns, hash.isReturnable, state.typeBits()));
+  }
+
+  private static Map<String, Long> readNumbersByName(TargetTable target) throws SQLException {
+    return target
+        .session()
+        .execute(
+            "SELECT attname, attnum FROM pg_attribute WHERE attrelid = CAST(? AS regclass) AND attnum > 0 AND NOT attisdropped",
+            target.getQualifiedName())
+        .stream()
+        .collect(
+            Collectors.toMap(
+                row -> SqlSession.quoteIdentifier(row.getFirst()),
+                row -> Long.parseLong(row.getLast())));
   }
 
   /** Adds or removes ever more of {@code candidates} until the columns have {@code digest}. */

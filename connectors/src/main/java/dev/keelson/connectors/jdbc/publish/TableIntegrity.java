@@ -107,6 +107,10 @@ final class TableIntegrity {
           ? findDifference(formerHash.get().assumeFloatOrDateTypes(), state)
           : difference;
     }
+    Optional<RowHash> renamedHash = RowHash.findRenamedHash(target, state);
+    if (renamedHash.isPresent()) {
+      return findDifference(renamedHash.get(), state);
+    }
     if (isRewritten) {
       return Optional.of("it was rewritten, and its checksum covers other columns");
     }
@@ -191,7 +195,8 @@ final class TableIntegrity {
                 ? storage.readWriterHorizon(previous.get().horizonId(), marker.transactionId())
                 : marker.transactionId(),
             hadRows ? change.rowCount() : 0,
-            rowHash.stream().mapToLong(RowHash::getTypeBits).findFirst());
+            rowHash.stream().mapToLong(RowHash::getTypeBits).findFirst(),
+            rowHash.isPresent() ? rowHash.get().readColumnNumbers(target) : List.of());
     storeState(state, checksum);
   }
 
