@@ -2,4 +2,3 @@
 
 | Area | Lead | Evidence |
 |---|---|---|
-| Materialized views | The refusal of workflow-4 advises `--resume`, which a view refuses. | Reading |
