@@ -28,7 +28,8 @@ They were compared by their failure cases. Only the chosen ones were built.
 | | Always while the snapshot is opened | A long copy would defer the commits of the topic's writer, and fail beyond the deferral's 30 s. |
 | | Freely, unless the job reads another sink of the writer; then for 3 s while the snapshot is opened | Chosen. `ReadIsolation` repeats a submission that a commit overlaps. |
 
-One proof remains, `ActiveSegmentProbe`: records in the last segment have replaced nothing yet. Without it, any old offset gap in a busy topic would move the end.
+`ActiveSegmentProbe` proves that records in the last segment have replaced nothing yet. Without it, any old offset gap in a busy topic would move the end.
+Where the end cannot move, `LaterKeyProbe` tries a second proof: every later key still has an earlier record.
 
 A copy can also read a record and miss its tombstone, if that expires in between. So the copier counts the records before each partition's last gap again,
 and [compares their keys](bugs/kafka/L9-slow-compaction-expires-tombstone.md) if any has disappeared.
@@ -55,8 +56,7 @@ A first design warned on every busy topic; `DescribeProducers` now shows when no
 A sum over 6 million records took 2.0 s without a primary key, and 18.4 s as upserts of 3 million keys. Each is one run on workers of 512m, on four cores of a
 host with a load average of 60. The sort uses one thread, so it is the first thing to distribute.
 
-A submission waits for open transactions, also for those of this cluster. A read to a fixed offset is refused in one case that `CompactionProbe` accepted:
-a compacted partition all of whose later keys still have an earlier record.
+A submission waits for open transactions, also for those of this cluster.
 
 ## Tests that the contract changed
 

@@ -13,3 +13,4 @@ a record before the end. Without either, a later key may be new or may have lost
 **Test.** `KafkaBatchReadTest.compactedReadBesideAnotherTableKeepsItsEndOrFails` and `PartialCommitTest.sourceLearnsWhetherALaterInputSharesItsWriter`.
 
 A [contract](../../bounded-topics.md) has since replaced this fix and its test. `KafkaBatchReadTest` and `KafkaUpsertReadTest` cover it.
+The contract had dropped the second proof, which `LaterKeyProbe` restores; see `KafkaBatchReadTest.compactedReadKeepsAFixedEndIfEachLaterKeyStillHasAnEarlierRecord`.

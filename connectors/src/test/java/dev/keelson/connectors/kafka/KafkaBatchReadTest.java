@@ -357,6 +357,32 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(read.readRows(0)).extracting(List::getFirst).containsExactly(2L, 4L);
   }
 
+  /**
+   * The key c is new, but it could also have lost its record, which is the known issue ledger-6.
+   */
+  @Test
+  void compactedReadKeepsAFixedEndIfEachLaterKeyStillHasAnEarlierRecord() throws Exception {
+    var _ = planReadOfTwoKeys();
+    configureTopic(Map.of("min.compaction.lag.ms", "3600000"));
+    // The broker applies its metadata in order, so it has the setting once it has this topic.
+    first.createTopic("t" + UUID.randomUUID(), 1);
+    long endOffset = sendRecord("d", "{\"id\":4}") + 1;
+    sendRecord("a", "{\"id\":5}");
+    sendRecord("b", "{\"id\":6}");
+    sendRecord("a", "{\"id\":7}");
+    TableDefinition fixedEnd =
+        declareBounded()
+            .putOptions("scan.bounded.mode", "specific-offsets")
+            .putOptions(
+                "scan.bounded.specific-offsets",
+                "partition:0,offset:%d;partition:1,offset:0".formatted(endOffset))
+            .build();
+
+    assertThat(tables.readRows(fixedEnd)).extracting(List::getFirst).containsExactly(2L, 1L, 4L);
+    sendRecord("c", "{}");
+    assertFailure(ErrorCode.INPUT_CHANGED, () -> tables.readRows(fixedEnd), "compaction");
+  }
+
   /** The retention that the copier reads says nothing about a compaction that has already run. */
   @ParameterizedTest
   @ValueSource(strings = {"0", "86400000"})
@@ -535,9 +561,10 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     compactUntil(keys -> Collections.frequency(keys, key) == 1);
   }
 
-  private void sendRecord(String key, String value) throws Exception {
+  /** Returns the record's offset. */
+  private long sendRecord(String key, String value) throws Exception {
     try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
-      producer.send(new ProducerRecord<>(topic, 0, key, value)).get();
+      return producer.send(new ProducerRecord<>(topic, 0, key, value)).get().offset();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.connectors.kafka.read;
 
+import com.google.common.collect.MoreCollectors;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
@@ -118,6 +119,15 @@ public final class RecordScanner implements AutoCloseable {
                         && scan.cursor().getStableOffset() > endOffset)
         && !new ActiveSegmentProbe(table, new TopicPartition(table.getTopic(), partition))
             .containsOffset(endOffset);
+  }
+
+  /** Returns the stable offset at the end of the scan of a partition that had gaps. */
+  long getStableOffset(int partition) {
+    return scansWithGaps.stream()
+        .filter(scan -> scan.range().getPartition() == partition)
+        .collect(MoreCollectors.onlyElement())
+        .cursor()
+        .getStableOffset();
   }
 
   private void readBatches(PartitionScan scan, FetchedBatches batches, RecordConsumer output) {

@@ -144,8 +144,19 @@ public final class TopicCopier implements TableCopier {
     checkFixedEnds(current);
     RecordScanner.listRanges(plan.getTopicId(), Map.of(), movableEndOffsets).stream()
         .filter(range -> current.mayLackKeys(range.getPartition(), range.getEndOffset()))
+        .filter(range -> canMoveEnd || !hasAllLaterKeys(current, range))
         .findFirst()
         .ifPresent(range -> moveEnd(range, canMoveEnd));
+  }
+
+  /** This needs another scan, so it only precedes a failure. */
+  private boolean hasAllLaterKeys(RecordScanner finishedScanner, KafkaRange range) {
+    int partition = range.getPartition();
+    long startOffset = Math.max(range.getStartOffset(), startOffsets.getOrDefault(partition, 0L));
+    return new LaterKeyProbe(table, this::checkCancellation)
+        .hasAllLaterKeys(
+            range.toBuilder().setStartOffset(startOffset).build(),
+            finishedScanner.getStableOffset(partition));
   }
 
   private void recordGapEnd(int partition, long offset) {
@@ -183,7 +194,8 @@ public final class TopicCopier implements TableCopier {
           RecordScanner.listRanges(
               plan.getTopicId(), view.getStartOffsetsMap(), view.getEndOffsetsMap())) {
         if (!view.getEndsAtLatestOffset()
-            && finishedScanner.mayLackKeys(range.getPartition(), range.getEndOffset())) {
+            && finishedScanner.mayLackKeys(range.getPartition(), range.getEndOffset())
+            && !hasAllLaterKeys(finishedScanner, range)) {
           throw RangeReader.createCompactionError(
               table, range, "use 'scan.bounded.mode' = 'latest-offset'");
         }
