@@ -24,6 +24,11 @@ public interface MemoryReservation extends AutoCloseable {
     return MemoryBudget.getProcessBudget().getMaxReservedAllocationBytes();
   }
 
+  /** Returns how much the owner's stream task should hold at most without a reservation. */
+  default long getUnreservedLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Makes this memory revocable: when another owner needs it, {@code handler} must spill or flush
    * what it can and shrink the reservation. The handler runs on the owner's thread, and only

@@ -25,6 +25,11 @@ public interface OperatorContext {
     return Long.MAX_VALUE;
   }
 
+  /** Returns how much a stream task should hold at most in buffers that no reservation covers. */
+  default long getUnreservedLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Makes idle operators spill or flush, until the task holds at most {@code maxBytes}. */
   default void revokeIdleMemory(long maxBytes) {}
 

@@ -91,6 +91,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  public long getUnreservedLimitBytes() {
+    return memory.getUnreservedLimitBytes();
+  }
+
+  @Override
   public void revokeIdleMemory(long maxBytes) {
     memory.requestRevocation(maxBytes);
     memory.revokeRequestedMemory();
@@ -191,6 +196,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     @Override
     public long getMemoryShareBytes() {
       return memory.getShareBytes();
+    }
+
+    @Override
+    public long getUnreservedLimitBytes() {
+      return memory.getUnreservedLimitBytes();
     }
 
     @Override

@@ -155,6 +155,11 @@ final class ManagedReservation implements MemoryReservation {
   }
 
   @Override
+  public long getUnreservedLimitBytes() {
+    return manager.computeUnreservedLimit();
+  }
+
+  @Override
   public void setRevocationHandler(Runnable handler) {
     revocationHandler = handler;
   }

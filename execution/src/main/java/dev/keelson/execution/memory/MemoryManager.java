@@ -139,6 +139,14 @@ public final class MemoryManager {
             Math.min(getWeight(task) * computeEqualShareBytes(), freeBytes));
   }
 
+  /**
+   * Returns one stream task's part of the heap that no reservation covers, which is at least as
+   * large as the capacity. The slots do not limit the count of stream tasks.
+   */
+  synchronized long computeUnreservedLimit() {
+    return streamTasks.size() <= slotCount ? Long.MAX_VALUE : capacityBytes / streamTasks.size();
+  }
+
   private double getWeight(TaskMemory task) {
     return jobWeights.getOrDefault(task.jobId, 1.0);
   }

@@ -77,6 +77,11 @@ public final class TaskMemory implements AutoCloseable {
     return manager.computeTaskLimit(this);
   }
 
+  /** See {@link MemoryManager#computeUnreservedLimit}. */
+  public long getUnreservedLimitBytes() {
+    return manager.computeUnreservedLimit();
+  }
+
   public long getPeakBytes() {
     synchronized (manager) {
       return peakBytes;

@@ -73,7 +73,9 @@ final class ChangeBuffer {
     for (int rowIndex = 0; rowIndex < groupIndexes.length; rowIndex++) {
       weights[groupIndexes[rowIndex]] += addedWeights[rowIndex];
     }
-    if (rows.getRetainedBytes() > 2 * scope.getMaxBufferBytes()
+    // The buffer of a partition exists only while it is emitted.
+    long maxBytes = spillLevel == 0 ? scope.getMaxRetainedBytes() : scope.getMaxBufferBytes();
+    if (rows.getRetainedBytes() > 2 * maxBytes
         && rows.getGroupCount() > PartitionedSpill.PARTITION_COUNT
         && spillLevel < PartitionedSpill.LEVEL_COUNT) {
       spillRows();

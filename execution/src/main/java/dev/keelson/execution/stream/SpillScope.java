@@ -11,6 +11,7 @@ import java.util.List;
 
 /** Sizes the buffers of one evaluation, and owns their spill files. */
 final class SpillScope implements AutoCloseable {
+  private static final long MIN_RETAINED_BYTES = 256 << 10;
   private static final long MIN_BUFFER_BYTES = 4 << 20;
   private static final long MAX_BUFFER_BYTES = 16 << 20;
 
@@ -28,6 +29,14 @@ final class SpillScope implements AutoCloseable {
   long getMaxBufferBytes() {
     return Math.clamp(
         context.getMemoryShareBytes() / BUFFERS_PER_SHARE, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  /** As {@link #getMaxBufferBytes}, for a buffer that can be held until the next barrier. */
+  long getMaxRetainedBytes() {
+    return Math.clamp(
+        context.getUnreservedLimitBytes() / BUFFERS_PER_SHARE,
+        MIN_RETAINED_BYTES,
+        getMaxBufferBytes());
   }
 
   SpillFile createFile(List<DataType> types) {

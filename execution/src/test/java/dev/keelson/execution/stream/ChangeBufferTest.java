@@ -18,6 +18,28 @@ final class ChangeBufferTest {
   private static final List<DataType> TYPES = List.of(DataType.VARCHAR);
 
   @ParameterizedTest
+  @CsvSource({"8, false", "300, true"})
+  void spillsEarlierOnAWorkerWithManyStreamTasks(
+      int taskCount, boolean expectsSpill, @TempDir Path directory) {
+    try (TaskContext context = StreamTaskContexts.createContext(taskCount, directory);
+        SpillScope scope = new SpillScope(context)) {
+      ChangeBuffer buffer = new ChangeBuffer(TYPES, scope);
+      for (int id = 0; id < 2000; id++) {
+        buffer.addRows(
+            ColumnValues.createBatch(TYPES, List.of(List.of(id + "x".repeat(1000)))),
+            Changes.INSERTION);
+      }
+
+      assertThat(context.getSpilledBytes() > 0).isEqualTo(expectsSpill);
+      assertThat(
+              buffer.getRows(Changes.INSERTION).collectBatches().stream()
+                  .mapToInt(RowBatch::getRowCount)
+                  .sum())
+          .isEqualTo(2000);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, true", "256, false"})
   void spillsByMemoryShareAndEmitsBatchesOfBoundedSize(
       long shareMebibytes, boolean expectsSpill, @TempDir Path directory) {

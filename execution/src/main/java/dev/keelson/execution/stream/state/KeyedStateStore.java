@@ -24,6 +24,12 @@ import java.util.function.ObjIntConsumer;
 public final class KeyedStateStore implements AutoCloseable {
   private static final long MIN_MEMORY_BYTES = 1 << 20;
 
+  /** Exceeds the size of an empty memory table. */
+  private static final long MIN_RELEASED_BYTES = 64 << 10;
+
+  /** A typical count, which divides a task's unreserved memory. */
+  private static final int STORES_PER_TASK = 4;
+
   /** The slots of this many keys stay in the first-level cache and in the TLB. */
   private static final int PREFETCH_KEY_COUNT = 128;
 
@@ -212,6 +218,10 @@ public final class KeyedStateStore implements AutoCloseable {
     return keyGroups;
   }
 
+  long getMemoryBytes() {
+    return memTable.getRetainedBytes();
+  }
+
   public long getRunBytes() {
     return runs.awaitRuns().stream().mapToLong(SortedRun::getByteCount).sum();
   }
@@ -252,6 +262,14 @@ public final class KeyedStateStore implements AutoCloseable {
   public CompletableFuture<List<StateFile>> takeSnapshot(
       KeyExpiry keyExpiry, ValueExpiry valueExpiry) {
     flushMemTable();
+    // An idle store would keep its minimum and its last batch, which add up over many jobs.
+    long byteCount = getMemoryBytes();
+    if (byteCount
+            > Math.max(MIN_RELEASED_BYTES, reservation.getUnreservedLimitBytes() / STORES_PER_TASK)
+        && !reservation.tryResize(byteCount)) {
+      discardMemTable();
+      reservation.resize(0);
+    }
     return runs.takeSnapshot(new DeadEntries(keyExpiry, layouts.adaptExpiry(valueExpiry)));
   }
 
@@ -300,12 +318,17 @@ public final class KeyedStateStore implements AutoCloseable {
     if (!tryReserveMemory()) {
       evictOldEntries();
       if (!tryReserveMemory()) {
-        runs.awaitPages(Long.MAX_VALUE);
-        runs.recordEviction(Long.MAX_VALUE);
-        memTable = new MemTable();
+        discardMemTable();
       }
     }
     memTable.reserveSlots(keys.getKeyCount());
+  }
+
+  /** Must follow a flush. */
+  private void discardMemTable() {
+    runs.awaitPages(Long.MAX_VALUE);
+    runs.recordEviction(Long.MAX_VALUE);
+    memTable = new MemTable();
   }
 
   private boolean tryReserveMemory() {

@@ -14,6 +14,7 @@ import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
 import dev.keelson.columnar.RowHasher;
 import dev.keelson.execution.fragment.TaskContext;
+import dev.keelson.execution.stream.StreamTaskContexts;
 import dev.keelson.execution.stream.state.KeyedStateStore.KeyExpiry;
 import dev.keelson.execution.stream.state.KeyedStateStore.ValueExpiry;
 import dev.keelson.protocol.control.StateFile;
@@ -318,6 +319,24 @@ final class KeyedStateStoreTest {
             ColumnValues.createColumn(DataType.VARCHAR, Collections.nCopies(end - start, value)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 300})
+  void releasesUnreservedMemoryAtASnapshotOnlyBesideManyTasks(int taskCount) {
+    try (TaskContext context = StreamTaskContexts.createContext(taskCount, directory);
+        KeyedStateStore store = openStore("local", ALL_KEY_GROUPS, List.of(), threads, context)) {
+      List<StateFile> files = List.of();
+      for (int index = 0; index < 20; index++) {
+        writeValues(store, 100 * index, 2000, "value " + index);
+        files = store.takeSnapshot(KeyExpiry.NEVER, ValueExpiry.NEVER).join();
+      }
+
+      assertThat(store.getMemoryBytes() < 64 << 10).isEqualTo(taskCount == 300);
+      assertThat(readValues(store, LongStream.range(0, 2000).toArray()))
+          .isEqualTo(IntStream.range(0, 2000).mapToObj(key -> "value " + key / 100).toList());
+      assertThat(countMissingKeys(files, 2000)).isZero();
+    }
+  }
+
   private static KeyExpiry createExpiryBelow(long minLiveKey) {
     return (data, offset) ->
         RowCodec.readLong(KEY_TYPES, 0, data, offset).orElseThrow() < minLiveKey;
@@ -562,6 +581,16 @@ final class KeyedStateStoreTest {
 
   private KeyedStateStore openStore(
       String localName, KeyGroupRange keyGroups, List<StateFile> files, Executor executor) {
+    return openStore(
+        localName, keyGroups, files, executor, TaskContext.createStandalone(2 << 20, directory));
+  }
+
+  private KeyedStateStore openStore(
+      String localName,
+      KeyGroupRange keyGroups,
+      List<StateFile> files,
+      Executor executor,
+      TaskContext context) {
     return new KeyedStateStore(
         new StateFiles(
             directory.resolve(localName),
@@ -570,7 +599,7 @@ final class KeyedStateStoreTest {
             inlineLimits),
         keyGroups,
         files,
-        TaskContext.createStandalone(2 << 20, directory).createReservation("state"),
+        context.createReservation("state"),
         executor,
         StoreSizes.DEFAULT);
   }
