@@ -1,6 +1,8 @@
 package dev.keelson.master.scheduler;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.IntMath;
 import dev.keelson.protocol.control.SchedulerDecision;
 import dev.keelson.protocol.control.TaskFailures;
@@ -25,6 +27,8 @@ final class FailureLog {
   private final Set<ScheduledTask> changedTasks = new LinkedHashSet<>();
   // The workers of an earlier leader's isolated attempts, until they report them.
   private final Map<ScheduledTask, String> unreportedWorkerIds = new LinkedHashMap<>();
+  // The workers that were unresponsive with earlier attempts of those tasks, until they register.
+  private final SetMultimap<ScheduledTask, String> suspectWorkerIds = LinkedHashMultimap.create();
   private final Set<Long> unrelatedBurstIndexes = new HashSet<>();
   // The bursts of all crashes that the job has seen, as far as their number matters.
   private final Set<Long> burstIndexes = new HashSet<>();
@@ -47,6 +51,7 @@ final class FailureLog {
   void recordSuccess(ScheduledTask task) {
     changedTasks.add(task);
     unreportedWorkerIds.remove(task);
+    suspectWorkerIds.removeAll(task);
   }
 
   /** Counts a crash of the worker of {@code task}, and returns the task's new count. */
@@ -122,6 +127,7 @@ final class FailureLog {
   void transferFailures(ScheduledStage discarded, ScheduledStage replacement) {
     for (ScheduledTask task : discarded.tasks) {
       unreportedWorkerIds.remove(task);
+      suspectWorkerIds.removeAll(task);
       if (task.failures != null && replacement.tasks.length == discarded.tasks.length) {
         replacement.tasks[task.index].failures = task.failures;
         recordChange(replacement.tasks[task.index]);
@@ -148,6 +154,8 @@ final class FailureLog {
               .setStageId(task.stage.id)
               .setGeneration(task.stage.key.getGeneration())
               .setTaskIndex(task.index)
+              .addAllSuspectWorkerIds(suspectWorkerIds.get(task))
+              .addAllSuspectWorkerIds(task.listSuspectWorkerIds())
               .setIsolatedWorkerId(
                   task.attempts.stream()
                       .filter(attempt -> attempt.isIsolated)
@@ -187,6 +195,7 @@ final class FailureLog {
           entry.getRequiresIsolation() || !entry.getIsolatedWorkerId().isEmpty();
       task.failures =
           history.errorCount + history.crashCount > 0 || history.requiresIsolation ? history : null;
+      suspectWorkerIds.replaceValues(task, entry.getSuspectWorkerIdsList());
       if (entry.getIsolatedWorkerId().isEmpty()) {
         unreportedWorkerIds.remove(task);
       } else {
@@ -217,6 +226,21 @@ final class FailureLog {
         task.stage.job.isLineageStale = true;
       }
     }
+  }
+
+  /** Records that {@code workerId} has not crashed silently under an earlier leader. */
+  void recordRegistration(String workerId) {
+    for (ScheduledTask task : List.copyOf(suspectWorkerIds.keySet())) {
+      if (suspectWorkerIds.remove(task, workerId)) {
+        recordChange(task);
+      }
+    }
+  }
+
+  /** Counts a crash for each suspect worker of an earlier leader that has not registered. */
+  void expireSuspectWorkers() {
+    suspectWorkerIds.keys().forEach(this::recordCrash);
+    suspectWorkerIds.clear();
   }
 
   int countUnreportedAttempts() {

@@ -202,7 +202,8 @@ final class FailurePolicy {
     task.getOrCreateFailures().crashes.add(crash);
     if (attempt.isIsolated
         && task.hasCrashedOn(attempt.worker)
-        && workers.hasUncrashedWorker(task)) {
+        && workers.hasUncrashedWorker(task)
+        && !hasCrashedEnoughWorkers(task)) {
       // Only an attempt on another worker can show that the task, and not this worker, is faulty.
       task.getOrCreateFailures().inconclusiveCrashCount++;
       return;
@@ -241,6 +242,12 @@ final class FailurePolicy {
         >= MAX_CRASH_COUNT + task.stage.job.failureLog.countExtraCrashes(task);
   }
 
+  /** Returns whether so many different workers have crashed with {@code task} that it is faulty. */
+  static boolean hasCrashedEnoughWorkers(ScheduledTask task) {
+    return task.getOrCreateFailures().crashedWorkerIds.size()
+        >= MAX_CRASH_COUNT + task.stage.job.failureLog.countExtraCrashes(task);
+  }
+
   private static void failAfterCrashes(ScheduledTask task, Failure failure) {
     failJob(task, failure, "was on %d workers that crashed".formatted(task.countCrashes()));
   }
@@ -253,6 +260,7 @@ final class FailurePolicy {
     if (nowMillis - job.startMillis < UNREPORTED_ATTEMPT_TIMEOUT_MILLIS) {
       return;
     }
+    job.failureLog.expireSuspectWorkers();
     for (ScheduledTask task : job.failureLog.removeUnreportedTasks()) {
       job.isLineageStale = true;
       int crashCount = job.failureLog.recordCrash(task);

@@ -84,8 +84,9 @@ final class ReportHandler {
         task.stage.job.failureLog.recordReport(attempt);
       }
     }
-    if (worker.status.descriptor().getFollowsOrderlyStop()) {
-      for (ScheduledJob job : jobs.values()) {
+    for (ScheduledJob job : jobs.values()) {
+      job.failureLog.recordRegistration(worker.status.getWorkerId());
+      if (worker.status.descriptor().getFollowsOrderlyStop()) {
         job.failureLog.recordOrderlyStop(worker.status.getWorkerId());
       }
     }

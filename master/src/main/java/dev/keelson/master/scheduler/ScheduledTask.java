@@ -79,6 +79,19 @@ final class ScheduledTask {
     return (failures == null ? 0 : failures.crashCount) + (hasFormerWorkerFailed ? 1 : 0);
   }
 
+  /** Returns the unresponsive workers of the attempts that preceded an isolated one. */
+  List<String> listSuspectWorkerIds() {
+    if (attempts.stream().noneMatch(attempt -> attempt.isIsolated)) {
+      return List.of();
+    }
+    return attempts.stream()
+        .filter(
+            attempt ->
+                !attempt.isIsolated && !attempt.worker.isAlive() && attempt.mayHaveStoppedWorker())
+        .map(attempt -> attempt.worker.status.getWorkerId())
+        .toList();
+  }
+
   /** Includes attempts on suspect workers, because a crash first appears as a disconnection. */
   int countPossibleCrashes() {
     int crashCount = countCrashes();

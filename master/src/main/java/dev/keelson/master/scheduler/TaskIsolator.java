@@ -20,6 +20,9 @@ final class TaskIsolator {
   /** The wait for another worker, after which a task returns to an idle one that it has crashed. */
   private static final Backoff RETURN_BACKOFF = new Backoff(30_000, 480_000);
 
+  /** After this many crashes on its returns, a task runs beside the tasks of another worker. */
+  private static final int MAX_RETURN_COUNT = 2;
+
   private static final class Reservation {
     final ScheduledTask task;
     final long returnMillis;
@@ -91,6 +94,11 @@ final class TaskIsolator {
     }
     if (nowMillis >= reservation.returnMillis
         && (worker == null || !worker.slotAttempts.isEmpty())) {
+      if (worker != null && worker.hasIdleSlot() && needsSharedAttempt(task, worker)) {
+        reservation.setWorker(null);
+        taskStarter.accept(task, worker);
+        return true;
+      }
       ScheduledWorker idleWorker =
           workers.findNextWorker(
               other -> other.slotAttempts.isEmpty() && other.acceptsAttemptOf(task));
@@ -119,6 +127,16 @@ final class TaskIsolator {
       }
     }
     return false;
+  }
+
+  /**
+   * Such an attempt cannot fail the job, but shows whether the task also crashes {@code worker}.
+   */
+  private static boolean needsSharedAttempt(ScheduledTask task, ScheduledWorker worker) {
+    return task.failures != null
+        && task.failures.inconclusiveCrashCount >= MAX_RETURN_COUNT
+        && !task.hasCrashedOn(worker)
+        && !FailurePolicy.hasCrashedEnoughWorkers(task);
   }
 
   private static void cancelReservation(Reservation reservation) {

@@ -32,7 +32,7 @@ class RetrySimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1, 3", "false, 2, 3", "true, 3, 6"})
+  @CsvSource({"false, 1, 3", "false, 2, 3", "true, 3, 4"})
   void limitsCrashesAcrossFailovers(
       boolean crashesSilently, int firstFailoverCrashCount, int expectedCrashCount) {
     SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
@@ -355,6 +355,56 @@ class RetrySimulationTest {
     cluster.waitForSuccess(job);
 
     assertThat(job.getDurationMillis()).isLessThan(480_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "4, 3", "12, 11", "12, 9"})
+  void failsATaskThatCrashesItsWorkersBesideLongTasks(int workerCount, int longTaskCount) {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, workerCount, 1, 4);
+    startLongTasks(cluster, longTaskCount);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
+
+    int crashCount = replaceCrashedWorkers(cluster, job, _ -> {});
+
+    assertThat(job.failure.getCode()).isEqualTo("WORKER_CRASHED");
+    assertThat(job.getDurationMillis()).isLessThan(600_000);
+    assertThat(crashCount).isLessThanOrEqualTo(8);
+  }
+
+  /** Asserts the known issue final-5. */
+  @Test
+  void keepsCrashingAWorkerWhileLongTasksFillTheOthers() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 2, 1, 1);
+    SimulatedHost host = startLongTasks(cluster, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000));
+    job.poisonedTasks.put(new SimulatedJob.TaskKey(0, 0), ErrorCode.WORKER_CRASHED);
+
+    for (int crashCount = 0; crashCount < 7; crashCount++) {
+      cluster.waitUntil(() -> host.worker.isKilled());
+      cluster.destroyWorker(host, false);
+      cluster.startWorker(host);
+    }
+
+    assertThat(job.hasEnded()).isFalse();
+  }
+
+  @Test
+  void countsNoSuspectWorkerThatRegistersWithTheNextLeader() {
+    SimulatedCluster cluster = new SimulatedCluster(SEED, 12, 1, 1);
+    SimulatedJob job = cluster.submitJob(JobShape.createChain(1, 1, 1_000_000));
+    for (int count = 0; count < 4; count++) {
+      for (int pauseCount = 0; pauseCount < 2; pauseCount++) {
+        cluster.advanceTime(1_000);
+        listBusyHosts(cluster).forEach(host -> host.worker.pauseProcess(20_000));
+        cluster.advanceTime(6_000);
+      }
+      cluster.killLeader();
+      cluster.advanceTime(60_000);
+    }
+    cluster.crashWorker(findBusyHost(cluster));
+
+    cluster.waitForSuccess(job);
   }
 
   /** Starts a one-hour task on each of {@code taskCount} workers, and returns an idle host. */
