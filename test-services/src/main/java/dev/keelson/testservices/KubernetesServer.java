@@ -21,6 +21,8 @@ public final class KubernetesServer implements AutoCloseable {
   private final ServiceProcess apiServer = new ServiceProcess("kube-apiserver");
   private final ServiceProcess controllers = new ServiceProcess("kube-controller-manager");
   private final Path configurationFile = apiServer.getDirectory().resolve("kubeconfig");
+  private final Path controllerConfigurationFile =
+      apiServer.getDirectory().resolve("controller-kubeconfig");
 
   private KubernetesServer() throws IOException {}
 
@@ -30,7 +32,7 @@ public final class KubernetesServer implements AutoCloseable {
     server.controllers.start(
         List.of(
             findProgram("kube-controller-manager"),
-            "--kubeconfig=" + server.configurationFile,
+            "--kubeconfig=" + server.controllerConfigurationFile,
             "--secure-port=0",
             "--leader-elect=false",
             "--controllers=statefulset,deployment,replicaset,serviceaccount"),
@@ -79,7 +81,11 @@ public final class KubernetesServer implements AutoCloseable {
     Path directory = apiServer.getDirectory();
     int port = LoopbackPorts.findFreePort();
     String token = UUID.randomUUID().toString();
-    Files.writeString(directory.resolve("tokens.csv"), token + ",admin,1,system:masters\n");
+    String controllerToken = UUID.randomUUID().toString();
+    Files.writeString(
+        directory.resolve("tokens.csv"),
+        "%s,admin,1,system:masters\n%s,system:kube-controller-manager,2,system:masters\n"
+            .formatted(token, controllerToken));
     byte[] key = KeyPairGenerator.getInstance("RSA").generateKeyPair().getPrivate().getEncoded();
     Files.writeString(
         directory.resolve("accounts.key"),
@@ -94,6 +100,9 @@ public final class KubernetesServer implements AutoCloseable {
         current-context: test
         """
             .formatted(port, token));
+    Files.writeString(
+        controllerConfigurationFile,
+        Files.readString(configurationFile).replace(token, controllerToken));
     apiServer.start(
         List.of(
             findProgram("kube-apiserver"),
