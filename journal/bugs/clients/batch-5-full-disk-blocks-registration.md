@@ -15,7 +15,8 @@ By reading, zstd-jni and snappy-java stay unusable if their first use finds the 
 A worker now loads them at its start, and retries until the disk has space. A use before that moment still failed for good, so a worker with under 64 MiB free
 now loads them from files in memory (`NativeCodecsTest`).
 
-A disk that refuses even the overwrite cannot be handled: a worker that obeyed an epoch without storing it would obey an older leader after a restart.
+If the overwrite fails too, the name of an empty file holds the epoch, which needs no data block. That was checked with a file size limit, not on a full copy-on-write file system.
+A disk that refuses even that file is not handled: a worker that obeyed an epoch without storing it would obey an older leader after a restart.
 
 **Test.** `WorkerNodeTest.storesEpochAndRestartsWithoutCreatingAFile` and `FullDiskTest.workerLoadsNativeCodecsBeforeItsDiskFills`.
-`unwritable_disk_blocks_registration.py` is the expected failure.
+`WorkerStateFileTest.keepsAnEpochAcrossRestartsIfNoDataCanBeWritten`; `acceptsNoEpochIfEvenAnEmptyFileCannotBeCreated` asserts the rest.

@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 
 /**
  * The identity, incarnation and highest epoch that a worker keeps across restarts. It locks the
@@ -28,6 +30,7 @@ public final class WorkerStateFile implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String INCARNATION = "incarnation";
   private static final String HIGHEST_EPOCH = "highest-epoch";
+  private static final String EPOCH_MARKER_PREFIX = "epoch-";
   private static final String STOPPED_INCARNATION = "stopped-incarnation";
   // The file is padded to a multiple of this size, so that an overwrite does not change its length.
   private static final int SECTOR_BYTES = 512;
@@ -56,12 +59,18 @@ public final class WorkerStateFile implements AutoCloseable {
       requireProperty("cluster-id", clusterId);
       requireProperty("worker-id", workerId);
       highestEpoch = getLongProperty(HIGHEST_EPOCH);
+      List<Long> markedEpochs = listMarkedEpochs();
+      highestEpoch = markedEpochs.stream().reduce(highestEpoch, Math::max);
+      properties.setProperty(HIGHEST_EPOCH, Long.toString(highestEpoch));
       followsOrderlyStop =
           getIncarnation() > 0 && getLongProperty(STOPPED_INCARNATION) == getIncarnation();
       // The clock keeps incarnations increasing when the worker returns with an empty disk.
       long incarnation = Math.max(getIncarnation() + 1, System.currentTimeMillis());
       properties.setProperty(INCARNATION, Long.toString(incarnation));
       storeProperties();
+      for (long epoch : markedEpochs) {
+        Files.delete(getMarkerFile(epoch));
+      }
     } catch (IOException | RuntimeException e) {
       lockFile.close();
       throw e;
@@ -96,13 +105,37 @@ public final class WorkerStateFile implements AutoCloseable {
     if (epoch > highestEpoch) {
       properties.setProperty(HIGHEST_EPOCH, Long.toString(epoch));
       try {
-        storeProperties();
+        storeEpoch(epoch);
       } catch (IOException e) {
         throw LocalDisk.createFailure("write", file, e);
       }
       highestEpoch = epoch;
     }
     return epoch == highestEpoch;
+  }
+
+  /** The name of an empty file needs no data block, which even an overwrite may need. */
+  private void storeEpoch(long epoch) throws IOException {
+    try {
+      storeProperties();
+    } catch (IOException _) {
+      Files.write(getMarkerFile(epoch), new byte[0], CREATE, WRITE, SYNC);
+      LocalFiles.syncDirectory(directory);
+    }
+  }
+
+  private Path getMarkerFile(long epoch) {
+    return directory.resolve(EPOCH_MARKER_PREFIX + epoch);
+  }
+
+  private List<Long> listMarkedEpochs() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(path -> String.valueOf(path.getFileName()))
+          .filter(name -> name.matches(EPOCH_MARKER_PREFIX + "[1-9][0-9]{0,17}"))
+          .map(name -> Long.valueOf(name.substring(EPOCH_MARKER_PREFIX.length())))
+          .toList();
+    }
   }
 
   private void lockDirectory() throws IOException {
