@@ -10,4 +10,6 @@
 
 Taking back the marker in `RESTORE` was rejected by reasoning. It would help only Delta sinks of jobs without state, because the lost records have already made the earlier checkpoint's files garbage.
 
+Continuing from the sink's commit has no fix either: that checkpoint's source positions and list of state files were only in the lost records. A copy of each checkpoint in the storage would put the storage on the path of every commit.
+
 **Test.** `SinkContract.refusesSinkThatIsAheadOfTheLog`.

@@ -9,4 +9,7 @@
 **Fix.** Partial. With server-side apply, revisions omit the field once the autoscaler owns it, and rollbacks to them work. The revision that enables the autoscaler must still have the field: Helm is then its only owner,
 and a chart cannot hand it to another one. A rollback to that revision or an earlier one still fails, and client-side apply is unchanged. `helm upgrade` with the earlier image works in all cases.
 
+Two further designs were rejected by reasoning. A second Deployment for autoscaled workers would start with one pod. An autoscaler for fixed counts too would keep the field out of new revisions, but cannot
+express a count of 0, and the first revision after an earlier release would still need the field.
+
 **Test.** `HelmChartTest.keepsWorkersWhenTheAutoscalerIsEnabled`, and for the rest `system-tests/known-issues/kubernetes/rollback_conflicts_with_autoscaler.py`.

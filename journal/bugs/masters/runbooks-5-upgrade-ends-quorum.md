@@ -8,7 +8,10 @@
 updates. `OrderedReady` cannot start a new group.
 
 **Fix.** The chart refuses a change of the masters' pods if the controller would replace a master that the quorum needs. Other changes, such as the
-workers' count, still work. `masters.allowQuorumLoss` permits an update that is itself the repair. A master that fails during the update is not
-covered, nor are `helm rollback` and `helm template`.
+workers' count, still work. `masters.allowQuorumLoss` permits an update that is itself the repair.
 
-**Test.** `HelmChartTest.refusesToReplaceAMasterThatTheQuorumNeeds`.
+That check runs only at the start of `helm upgrade`. An admission policy therefore refuses the controller's deletion of a ready master unless the StatefulSet has more ready
+pods than a quorum, and the controller retries. A first version exempted a count below the quorum, but the controller deletes the next pod before its status counts the last
+replaced one. The cost: the chart needs a cluster-wide permission. Kubernetes 1.29 lacks the API.
+
+**Test.** `HelmChartTest.refusesToReplaceAMasterThatTheQuorumNeeds` and `pausesARolloutWhileAnotherMasterIsDown`.

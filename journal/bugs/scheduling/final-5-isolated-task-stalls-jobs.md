@@ -10,6 +10,9 @@
 The cost: a worker that keeps crashing takes further tasks, which then run alone, one at a time per worker.
 
 The affected job still waited if all other workers ran long tasks. Its task now returns to an idle crashed worker after 30 s. A first attempt at that failed healthy jobs (isolation-1), because
-the third crash counted against the task. Now a crash counts only on a new worker, or if no other exists. A poisoned row therefore still waits for another worker before it fails its job.
+the third crash counted against the task. Now a crash counts only on a new worker, or if no other exists. 
 
-**Test.** `RetrySimulationTest.runsJobsBesideLongTasksAfterTwoCrashesOfOneWorker`.
+A poisoned row therefore waited for an idle worker before it failed its job. After two crashes that did not count, the task now runs in a free slot beside a long task. A healthy task succeeds there, and a poisoned one
+crashes a new worker, which costs that long task its attempt. Once three different workers have crashed with it, each isolated crash counts. Without a free slot, nothing distinguishes a faulty task from a faulty worker.
+
+**Test.** `RetrySimulationTest.runsJobsBesideLongTasksAfterTwoCrashesOfOneWorker` and `failsATaskThatCrashesItsWorkersBesideLongTasks`. `keepsCrashingAWorkerWhileLongTasksFillTheOthers` asserts the rest.
