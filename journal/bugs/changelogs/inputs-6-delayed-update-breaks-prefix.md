@@ -1,11 +1,11 @@
-# inputs-6: a sink shows a later record of a partition without an earlier update
+# A delayed changelog row broke the prefix of its partition
 
-**Found by** an independent model tester of clients and connectors.
+**Found by** an independent model tester of inputs. No release had it.
 
-**Symptom.** After a partition was added, one account paid another. The first update omitted a large value. A committed version of the sink had the second update without the first, although both were in one partition.
+**Symptom.** After partitions were added, a sink had a later update of a partition without an earlier one that omitted a large value. With a long discovery interval, delayed rows stayed unpublished for that long.
 
-**Cause.** The fix of cdc-6 delays only the row whose omitted value is unverified. The offsets and the other keys advance meanwhile.
+**Cause.** An attempt to fix [cdc-6](cdc-6-omitted-value-from-outdated-row.md) delayed single keys, while the other keys advanced. The readers' progress also included the time of their last discovery.
 
-**Fix.** Open.
+**Fix.** The delay was undone, because it affected every such job, while cdc-6 needs an unread change of the value and ends in a failure. The progress now covers only the known partitions.
 
-**Test.** `system-tests/known-issues/kafka/delayed_update_breaks_prefix.py`.
+**Test.** `ChangelogModelTest.failsAtOlderChangeOfOtherPartitionAfterValueWasTakenFromRow` and `KafkaPausedBrokerTest.runningReaderMovesToALeaderThatItsMetadataLacksAsAReplica`.

@@ -289,11 +289,6 @@ public final class ChangeOrder {
         && mayBeInSnapshot(logTimeMicros, PUBLICATION_MARGIN_MICROS);
   }
 
-  /** Returns whether the last applied change is in another partition than the one before it. */
-  public boolean hasChangedPartition() {
-    return hasChangedPartition;
-  }
-
   /** Records whether the last applied change takes an omitted value from the key's previous row. */
   public void recordCompletion(boolean omitsValue) {
     isCompletedAcrossPartitions =

@@ -45,6 +45,7 @@ final class ChangelogOperator implements Operator {
   private final DeadLetterWriter deadLetters;
   private final BatchConsumer output;
   private final ChangeOrder order;
+  private final OperatorState state;
   private final Supplier<Barrier> lastBarrier;
   private final PendingRowPublisher pendingRows;
 
@@ -57,6 +58,7 @@ final class ChangelogOperator implements Operator {
       OperatorState state,
       DeadLetterWriter deadLetters,
       Supplier<Barrier> lastBarrier) {
+    this.state = state;
     this.lastBarrier = lastBarrier;
     this.deadLetters = deadLetters;
     node = specification.node().getStream().getChangelog();
@@ -159,12 +161,9 @@ final class ChangelogOperator implements Operator {
       }
       order.writeState(newValues);
       // The flag also lets a restored task store pending rows before its first barrier.
-      if ((rows.writeRows(newValues) && (!rows.isUnverified() || order.precedesSnapshot()))
+      if (rows.writeRows(newValues)
           || (order.followsBlockingSnapshot() && pendingRows.canStorePendingRows())) {
-        pendingRows.awaitSnapshotBacklog();
-      }
-      if (rows.isUnverified()) {
-        pendingRows.awaitReaders(rows.completionCheckpointId);
+        state.setHasPendingWork(true);
       }
       if (node.getEmitsVersions() || oldRow.equalsRow(rows.published)) {
         return;
@@ -202,15 +201,8 @@ final class ChangelogOperator implements Operator {
       order.recordCompletion(incompleteRows.get(rowIndex));
       if (!incompleteRows.get(rowIndex)) {
         rows.latest.setValue(!changes.isDeletion(rowIndex), encodedValues, rowIndex);
-        rows.completionCheckpointId = KeyRows.VERIFIED;
       } else if (rows.latest.exists) {
         rows.latest.setValue(true, completeRow(rowIndex), 0);
-        // The watermark of a temporal join waits for all partitions.
-        if (order.hasChangedPartition()
-            && !node.getEmitsVersions()
-            && pendingRows.canStoreUnverifiedRows()) {
-          rows.completionCheckpointId = lastBarrier.get().getCheckpointId();
-        }
       } else {
         rejectChange(rowIndex, ChangeRows.NO_PREVIOUS_VALUE);
         return false;
@@ -218,7 +210,7 @@ final class ChangelogOperator implements Operator {
       // A temporal join needs the versions before a snapshot too.
       boolean isPending =
           !node.getEmitsVersions() && pendingRows.canStorePendingRows() && order.precedesSnapshot();
-      if (!isPending && !rows.isUnverified()) {
+      if (!isPending) {
         rows.published.copyView(rows.latest);
       }
       hasSnapshotActivity |= isPending || changes.isSnapshotRow(rowIndex);

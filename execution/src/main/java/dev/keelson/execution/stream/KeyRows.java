@@ -7,19 +7,15 @@ import java.util.Arrays;
 
 /**
  * A reusable view of the encoded rows of one key of a changelog. They differ only while the key's
- * last change is older than a snapshot row, or has an unverified value; see {@link
- * PendingRowPublisher}.
+ * last change is older than a snapshot row; see {@link PendingRowPublisher}.
  *
- * <p>The stored bytes are the flags, the checkpoint of an unverified value, the length and the
- * bytes of a pending row, and the published row. The middle two require protocol version 7.
+ * <p>The stored bytes are the flags, the length and the bytes of a pending row, and the published
+ * row. A pending row requires protocol version 7.
  */
 final class KeyRows {
-  static final long VERIFIED = Long.MAX_VALUE;
-
   private static final int HAS_PUBLISHED_ROW = 1;
   private static final int IS_PENDING = 1 << 1;
   private static final int HAS_PENDING_ROW = 1 << 2;
-  private static final int IS_UNVERIFIED = 1 << 3;
 
   /** A row without its key, as a range of an array. */
   static final class Row {
@@ -59,19 +55,7 @@ final class KeyRows {
   /** The result of the key's last change. */
   final Row latest = new Row();
 
-  /**
-   * The last barrier before {@link #latest} took a value from a change in another partition, or 0
-   * if there was none yet. {@link #VERIFIED} if that partition can have no unread change of the
-   * key.
-   */
-  long completionCheckpointId = VERIFIED;
-
-  boolean isUnverified() {
-    return completionCheckpointId != VERIFIED;
-  }
-
   void clearRows() {
-    completionCheckpointId = VERIFIED;
     published.exists = false;
     latest.exists = false;
   }
@@ -83,7 +67,6 @@ final class KeyRows {
   /** Reads the rest of a stored value, which ends at {@code end}. */
   void readRows(ByteReader input, int end) {
     int flags = input.readUnsignedByte();
-    completionCheckpointId = (flags & IS_UNVERIFIED) != 0 ? input.readVarint() : VERIFIED;
     if ((flags & IS_PENDING) != 0) {
       int start = input.skipBytes(input.readVarint());
       latest.setBytes((flags & HAS_PENDING_ROW) != 0, input.getArray(), start, input.getPosition());
@@ -101,11 +84,7 @@ final class KeyRows {
     output.writeByte(
         (published.exists ? HAS_PUBLISHED_ROW : 0)
             | (isPending ? IS_PENDING : 0)
-            | (isPending && latest.exists ? HAS_PENDING_ROW : 0)
-            | (isUnverified() ? IS_UNVERIFIED : 0));
-    if (isUnverified()) {
-      output.writeVarint(completionCheckpointId);
-    }
+            | (isPending && latest.exists ? HAS_PENDING_ROW : 0));
     if (isPending) {
       output.writeVarint(latest.getLength());
       output.writeBytes(latest.data, latest.start, latest.getLength());

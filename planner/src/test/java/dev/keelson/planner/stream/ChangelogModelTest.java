@@ -460,65 +460,23 @@ final class ChangelogModelTest {
     }
   }
 
-  /** It also shows the known issue cdc-6: a producer can append an older change after that. */
   @Test
-  void publishesRowWithValueOfOtherPartitionOnceThatIsRead() {
-    try (ChangelogJob job = startJobWithCompletedRow(7)) {
-      job.getRunner().setHasUnreadInput(false);
-      job.getRunner().takeCheckpoint();
-      assertThat(job.getStreamRows()).containsExactly(List.of(1, 3L, "old"));
-
-      job.getRunner().setHasUnreadInput(true);
-      job.addChanges(
-          List.of(new Change(Changelog.UPSERT, 1, 4L, ChangelogJob.UNCHANGED, 0L, "p1", 4L, 4)));
-      job.getRunner().takeCheckpoint();
-      assertThat(job.getStreamRows()).containsExactly(List.of(1, 4L, "old"));
-    }
-  }
-
-  @Test
-  void publishesCompleteChangeAfterUnverifiedRowAtOnce() {
-    try (ChangelogJob job = startJobWithCompletedRow(7)) {
-      job.addChanges(List.of(new Change(Changelog.UPSERT, 1, 4L, "new", 0L, "p1", 4L, 4)));
-      job.getRunner().takeCheckpoint();
-
-      assertThat(job.getStreamRows()).containsExactly(List.of(1, 4L, "new"));
-    }
-  }
-
-  @Test
-  void storesNoUnverifiedRowWhileEarlierReleaseMayRestoreState() {
-    try (ChangelogJob job = startJobWithCompletedRow(6)) {
-      assertThat(job.getStreamRows()).containsExactly(List.of(1, 3L, "old"));
-    }
-  }
-
-  /** The second change omits the note, and precedes the first barrier. A reader stays behind. */
-  private ChangelogJob startJobWithCompletedRow(int protocolVersion) {
-    ChangelogJob job =
+  void failsAtOlderChangeOfOtherPartitionAfterValueWasTakenFromRow() {
+    try (ChangelogJob job =
         new ChangelogJob(
             directory,
             new Random(1),
             DEAD_LETTERS,
             "depot INT PRIMARY KEY, cents BIGINT, note VARCHAR",
-            "SELECT depot, cents, note FROM tariffs");
-    job.getRunner().setProtocolVersion(protocolVersion);
-    job.getRunner().setHasUnreadInput(true);
-    job.addChanges(
-        List.of(
-            new Change(Changelog.UPSERT, 1, 1L, "old", 0L, "p0", 1L, 1),
-            new Change(Changelog.UPSERT, 1, 3L, ChangelogJob.UNCHANGED, 0L, "p1", 3L, 3)));
-    job.getRunner().takeCheckpoint();
-    job.getRunner().restart(job.getRunner().getPlan());
-    job.getRunner().takeCheckpoint();
-    return job;
-  }
-
-  @Test
-  void failsAtOlderChangeOfOtherPartitionAfterValueWasTakenFromRow() {
-    try (ChangelogJob job = startJobWithCompletedRow(7)) {
+            "SELECT depot, cents, note FROM tariffs")) {
+      job.addChanges(
+          List.of(
+              new Change(Changelog.UPSERT, 1, 1L, "old", 0L, "p0", 1L, 1),
+              new Change(Changelog.UPSERT, 1, 3L, ChangelogJob.UNCHANGED, 0L, "p1", 3L, 3)));
+      job.getRunner().setHasUnreadInput(true);
       job.getRunner().takeCheckpoint();
-      assertThat(job.getStreamRows()).containsExactly(List.of(1, 1L, "old"));
+      assertThat(job.getStreamRows()).containsExactly(List.of(1, 3L, "old"));
+      job.getRunner().restart(job.getRunner().getPlan());
 
       assertThatThrownBy(
               () -> {

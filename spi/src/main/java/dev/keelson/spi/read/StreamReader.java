@@ -46,8 +46,8 @@ public interface StreamReader extends RowOrigins, AutoCloseable {
   }
 
   /**
-   * As {@link ReaderStatus#completeTimeMillis}, but for all partitions that existed then, and
-   * without an estimate from other clocks. Only a changelog that omits values needs it.
+   * As {@link ReaderStatus#completeTimeMillis} for the known partitions, but without an estimate
+   * from other clocks. Only a changelog with snapshots needs it.
    */
   default long getReadThroughTimeMillis() {
     return Long.MAX_VALUE;

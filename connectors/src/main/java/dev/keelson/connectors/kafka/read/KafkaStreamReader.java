@@ -127,7 +127,7 @@ public final class KafkaStreamReader implements StreamReader {
     addNewPartitions();
     return reader.getCursors().values().stream()
         .mapToLong(PartitionCursor::getReadThroughTimeMillis)
-        .reduce(reader.getStatus().discoveryTimeMillis(), Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   @Override

@@ -172,11 +172,9 @@ public final class MultiTopicReader implements StreamReader {
 
   @Override
   public long getReadThroughTimeMillis() {
-    long listingMillis = discovery.getListingTimeMillis();
-    openNewTopics();
     return readers.stream()
         .mapToLong(StreamReader::getReadThroughTimeMillis)
-        .reduce(listingMillis, Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   @Override
