@@ -6,7 +6,9 @@
 
 **Cause.** The submission stores the roles of its token, and the provider reports no removal.
 
-**Fix.** Open. No complete fix exists with tokens alone. In one history the user loses the role, and in another keeps it; in both the user sends no further request. The cluster gets the same input in both, so it either stops a valid job or continues an invalid one.
-A later token without the role would be evidence, but a provider can also issue tokens with fewer roles to some of a user's clients, and each of their requests would then stop a valid job. A fix needs a query of the provider, or a lease that the operator chooses. Neither is built.
+**Fix.** The leader logs the roles of a user's latest token, by `iat`, once it gets one that follows a stream job of that user. `GrantEnforcer` checks the job with those roles, and `ViewMaintainer` refreshes with them.
+A provider that issues tokens with fewer roles to some clients would end valid jobs, and only the operator knows that, hence `jwt.partial-roles`. Cost: one log record per new token of such a user, from protocol version 7 on.
 
-**Test.** `system-tests/known-issues/users/job_keeps_removed_role.py`.
+**Remaining.** If the user sends no later token, a removed role and a kept one give the cluster the same input. The rows that the job has written until then stay readable.
+
+**Test.** `NamedUserTest.laterTokenWithoutTheRoleFailsStreamJobAndView` and `UserStoreTest`. For the rest, `system-tests/known-issues/users/job_keeps_removed_role.py`, whose tokens have no `iat`.

@@ -6,6 +6,9 @@
 
 **Cause.** Results were stored without encryption.
 
-**Fix.** Computed results, batch commits and scheduler decisions are encrypted, in the form that e39a200f already reads. Cost: a result is unreadable once its key is lost. Stream checkpoints are unchanged, because a resume must work without the old key; they can hold cell values.
+**Fix.** Computed results, batch commits and scheduler decisions are encrypted, in the form that e39a200f already reads. Cost: a result is unreadable once its key is lost.
 
-**Test.** `EndpointAccessTest.storesNoViewTextThatAClientHasRead`. For stream checkpoints, `system-tests/known-issues/users/checkpoint_has_cell_value.py`.
+Stream checkpoints, which can hold cell values, are encrypted once protocol version 7 is active: e39a200f drops a blob's flags when it archives one. A resume must work without the old `encryption.key`, so they have a derived key, of which the storage has a copy.
+The storage holds the state files in plain text anyway. Keeping all checkpoints there instead would cost a write per checkpoint, and stall small jobs during its outage.
+
+**Test.** `EndpointAccessTest.storesNoViewTextThatAClientHasRead`, `NamedUserTest.storesNoCellValueOfAStreamJobInTheMastersLog` and `StoredFormatTest`.

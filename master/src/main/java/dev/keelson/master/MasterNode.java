@@ -126,7 +126,13 @@ public final class MasterNode implements AutoCloseable {
             options.abandonTimeout,
             configuration.credentials().tlsFiles());
     Authenticator authenticator =
-        new Authenticator(new BearerTokens(configuration.credentials()), options.identityProvider);
+        new Authenticator(
+            new BearerTokens(configuration.credentials()),
+            options.identityProvider,
+            token ->
+                leadership
+                    .findLeader()
+                    .ifPresent(leader -> leader.getTokenRecorder().recordToken(token)));
     addResource(authenticator.startKeyRefresh());
     RestServer restServer =
         addResource(

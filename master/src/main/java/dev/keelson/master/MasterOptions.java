@@ -85,6 +85,7 @@ public final class MasterOptions {
     String audience = parseText("jwt.audience", UNSET);
     String userClaim = parseText("jwt.user-claim", "sub");
     String rolesClaim = parseText("jwt.roles-claim", "roles");
+    boolean hasPartialRoles = parseBoolean("jwt.partial-roles");
     if (Stream.of(jwksUrl, issuer, audience).allMatch(UNSET::equals)) {
       return Optional.empty();
     }
@@ -94,7 +95,8 @@ public final class MasterOptions {
           "An identity provider needs all of the master options jwt.jwks-url, jwt.issuer and jwt.audience");
     }
     return Optional.of(
-        new IdentityProvider(URI.create(jwksUrl), issuer, audience, userClaim, rolesClaim));
+        new IdentityProvider(
+            URI.create(jwksUrl), issuer, audience, userClaim, rolesClaim, hasPartialRoles));
   }
 
   private String parseText(String key, String defaultValue) {

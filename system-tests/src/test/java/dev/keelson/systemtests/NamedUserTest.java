@@ -19,6 +19,8 @@ import dev.keelson.testservices.JwtIssuer;
 import dev.keelson.testservices.TrinoClients;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -26,10 +28,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -48,6 +52,7 @@ import org.openqa.selenium.Keys;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NamedUserTest {
   private static final JwtIssuer ISSUER = new JwtIssuer("key");
+  private static final Instant START_TIME = Instant.now();
   private static final String TOKEN = ISSUER.createToken("ann", Users.SUBMITTER_ROLE, "analysts");
 
   /** Exceeds any election, also on an overloaded machine. */
@@ -184,6 +189,104 @@ class NamedUserTest {
     runScript(operator, "USE %s; %s".formatted(schemaName, statement));
 
     assertThat(ann.client().waitForJob(jobId, _ -> {}).error().message()).contains(expectedError);
+  }
+
+  /** Returns a client of user ben, whose token is issued {@code issueSeconds} after the start. */
+  private static JobRunner createRunnerOfBen(int issueSeconds, String... roleNames) {
+    return createRunner(
+        ISSUER.signClaims(
+            JwtIssuer.createClaims("ben", roleNames)
+                .issueTime(Date.from(START_TIME.plusSeconds(issueSeconds)))));
+  }
+
+  private static void sendTokenOfBen(int issueSeconds, String... roleNames) {
+    try (KeelsonClient client = createRunnerOfBen(issueSeconds, roleNames).client()) {
+      var _ = client.searchJobs("notes.", JobState.RUNNING);
+    }
+  }
+
+  @Test
+  void laterTokenWithoutTheRoleFailsStreamJobAndView() throws InterruptedException {
+    runScript(
+        operator,
+        """
+        CREATE SCHEMA salaries; CREATE SCHEMA notes;
+        CREATE TABLE salaries.t WITH ('source.monitor-interval' = '100 ms') AS SELECT 1 AS k;
+        CREATE TABLE notes.t (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED);
+        GRANT SELECT ON SCHEMA salaries TO ROLE accountants; GRANT SELECT ON SCHEMA salaries TO ROLE auditors;
+        GRANT ALL ON SCHEMA notes TO USER ben; GRANT SELECT ON SCHEMA notes TO USER ann
+        """);
+    JobRunner member = createRunnerOfBen(-10, Users.SUBMITTER_ROLE, "accountants");
+    try (KeelsonClient client = member.client()) {
+      var _ =
+          client.submitJob(
+              SubmitJobRequest.forScript(
+                  "SET 'parallelism.default' = '1'; INSERT INTO notes.t SELECT k, COUNT(*) FROM salaries.t GROUP BY k"));
+      runScript(
+          member,
+          "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW notes.m WITH ('freshness' = '1 s') AS SELECT SUM(k) AS n FROM salaries.t");
+      waitUntil(
+          "the leader maintains the view",
+          () -> client.searchJobs("notes.", JobState.RUNNING).matchCount() == 2);
+      List<JobStatus> jobs = client.searchJobs("notes.", JobState.RUNNING).jobs();
+
+      // Neither an earlier token nor a move to another role with the grant ends them.
+      sendTokenOfBen(-20, Users.SUBMITTER_ROLE);
+      sendTokenOfBen(7200, Users.SUBMITTER_ROLE, "auditors");
+      sendTokenOfBen(3600, Users.SUBMITTER_ROLE);
+      runScript(operator, "INSERT INTO salaries.t VALUES (1)");
+      waitForRows("TABLE notes.t", "1", "2");
+      waitForRows("TABLE notes.m", "2");
+
+      sendTokenOfBen(10_800, Users.SUBMITTER_ROLE);
+
+      for (JobStatus job : jobs) {
+        waitUntil("the job has ended", () -> client.getJob(job.id()).state().isTerminal());
+        assertThat(client.getJob(job.id()).error().message())
+            .contains("lacks SELECT on schema salaries", "lacks the roles [accountants]");
+      }
+      // After another user's refresh, the leader does not return to the creator's former roles.
+      runScript(operator, "REFRESH MATERIALIZED VIEW notes.m");
+      waitUntil(
+          "the maintenance is refused",
+          () -> client.searchJobs("notes.m", JobState.FAILED).matchCount() == 2);
+      runScript(operator, "DROP SCHEMA notes CASCADE");
+    }
+  }
+
+  @Test
+  void storesNoCellValueOfAStreamJobInTheMastersLog() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("memos"));
+    Files.writeString(input.resolve("a.json"), "{\"memo\": \"confidential\"}\n");
+    runScript(
+        operator,
+        "CREATE SCHEMA memos; CREATE TABLE memos.t (memo VARCHAR); GRANT SELECT ON SCHEMA memos TO USER ann");
+    String jobId =
+        operator
+            .client()
+            .submitJob(
+                SubmitJobRequest.forScript(
+                    """
+                    SET 'parallelism.default' = '1';
+                    CREATE TABLE events (memo VARCHAR)
+                      WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = '%s', 'source.monitor-interval' = '100 ms');
+                    INSERT INTO memos.t TABLE events"""
+                        .formatted(input)));
+    waitForRows("TABLE memos.t", "confidential");
+    operator.client().cancelJob(jobId);
+
+    List<String> segments = new ArrayList<>();
+    try (Stream<Path> files =
+        Files.find(
+            directory.resolve("cluster").resolve("nodes"),
+            Integer.MAX_VALUE,
+            (file, _) -> file.getFileName().toString().startsWith("log_"))) {
+      for (Path file : files.toList()) {
+        segments.add(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+    }
+    assertThat(segments.stream().anyMatch(segment -> segment.contains(jobId))).isTrue();
+    assertThat(segments.stream().anyMatch(segment -> segment.contains("confidential"))).isFalse();
   }
 
   private static List<String> listRunningJobIds() {

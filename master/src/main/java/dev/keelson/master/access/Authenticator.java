@@ -3,11 +3,13 @@ package dev.keelson.master.access;
 import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.log.LatestToken;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +22,14 @@ public final class Authenticator {
   private static final long KEY_REFRESH_SECONDS = 30;
 
   private final BearerTokens tokens;
+  private final Consumer<LatestToken> tokenListener;
   private final @Nullable JwtVerifier verifier;
 
-  public Authenticator(BearerTokens tokens, Optional<IdentityProvider> provider)
+  /** {@code tokenListener} gets each valid JWT, whether or not its roles allow the request. */
+  public Authenticator(
+      BearerTokens tokens, Optional<IdentityProvider> provider, Consumer<LatestToken> tokenListener)
       throws IOException {
+    this.tokenListener = tokenListener;
     this.tokens = tokens;
     this.verifier = provider.isPresent() ? new JwtVerifier(provider.get()) : null;
   }
@@ -34,7 +40,9 @@ public final class Authenticator {
     if (role == Role.ANONYMOUS && verifier != null) {
       Matcher jwt = JWT_HEADER.matcher(authorization);
       if (jwt.matches()) {
-        return Caller.createForUser(verifier.verifyToken(jwt.group(1)));
+        LatestToken token = verifier.verifyToken(jwt.group(1));
+        tokenListener.accept(token);
+        return Caller.createForUser(token.getUser());
       }
     }
     return new Caller(role, Users.UNNAMED);

@@ -23,6 +23,7 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
+import dev.keelson.protocol.log.LatestToken;
 import java.io.IOException;
 import java.text.ParseException;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class JwtVerifier {
     }
   }
 
-  UserIdentity verifyToken(String token) {
+  LatestToken verifyToken(String token) {
     JWTClaimsSet claims;
     try {
       claims = processor.process(SignedJWT.parse(token), null);
@@ -113,7 +114,14 @@ final class JwtVerifier {
           "Claim '%s' is missing or invalid; expected %s"
               .formatted(provider.userClaim(), Users.NAME_EXPECTATION));
     }
-    return UserIdentity.newBuilder().setName(name).addAllRoleNames(listRoleNames(claims)).build();
+    LatestToken.Builder result =
+        LatestToken.newBuilder()
+            .setUser(
+                UserIdentity.newBuilder().setName(name).addAllRoleNames(listRoleNames(claims)));
+    if (claims.getIssueTime() != null && !provider.hasPartialRoles()) {
+      result.setIssueTimeMillis(claims.getIssueTime().getTime());
+    }
+    return result.build();
   }
 
   private List<String> listRoleNames(JWTClaimsSet claims) {

@@ -17,6 +17,7 @@ import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
+import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogEntry;
@@ -169,11 +170,21 @@ public final class ViewMaintainer {
     return new ViewJobs(context).findFill(TableName.ofEntry(view)).isPresent();
   }
 
-  /** The refresh runs as the view's owner, so it reads nothing that this user could not. */
+  /**
+   * The refresh runs with the latest roles of the view's owner, so it reads nothing that this user
+   * could not.
+   */
   private void refreshView(JobRecord job, CatalogEntry view, String requestId)
       throws InterruptedException {
     TableName name = TableName.ofEntry(view);
-    UserIdentity owner = CatalogEntries.readPublicDefinition(view).getView().getOwner();
+    UserIdentity creator = CatalogEntries.readPublicDefinition(view).getView().getOwner();
+    UserIdentity owner =
+        context
+            .state()
+            .getUsers()
+            .findLatestToken(creator.getName())
+            .map(LatestToken::getUser)
+            .orElse(creator);
     try {
       context
           .state()

@@ -1,6 +1,7 @@
 package dev.keelson.master.leader;
 
 import dev.keelson.master.access.GrantEnforcer;
+import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.catalog.CatalogMaintainer;
 import dev.keelson.master.catalog.ViewInputRecorder;
 import dev.keelson.master.catalog.ViewMaintainer;
@@ -68,6 +69,7 @@ public final class Leader {
   private final StatusReporter statusReporter;
   private final OperatorCommands commands;
   private final ResultReader resultReader;
+  private final TokenRecorder tokenRecorder;
 
   /** {@code resignation} ends the epoch. */
   Leader(
@@ -108,6 +110,7 @@ public final class Leader {
     statusReporter = core.getStatusReporter();
     commands = new OperatorCommands(context, loop, workers, jobs, statusReporter);
     resultReader = new ResultReader(context);
+    tokenRecorder = new TokenRecorder(context);
     garbageCollector.retainResults(resultReader.getLeases()::isLeased);
   }
 
@@ -244,6 +247,10 @@ public final class Leader {
 
   public OperatorCommands getCommands() {
     return commands;
+  }
+
+  public TokenRecorder getTokenRecorder() {
+    return tokenRecorder;
   }
 
   public ResultReader getResultReader() {

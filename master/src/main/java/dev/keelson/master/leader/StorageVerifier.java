@@ -9,6 +9,7 @@ import dev.keelson.master.catalog.WarehouseLocation;
 import dev.keelson.master.commit.JobIds;
 import dev.keelson.master.raft.LeadershipLostException;
 import dev.keelson.master.state.BlobStore;
+import dev.keelson.master.state.CheckpointKeys;
 import dev.keelson.master.state.DecisionLog;
 import dev.keelson.master.state.EncryptionKey;
 import dev.keelson.master.state.ReplicatedState;
@@ -195,6 +196,9 @@ public final class StorageVerifier implements AutoCloseable {
       while (!closed && !termination.isDone()) {
         try {
           if (verifyStorage() && areMarkersVerified) {
+            if (leaderLog != null) {
+              new CheckpointKeys(store, storageUri, key).storeCurrentKey();
+            }
             leadershipGains.acquire();
             continue;
           }

@@ -338,7 +338,13 @@ final class StreamAdmission {
     return Commit.newBuilder()
         .setCheckpointId(checkpoint.getCheckpointId())
         .setContent(
-            context.blobs().writeBlob(jobId, checkpoint, BlobStore.MAX_TRANSIENT_INLINE_BYTES / 2))
+            context
+                .blobs()
+                .writeCheckpoint(
+                    jobId,
+                    checkpoint,
+                    BlobStore.MAX_TRANSIENT_INLINE_BYTES / 2,
+                    context.state().getCluster().getProtocolVersion()))
         .build();
   }
 

@@ -383,7 +383,14 @@ final class StreamJobManager {
         Retrier.createForOutages(context, jobId)
             .call(
                 "Storing the checkpoint",
-                () -> context.blobs().writeBlob(jobId, checkpoint, MAX_INLINE_CHECKPOINT_BYTES));
+                () ->
+                    context
+                        .blobs()
+                        .writeCheckpoint(
+                            jobId,
+                            checkpoint,
+                            MAX_INLINE_CHECKPOINT_BYTES,
+                            context.state().getCluster().getProtocolVersion()));
     Garbage garbage =
         Retrier.createForOutages(context, jobId)
             .call("Storing the checkpoint", () -> CheckpointGarbage.createGarbage(context, action));

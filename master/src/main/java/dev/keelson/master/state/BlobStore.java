@@ -10,6 +10,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.protocol.NestedMessages;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.SinkDefinition;
@@ -45,9 +46,12 @@ public final class BlobStore {
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
   private static final int MAX_COMPRESSED_BYTES = 4 << 20;
 
+  private static final int MIN_CHECKPOINT_KEY_PROTOCOL_VERSION = 7;
+
   private final ObjectStore objectStore;
   private final String storageUri;
   private final EncryptionKey key;
+  private final CheckpointKeys checkpointKeys;
   private final ConcurrentMap<Blob, Object> prefetchedMessages =
       CacheBuilder.newBuilder().softValues().<Blob, Object>build().asMap();
 
@@ -55,6 +59,7 @@ public final class BlobStore {
     this.objectStore = objectStore;
     this.storageUri = storageUri;
     this.key = key;
+    checkpointKeys = new CheckpointKeys(objectStore, storageUri, key);
   }
 
   public EncryptionKey getKey() {
@@ -68,6 +73,19 @@ public final class BlobStore {
   /** Stores a message without table options or results. */
   public Blob writeBlob(String jobId, MessageLite message, int maxInlineBytes) {
     return writeContent(jobId, message.toByteArray(), maxInlineBytes).build();
+  }
+
+  /** Stores a stream's checkpoint, whose rows, state and statistics can have cell values. */
+  public Blob writeCheckpoint(
+      String jobId, StreamCheckpoint checkpoint, int maxInlineBytes, int protocolVersion) {
+    if (protocolVersion < MIN_CHECKPOINT_KEY_PROTOCOL_VERSION) {
+      return writeBlob(jobId, checkpoint, maxInlineBytes);
+    }
+    EncryptionKey checkpointKey = checkpointKeys.getCurrentKey();
+    return writeContent(jobId, checkpointKey.encryptBytes(checkpoint.toByteArray()), maxInlineBytes)
+        .setIsEncrypted(true)
+        .setCheckpointKeyId(checkpointKey.getKeyId())
+        .build();
   }
 
   /**
@@ -159,10 +177,11 @@ public final class BlobStore {
     return getDirectory(jobId) + "/archive";
   }
 
-  /** Returns a copy in the job's archive directory of an inline blob that is not encrypted. */
+  /** Returns a copy in the job's archive directory of an inline blob. */
   public Blob archiveBlob(String jobId, Blob blob) {
     return writeObject(
             getArchiveDirectory(jobId) + "/" + UUID.randomUUID(), blob.getContent().toByteArray())
+        .mergeFrom(blob.toBuilder().clearContent().build())
         .build();
   }
 
@@ -192,7 +211,9 @@ public final class BlobStore {
     ByteString content = blob.getUri().isEmpty() ? blob.getContent() : readStoredContent(blob);
     try {
       if (blob.getIsEncrypted()) {
-        content = UnsafeByteOperations.unsafeWrap(key.decryptBytes(content.toByteArray()));
+        EncryptionKey blobKey =
+            blob.hasCheckpointKeyId() ? checkpointKeys.getKey(blob.getCheckpointKeyId()) : key;
+        content = UnsafeByteOperations.unsafeWrap(blobKey.decryptBytes(content.toByteArray()));
       }
       if (!blob.getIsCompressed()) {
         return NestedMessages.parseMessage(parser, content);

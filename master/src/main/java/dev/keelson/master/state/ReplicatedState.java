@@ -33,12 +33,13 @@ public final class ReplicatedState implements LogApplication {
   private final GarbageStore garbage = new GarbageStore(sequence);
   private final RequestStore requests = new RequestStore();
   private final ObservationStore observations = new ObservationStore();
+  private final UserStore users = new UserStore();
   private final CatalogStore catalog = new CatalogStore();
   private final JobStore jobs = new JobStore(sequence, garbage, requests, catalog);
   // The order is part of the log's format, because garbage ids derive from it. `cluster` precedes
   // `jobs`, so that a decision is counted before its garbage can be deleted.
   private final List<StateComponent> components =
-      List.of(sequence, cluster, workers, garbage, requests, catalog, jobs, observations);
+      List.of(sequence, cluster, workers, garbage, requests, catalog, jobs, observations, users);
 
   public ClusterStore getCluster() {
     return cluster;
@@ -62,6 +63,10 @@ public final class ReplicatedState implements LogApplication {
 
   public ObservationStore getObservations() {
     return observations;
+  }
+
+  public UserStore getUsers() {
+    return users;
   }
 
   public JobStore getJobs() {

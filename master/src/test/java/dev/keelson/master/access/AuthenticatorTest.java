@@ -15,11 +15,15 @@ import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.Role;
+import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.testservices.JwtIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +58,9 @@ class AuthenticatorTest {
                 JwtIssuer.ISSUER,
                 JwtIssuer.AUDIENCE,
                 userClaim,
-                rolesClaim)));
+                rolesClaim,
+                false)),
+        _ -> {});
   }
 
   private static JWTClaimsSet.Builder createClaims() {
@@ -109,9 +115,33 @@ class AuthenticatorTest {
   @Test
   void refusesJwtWithoutAProvider() throws IOException {
     assertRefusal(
-        new Authenticator(TOKENS, Optional.empty()),
+        new Authenticator(TOKENS, Optional.empty(), _ -> {}),
         ISSUER.signClaims(createClaims()),
         Reason.UNAUTHENTICATED);
+  }
+
+  @Test
+  void reportsIssueTimeUnlessTokensMayOmitRoles() throws IOException {
+    List<LatestToken> tokens = new ArrayList<>();
+    for (boolean hasPartialRoles : List.of(false, true)) {
+      IdentityProvider provider =
+          new IdentityProvider(
+              getJwksFile().toUri(),
+              JwtIssuer.ISSUER,
+              JwtIssuer.AUDIENCE,
+              "sub",
+              "roles",
+              hasPartialRoles);
+      var _ =
+          new Authenticator(TOKENS, Optional.of(provider), tokens::add)
+              .authenticateCaller(
+                  "Bearer "
+                      + ISSUER.signClaims(
+                          createClaims().issueTime(Date.from(Instant.ofEpochSecond(5)))));
+    }
+
+    assertThat(tokens.getFirst().getIssueTimeMillis()).isEqualTo(5000);
+    assertThat(tokens.getLast().hasIssueTimeMillis()).isFalse();
   }
 
   @Test

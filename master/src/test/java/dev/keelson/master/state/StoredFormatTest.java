@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
+import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
@@ -72,6 +73,32 @@ class StoredFormatTest {
     assertThatThrownBy(
             () -> createBlobStore(directory, "other key").readBlob(blob, StringValue.parser()))
         .hasMessageContaining("another encryption.key");
+  }
+
+  @Test
+  void encryptsCheckpointUnderAKeyThatOutlivesTheMastersKey(@TempDir Path directory) {
+    BlobStore blobs = createBlobStore(directory, "key");
+    StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("confidential").build();
+
+    Blob blob = blobs.writeCheckpoint("job", checkpoint, 1000, 7);
+
+    assertThat(blob.toByteString().toString(ISO_8859_1)).doesNotContain("confidential");
+    assertThat(blobs.readBlob(blobs.archiveBlob("job", blob), StreamCheckpoint.parser()))
+        .isEqualTo(checkpoint);
+    BlobStore rotated = createBlobStore(directory, "next key");
+    assertThatThrownBy(() -> rotated.readBlob(blob, StreamCheckpoint.parser()))
+        .hasMessageContaining("checkpoint-keys");
+    new CheckpointKeys(new ObjectStores(Map.of()), ObjectUris.toUri(directory), blobs.getKey())
+        .storeCurrentKey();
+    assertThat(rotated.readBlob(blob, StreamCheckpoint.parser())).isEqualTo(checkpoint);
+  }
+
+  @Test
+  void storesCheckpointInTheFormatOfE39a200fUntilVersion7IsActive(@TempDir Path directory) {
+    StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("job").build();
+
+    assertThat(createBlobStore(directory, "key").writeCheckpoint("job", checkpoint, 1000, 6))
+        .isEqualTo(Blob.newBuilder().setContent(checkpoint.toByteString()).build());
   }
 
   private static BlobStore createBlobStore(Path directory, String key) {

@@ -1,0 +1,51 @@
+package dev.keelson.master.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.client.UserIdentity;
+import dev.keelson.protocol.log.LatestToken;
+import dev.keelson.protocol.log.LogRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UserStoreTest {
+  private final ReplicatedState state = new ReplicatedState();
+
+  private static LatestToken createToken(long issueTimeMillis, String... roleNames) {
+    return LatestToken.newBuilder()
+        .setUser(UserIdentity.newBuilder().setName("ann").addAllRoleNames(List.of(roleNames)))
+        .setIssueTimeMillis(issueTimeMillis)
+        .build();
+  }
+
+  private void applyToken(LatestToken token) {
+    state.applyRecord(
+        LogRecord.newBuilder()
+            .setFormatVersion(ReplicatedState.FORMAT_VERSION)
+            .setLatestToken(token)
+            .build()
+            .toByteString());
+  }
+
+  @Test
+  void keepsRolesOfTheLatestSecondThroughASnapshot() {
+    applyToken(createToken(1000, "a"));
+    applyToken(createToken(3000, "c"));
+    applyToken(createToken(2000, "d"));
+    applyToken(createToken(3000, "b"));
+    ReplicatedState restored = new ReplicatedState();
+
+    restored.restoreSnapshot(state.createSnapshot());
+
+    assertThat(restored.getUsers().findLatestToken("ann")).contains(createToken(3000, "b", "c"));
+  }
+
+  @Test
+  void deletesRolesAtATokenWithoutAnIssueTime() {
+    applyToken(createToken(1000, "a"));
+
+    applyToken(createToken(0, "b").toBuilder().clearIssueTimeMillis().build());
+
+    assertThat(state.getUsers().findLatestToken("ann")).isEmpty();
+  }
+}
