@@ -190,6 +190,18 @@ class StoredNegativeZeroTest {
         .hasMessageContaining("depends on the sign of a zero, which is not stored");
   }
 
+  @Test
+  void materializedViewDoesNotAssumeASign() {
+    catalog.runScript("CREATE TABLE s.d AS SELECT 0e0 AS x");
+
+    assertThat(
+            catalog
+                .planScript(TRINO + "CREATE MATERIALIZED VIEW s.m AS SELECT 1 / x AS r FROM s.d")
+                .toString())
+        .contains("signed_math")
+        .doesNotContain("positive_zero_columns");
+  }
+
   /** Known issues trino-1 and L23: the plan is that of e39a200f, whose state a resume needs. */
   @Test
   void streamJobDoesNotCheckTheSign() throws IOException {
