@@ -10,6 +10,6 @@
 Workers register with their release, and an affected stream job is placed only on upgraded ones. The first fix gave its sources an option that e39a200f refuses, which failed the job and missed workers without a source task.
 Refusing the submission instead would have stopped such jobs for the whole activation delay.
 
-**Cost.** Batch jobs get these corrections only after the activation. Such a stream job has only the upgraded workers. A leader of e39a200f places it on any worker, which no change of this release can prevent.
+**Cost.** Batch jobs get these corrections only after the activation. Such a stream job has only the upgraded workers. Under a leader of e39a200f, it [fails](rollout-7-former-leader-runs-upgraded-job.md) on a former worker.
 
 **Test.** `MixedReleasePlacementTest`, `StageRuntimeTest`, `KafkaStreamPlanTest.changedJobExcludesPreviousWorkers` and `batchJobHasCurrentValuesOnceNoPreviousWorkerCanRunIt`, and the former values in the tests of the three formats.

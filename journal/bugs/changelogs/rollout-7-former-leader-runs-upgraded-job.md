@@ -1,11 +1,11 @@
-# rollout-7: a leader of e39a200f runs an upgraded job with former values
+# rollout-7: a former leader runs an upgraded job on former workers
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** The master went back to e39a200f before the worker, and both were upgraded again. A Debezium job of this release never stopped, and counted one date under `2022-01-09` and under `19001`.
+**Symptom.** If a master went back before the workers, a job continued with former values, and the next upgrade asked for no acceptance.
 
-**Cause.** Only an upgraded leader adds the option that former workers refuse, and only to the deployed plan. The stored job names this release, so the second upgrade asks for no acceptance.
+**Cause.** Only an upgraded leader kept the job off former workers, and the stored plan had no trace of that.
 
-**Fix.** Open.
+**Fix.** Before protocol version 7, the stored plan of such a job lists a JAR URI that this release skips and that fails every task on e39a200f. A table option would have changed the identity of state, and a release number that the former leader does not know would have refused the resume after a downgrade.
 
-**Test.** `system-tests/known-issues/upgrades/former_leader_runs_upgraded_job.py`, with `KEELSON_E39A200F` set to that release's launcher.
+**Test.** `KafkaStreamPlanTest.changedJobExcludesPreviousWorkers`.

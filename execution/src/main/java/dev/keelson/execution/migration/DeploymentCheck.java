@@ -9,6 +9,12 @@ import java.util.ServiceLoader;
  * service of the planner, which has the changes of meaning and is no dependency of a worker.
  */
 public interface DeploymentCheck {
+  /**
+   * An entry of {@code JobSettings.jar_uris} that this release skips, and at which every task on a
+   * worker of e39a200f fails. Unlike a table option, it is no part of the identity of any state.
+   */
+  String UPGRADE_MARKER_URI = "requires-workers-later-than-e39a200f";
+
   /** Throws {@code UNACCEPTED_CHANGE} if this release could give the job other results. */
   void checkChanges(StreamDeployment deployment);
 

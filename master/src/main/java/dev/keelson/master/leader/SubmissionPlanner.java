@@ -405,7 +405,9 @@ final class SubmissionPlanner {
         plan.hasStream()
             ? BlobStore.MAX_RETAINED_INLINE_BYTES
             : BlobStore.MAX_TRANSIENT_INLINE_BYTES;
-    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, plan, maxInlineBytes));
+    JobPlan storedPlan =
+        MixedReleases.markStoredPlan(plan, context.state().getCluster().getProtocolVersion());
+    submission.setPlan(context.blobs().writeEncryptedBlob(jobId, storedPlan, maxInlineBytes));
     steps.forEach(step -> submission.addPlanSteps(context.blobs().writeEncryptedBlob(jobId, step)));
   }
 

@@ -51,7 +51,9 @@ final class ConnectorChanges {
               "debezium-changes",
               Release.FIFTH,
               "The job may have dropped Debezium's concurrent insertions and repeated snapshots, and misread arrays, so compare its sinks with a batch job. A decimal, date, time or timestamp that is declared as VARCHAR now gives its text, which does not match such values in the state",
-              job -> job.hasSource("kafka", ConnectorChanges::readsChangeEvents)),
+              job ->
+                  job.hasSource("kafka", source -> readsChangeEvents(source.getTable()))
+                      || job.hasScan("kafka", scan -> readsChangeEvents(scan.getTable()))),
           declareForJobs(
               "path-partition-values",
               Release.FIFTH,
@@ -108,9 +110,8 @@ final class ConnectorChanges {
         .anyMatch(format -> format.matches("(?i)avro|avro-confluent|protobuf"));
   }
 
-  private static boolean readsChangeEvents(SourceNode source) {
-    return source.getTable().getOptionsMap().values().stream()
-        .anyMatch("debezium-json"::equalsIgnoreCase);
+  private static boolean readsChangeEvents(TableDefinition table) {
+    return table.getOptionsMap().values().stream().anyMatch("debezium-json"::equalsIgnoreCase);
   }
 
   private static boolean readsText(ScanNode scan) {

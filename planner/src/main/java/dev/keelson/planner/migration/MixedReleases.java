@@ -1,7 +1,11 @@
 package dev.keelson.planner.migration;
 
+import dev.keelson.execution.migration.DeploymentCheck;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.spi.function.Release;
 import java.util.List;
@@ -16,14 +20,13 @@ public final class MixedReleases {
   private MixedReleases() {}
 
   /** Lists the changes by which the two releases may differ for a stream job. */
-  static List<String> listChangeIds(JobPlan plan, StreamCheckpoint checkpoint) {
+  static List<MeaningChange> listChanges(JobPlan plan, StreamCheckpoint checkpoint) {
     Submission submission =
         Submission.newBuilder().setReleaseNumber(PREVIOUS_RELEASE.getNumber()).build();
     return MeaningChanges.findChanges(
             new StoredJob(submission, plan, checkpoint, false), plan.getStream())
         .stream()
         .filter(change -> change.release() == Release.CURRENT)
-        .map(MeaningChange::id)
         .toList();
   }
 
@@ -31,15 +34,46 @@ public final class MixedReleases {
    * Makes all workers read and compute a batch job's values as those of the previous release do.
    */
   public static JobPlan selectBatchRelease(JobPlan plan, int protocolVersion) {
-    return protocolVersion >= MIN_PROTOCOL_VERSION
-        ? plan
-        : plan.toBuilder().setSettings(plan.getSettings().toBuilder().clearReleaseNumber()).build();
+    if (protocolVersion >= MIN_PROTOCOL_VERSION) {
+      return plan;
+    }
+    JobPlan.Builder result = plan.toBuilder();
+    result.getSettingsBuilder().clearReleaseNumber();
+    if (plan.hasBatchPlannerState()) {
+      result.setBatchPlannerState(
+          StoredBatchPlan.rewriteState(
+              plan.getBatchPlannerState(),
+              PlanRewriter.createForCalls(MixedReleases::restoreDecimalCast, call -> call)));
+    }
+    return result.build();
+  }
+
+  /** The workers of the previous release have no kernel for Trino's conversion of a decimal. */
+  private static Expression restoreDecimalCast(Expression call) {
+    return SqlChanges.isTrinoDecimalCast(call)
+        ? Expressions.createCast(call.getCall().getArguments(1), call.getType())
+        : call;
+  }
+
+  /**
+   * Returns a plan to store, which a worker refuses if it would give other results. A leader of the
+   * previous release would place the job on any worker.
+   */
+  public static JobPlan markStoredPlan(JobPlan plan, int protocolVersion) {
+    return plan.hasStream()
+            && protocolVersion < MIN_PROTOCOL_VERSION
+            && !listChanges(plan, StreamCheckpoint.getDefaultInstance()).isEmpty()
+        ? plan.toBuilder()
+            .setSettings(
+                plan.getSettings().toBuilder().addJarUris(DeploymentCheck.UPGRADE_MARKER_URI))
+            .build()
+        : plan;
   }
 
   /** Returns a plan to deploy, which runs on no worker that would give other results. */
   public static JobPlan excludePreviousWorkers(
       JobPlan plan, StreamCheckpoint checkpoint, int protocolVersion) {
-    return protocolVersion >= MIN_PROTOCOL_VERSION || listChangeIds(plan, checkpoint).isEmpty()
+    return protocolVersion >= MIN_PROTOCOL_VERSION || listChanges(plan, checkpoint).isEmpty()
         ? plan
         : plan.toBuilder().setMinWorkerReleaseNumber(Release.CURRENT.getNumber()).build();
   }

@@ -331,9 +331,18 @@ final class SqlChanges {
               "trino-decimal-casts",
               Release.FIFTH,
               "In Trino's dialect, a decimal with over 15 digits can give another last digit as a double, and one with over 7 as a real",
-              matchFunction(BuiltInScalar.IEEE_MATH).and(matchText(0, "^decimal$"))));
+              SqlChanges::isTrinoDecimalCast),
+          declareForCalls(
+              "trino-two-digit-years",
+              Release.FIFTH,
+              "In Trino's dialect, yy in parse_datetime is a year from 80 years before the submission to 19 years after it, instead of 1970 to 2069",
+              matchFunction(BuiltInScalar.PATTERN_PARSE).and(matchArgument(4, _ -> true))));
 
   private SqlChanges() {}
+
+  static boolean isTrinoDecimalCast(Expression call) {
+    return matchFunction(BuiltInScalar.IEEE_MATH).and(matchText(0, "^decimal$")).test(call);
+  }
 
   private static boolean hasForeignToken(String pattern) {
     return ForeignPatterns.findForeignToken(pattern).isPresent();

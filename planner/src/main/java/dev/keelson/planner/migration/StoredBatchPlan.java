@@ -54,7 +54,7 @@ public record StoredBatchPlan(JobPlan plan, List<PlanStep> steps) {
         upgradedSteps);
   }
 
-  private static ByteString rewriteState(ByteString bytes, PlanRewriter rewriter) {
+  static ByteString rewriteState(ByteString bytes, PlanRewriter rewriter) {
     PlannerState state = RemainingPlan.decodeState(bytes);
     return state.hasPlan()
         ? state.toBuilder()

@@ -22,6 +22,7 @@ import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.testservices.KafkaServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +207,8 @@ final class KafkaStreamPlanTest {
 
     if (isRefused) {
       assertThatThrownBy(() -> DeploymentCheck.verifyDeployment(deployment))
-          .hasMessageContaining("accept-changes=avro-protobuf-values");
+          .hasMessageContainingAll(
+              "accept-changes=avro-protobuf-values", "REFRESH MATERIALIZED VIEW", "UUID of Avro");
     } else {
       DeploymentCheck.verifyDeployment(deployment);
     }
@@ -221,6 +223,54 @@ final class KafkaStreamPlanTest {
 
     assertThat(plan.getMinWorkerReleaseNumber())
         .isEqualTo(isExcluded ? Release.CURRENT.getNumber() : 0);
+    assertThat(
+            MixedReleases.markStoredPlan(planCopy(format), protocolVersion)
+                .getSettings()
+                .getJarUrisList())
+        .isEqualTo(isExcluded ? List.of(DeploymentCheck.UPGRADE_MARKER_URI) : List.of());
+  }
+
+  @Test
+  void upgradeNamesTheChangedValuesOfJoinedChangelog() {
+    JobPlan.Builder plan = JobPlan.newBuilder();
+    plan.getStreamBuilder()
+        .addStagesBuilder()
+        .getFragmentBuilder()
+        .addNodesBuilder()
+        .getScanBuilder()
+        .getTableBuilder()
+        .putAllOptions(Map.of("connector", "kafka", "format", "debezium-json"));
+    StoredJob job =
+        new StoredJob(
+            Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build(),
+            plan.build(),
+            StreamCheckpoint.getDefaultInstance(),
+            true);
+
+    assertThat(MeaningChanges.findChanges(job, plan.getStream()))
+        .extracting(MeaningChange::id)
+        .containsExactly("debezium-changes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false, 0.12345678901234566", "7, true, 0.12345678901234568"})
+  void batchJobUsesNewDecimalKernelOnceNoPreviousWorkerCanRunIt(
+      int protocolVersion, boolean hasNewKernel, double expectedValue) throws IOException {
+    Files.writeString(directory.resolve("fees.json"), "{\"fee\":0.12345678901234567}\n");
+    JobPlan plan =
+        MixedReleases.selectBatchRelease(
+            LocalJobRunner.planScript(
+                """
+                CREATE TABLE fees (fee DECIMAL(17, 17)) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = 'fees.json');
+                SELECT CAST(fee AS double) FROM fees""",
+                Map.of("sql.dialect", "trino"),
+                directory),
+            protocolVersion);
+
+    assertThat(plan.getBatchPlannerState().toStringUtf8().contains("ieee_math"))
+        .isEqualTo(hasNewKernel);
+    assertThat(LocalJobRunner.runPlan(plan, directory).getRows())
+        .containsExactly(List.of(expectedValue));
   }
 
   @ParameterizedTest

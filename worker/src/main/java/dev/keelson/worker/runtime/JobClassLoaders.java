@@ -2,11 +2,13 @@ package dev.keelson.worker.runtime;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.execution.migration.DeploymentCheck;
 import dev.keelson.formats.io.RangeInput;
 import dev.keelson.protocol.plan.JobSettings;
 import dev.keelson.storage.ObjectMetadata;
 import dev.keelson.storage.ObjectStore;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +34,7 @@ public final class JobClassLoaders {
    * Returns the job's loader. The first call downloads the JARs, so it belongs on a task thread.
    */
   public ClassLoader getClassLoader(String jobId, JobSettings settings) {
-    if (settings.getJarUrisCount() == 0) {
+    if (listJarUris(settings).isEmpty()) {
       return JobClassLoaders.class.getClassLoader();
     }
     if (Thread.currentThread() instanceof TaskThread thread) {
@@ -42,6 +44,12 @@ public final class JobClassLoaders {
     return loadersByJob
         .computeIfAbsent(jobId, _ -> new LazyLoader())
         .getOrCreate(() -> createLoader(jobId, settings));
+  }
+
+  private static List<String> listJarUris(JobSettings settings) {
+    return settings.getJarUrisList().stream()
+        .filter(uri -> !uri.equals(DeploymentCheck.UPGRADE_MARKER_URI))
+        .toList();
   }
 
   /** Deletes the JARs of an ended job, and lets its classes be unloaded. Does not block. */
@@ -60,7 +68,7 @@ public final class JobClassLoaders {
   private UserClassLoader createLoader(String jobId, JobSettings settings) {
     UserClassLoader loader = new UserClassLoader("job-" + jobId);
     try {
-      for (String uri : settings.getJarUrisList()) {
+      for (String uri : listJarUris(settings)) {
         ObjectMetadata jar =
             objectStore
                 .getMetadata(uri)

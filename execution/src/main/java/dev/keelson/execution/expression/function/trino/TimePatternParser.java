@@ -9,6 +9,7 @@ import dev.keelson.execution.expression.function.kernel.ArgumentCache;
 import dev.keelson.execution.expression.function.kernel.CallSignature;
 import dev.keelson.execution.expression.function.kernel.Kernel;
 import dev.keelson.execution.expression.function.kernel.RowKernels;
+import dev.keelson.spi.function.Release;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -44,7 +45,7 @@ final class TimePatternParser {
   static Kernel bindParser(CallSignature call) {
     ArgumentCache<ZoneId> zones = new ArgumentCache<>(call, 1, TimeZones::parseZone);
     ArgumentCache<TimePattern> patterns = TimePattern.bindPattern(call);
-    boolean hasFirstYear = call.getArgumentCount() == 5;
+    boolean hasFirstYear = call.getArgumentCount() == 5 && !call.isBefore(Release.FIFTH);
     return RowKernels.computeLongs(
         (arguments, row) ->
             TimeZones.toFirstInstant(
