@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -381,6 +382,48 @@ class KafkaFormatsTest {
     }
     assertThat(readBoundedRows(defineDebeziumTable("debezium-json.tombstones", "ignore")))
         .isEmpty();
+  }
+
+  /** Beyond 256 keys, the oldest is forgotten, which is the known issue inputs-4. */
+  @ParameterizedTest
+  @CsvSource({"new, 0, true", "__debezium_unavailable_value, 0, false", "new, 256, false"})
+  void rejectsOmittedValueThatRejectedChangeMayHaveSet(
+      String rejectedText, int otherKeyCount, boolean isRejected) {
+    String placeholder = "__debezium_unavailable_value";
+    TableDefinition table = defineDebeziumTable();
+    sendUpdate(4, "x", rejectedText);
+    IntStream.range(0, otherKeyCount).forEach(index -> sendUpdate(100 + index, "x", ""));
+    producer.flush();
+    Map<String, ByteString> positions;
+    try (StreamReader reader = openReader(table, getStartPositions(table))) {
+      pollUntil(reader, () -> errors.size() > otherKeyCount);
+      positions = reader.getPositions();
+    }
+    errors.clear();
+    sendUpdate(4, "4", placeholder);
+    sendUpdate(5, "5", placeholder);
+    sendUpdate(4, "4", "newer");
+    sendUpdate(4, "4", placeholder);
+    producer.flush();
+
+    AtomicInteger rowCount = new AtomicInteger();
+    try (StreamReader reader = openReader(table, positions)) {
+      while (rowCount.get() + errors.size() < 4) {
+        reader.pollRecords(Duration.ofMillis(20), batch -> rowCount.addAndGet(batch.getRowCount()));
+      }
+    }
+
+    assertThat(errors)
+        .hasSize(isRejected ? 1 : 0)
+        .allMatch(error -> error.startsWith("1: the change omits the unchanged values"));
+  }
+
+  private void sendUpdate(int key, String id, String text) {
+    String event =
+        "{\"op\":\"u\",\"source\":{\"lsn\":1},\"after\":{\"id\":\"%s\",\"%s\":\"%s\"}}"
+            .formatted(id, COLUMNS.get(1).name(), text);
+    byte[] keyBytes = "{\"id\":%d}".formatted(key).getBytes(UTF_8);
+    var _ = producer.send(new ProducerRecord<>(topic, keyBytes, event.getBytes(UTF_8)));
   }
 
   /** {@code key} is text, or hexadecimal digits after "0x". */

@@ -104,7 +104,7 @@ public final class KafkaStreamReader implements StreamReader {
     Map<String, ByteString> positions = new HashMap<>();
     reader.removeObsoletePartitions().forEach(name -> positions.put(name, ByteString.EMPTY));
     for (PartitionCursor cursor : reader.getCursors().values()) {
-      positions.put(cursor.getName(), cursor.getPosition().toByteString());
+      positions.put(cursor.getName(), reader.getPosition(cursor).toByteString());
     }
     return positions;
   }

@@ -41,6 +41,7 @@ final class RowAssembler implements RowDecoder {
   private final List<Field> columns;
   private final MalformedRecordHandler handler;
   private final PartitionNames partitionNames;
+  private final @Nullable RejectedChanges rejectedChanges;
   private final @Nullable PartDecoder keys;
   private final PartDecoder values;
   private final @Nullable BytesColumnBuilder headers;
@@ -86,6 +87,10 @@ final class RowAssembler implements RowDecoder {
             .filter(
                 column -> mode != RecordLayout.Mode.UPSERTS || !Changelog.COLUMNS.contains(column))
             .toList();
+    rejectedChanges =
+        mode == RecordLayout.Mode.CHANGE_EVENTS
+            ? new RejectedChanges(valueColumns.stream().map(Field::name).toList())
+            : null;
     keys =
         keyColumns.isEmpty()
             ? null
@@ -110,6 +115,11 @@ final class RowAssembler implements RowDecoder {
   @Override
   public boolean readsTombstones() {
     return mode != RecordLayout.Mode.ROWS;
+  }
+
+  @Override
+  public Optional<RejectedChanges> getRejectedChanges() {
+    return Optional.ofNullable(rejectedChanges);
   }
 
   private boolean yieldsRow(RawRecord record) {
@@ -168,6 +178,9 @@ final class RowAssembler implements RowDecoder {
         rejectRecord(record, name, "in the key, " + reason);
       } else if (values.findError(recordIndex) instanceof String reason) {
         rejectRecord(record, name, reason);
+      } else if (rejectedChanges != null
+          && rejectedChanges.checkChange(record).orElse(null) instanceof String reason) {
+        rejectRecord(record, name, reason);
       } else {
         addRow(record, recordIndex, name);
       }
@@ -193,6 +206,9 @@ final class RowAssembler implements RowDecoder {
               .formatted(reason, format.describeTombstoneRemedy()));
     }
     handler.handleRecord(partitionName, record.offset, record.copyValue(), reason);
+    if (rejectedChanges != null) {
+      rejectedChanges.addRejection(record);
+    }
   }
 
   private void addRow(RawRecord record, int recordIndex, String partitionName) {

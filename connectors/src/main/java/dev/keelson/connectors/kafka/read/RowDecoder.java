@@ -24,6 +24,11 @@ interface RowDecoder extends RecordConsumer, RowOrigins {
     return Optional.empty();
   }
 
+  /** Is present for a format whose changes can omit values. */
+  default Optional<RejectedChanges> getRejectedChanges() {
+    return Optional.empty();
+  }
+
   /** Emits the rows of the finished records that no full batch has taken. */
   void flushRows();
 

@@ -124,7 +124,21 @@ public final class TopicReader implements AutoCloseable {
     PartitionCursor cursor = new PartitionCursor(table.getTopic(), position);
     cursors.put(position.getPartition(), cursor);
     fetcher.addPartition(cursor);
+    decoder
+        .getRejectedChanges()
+        .ifPresent(
+            changes ->
+                changes.restoreChanges(position.getPartition(), position.getRejectedChangesList()));
     return cursor;
+  }
+
+  KafkaRange getPosition(PartitionCursor cursor) {
+    KafkaRange position = cursor.getPosition();
+    return decoder
+        .getRejectedChanges()
+        .map(changes -> changes.listChanges(position.getPartition()))
+        .map(changes -> position.toBuilder().addAllRejectedChanges(changes).build())
+        .orElse(position);
   }
 
   /**
