@@ -1,11 +1,11 @@
-# rollout-2: a two-digit year depends on the worker's release
+# rollout-2: `yy` gives another century on each release's workers
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** Under an upgraded leader, a stream job in Trino's dialect counted one value of `parse_datetime(born, 'yy')` under 2052 on a worker of e39a200f, and under 1952 after that worker's upgrade.
+**Symptom.** In a mixed cluster, one job parsed `52` as both 2052 and 1952.
 
-**Cause.** The plan passes the first year as a further argument, which the kernel of e39a200f ignores. No declared change covers the call, so the leader does not exclude such workers.
+**Cause.** The kernel of e39a200f ignores the argument with the first year, and `SqlChanges` lacked the change.
 
-**Fix.** Open.
+**Fix.** The change `trino-two-digit-years` keeps such a stream job off former workers, and has a former kernel for batch jobs before the activation.
 
-**Test.** `system-tests/known-issues/upgrades/two_digit_year_differs_by_worker.py`, with `KEELSON_E39A200F` set to that release's launcher.
+**Test.** Its line in `former_results.txt`.

@@ -1,11 +1,11 @@
-# rollout-3: a decimal's conversion to double fails on a worker of e39a200f
+# rollout-3: a decimal cast fails on a former worker
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** Under an upgraded leader, a batch job in Trino's dialect failed with `ieee_math(VARCHAR, DECIMAL(18, 2)) returning DOUBLE is not supported`.
+**Symptom.** Under an upgraded leader, a batch job in Trino's dialect failed with `ieee_math ... is not supported`.
 
-**Cause.** `TrinoCasts` plans the new operation before protocol version 7 is active.
+**Cause.** The planner used the new kernel whatever the active protocol version was.
 
-**Fix.** Open.
+**Fix.** Until version 7 is active, `MixedReleases` replaces the call in a batch plan by the former `CAST`. A stream job or a view that has accepted `trino-decimal-casts` still needs upgraded workers, so after a downgrade a view that keeps its plan waits for the next upgrade.
 
-**Test.** `system-tests/known-issues/upgrades/decimal_cast_fails_on_former_worker.py`, with `KEELSON_E39A200F` set to that release's launcher.
+**Test.** `KafkaStreamPlanTest.batchJobUsesNewDecimalKernelOnceNoPreviousWorkerCanRunIt`.
