@@ -6,6 +6,6 @@
 
 **Cause.** `ScriptOptions.findValue` parses a script only if its text has the option's name, or a `SET` with a variable. The planner accepts the option, and the submission takes no key.
 
-**Fix.** Open.
+**Fix.** `findValue` parses every script that has a variable.
 
-**Test.** `system-tests/known-issues/masters/load_key_in_variable_is_ignored.py`.
+**Test.** `LoadKeyOptionTest.findsAKeyWhoseStatementIsAVariable`.

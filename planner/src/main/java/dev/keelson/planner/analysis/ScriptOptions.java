@@ -11,16 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * The options of one job: those that its SET statements give, and the definitions that override
  * them.
  */
 public final class ScriptOptions {
-  private static final Pattern SET_WITH_VARIABLE =
-      Pattern.compile("(?i)\\bSET\\s*(/\\*|--|'[^']*\\$\\{)");
-
   private final Map<String, String> overrides = new HashMap<>();
   private final Map<String, Statement.SetOption> statementsByKey = new LinkedHashMap<>();
   private boolean allowsStreamOptions;
@@ -32,8 +28,8 @@ public final class ScriptOptions {
   public static <T> Optional<T> findValue(
       JobOption<Optional<T>> option, String script, Map<String, String> overrides) {
     Map<String, String> values = new HashMap<>(overrides);
-    // A variable can be a part of the key.
-    if (script.contains(option.key()) || SET_WITH_VARIABLE.matcher(script).find()) {
+    // A variable can be a part of the key, or the whole statement of an EXECUTE IMMEDIATE.
+    if (script.contains(option.key()) || script.contains("${")) {
       for (Statement statement :
           StatementRegistry.parseScript(
               script, name -> Optional.ofNullable(overrides.get(name)), false)) {
