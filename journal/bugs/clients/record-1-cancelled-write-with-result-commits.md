@@ -6,6 +6,6 @@
 
 **Cause.** `StatementRunner.cancelStatement` takes every `DELETE` of a finished job with a result for the closing of that result, also if its URI precedes the first page.
 
-**Fix.** Open.
+**Fix.** A `DELETE` closes a result only if its URI has the parameter `page`. A client gets such a URI only with a page, which follows the commit.
 
-**Test.** `system-tests/known-issues/users/cancelled_write_with_result_commits.py`.
+**Test.** `TrinoClientTest.refusesCancellationOfCommittedWriteUntilItsResultIsOpened`.

@@ -192,8 +192,12 @@ final class StatementRunner implements AutoCloseable {
         page.memoryReleaser());
   }
 
-  /** Returns only if the statement is a query, or a write that will never commit. */
-  void cancelStatement(Leader leader, StatementTicket ticket) throws InterruptedException {
+  /**
+   * Returns only if the statement is a query, a write that will never commit, or one whose success
+   * the client has received.
+   */
+  void cancelStatement(Leader leader, StatementTicket ticket, ServerRequest request)
+      throws InterruptedException {
     if (!JobStatements.canWrite(ticket)) {
       starter.cancelQuery(ticket, jobId -> cancelJob(leader, state, jobId));
       return;
@@ -205,7 +209,9 @@ final class StatementRunner implements AutoCloseable {
     cancelJob(leader, state, jobId);
     JobRecord job = leader.getStatusReporter().getJob(jobId);
     // A client also sends this request to close a result that it has not read to its end.
-    boolean closesResult = JobRecords.isFinished(job) && job.getSubmission().getResultsCount() > 0;
+    // Only a page of that result, which follows the commit, has a nextUri with the parameter.
+    boolean closesResult =
+        JobRecords.isFinished(job) && request.findParameter(PAGE_PARAMETER).isPresent();
     JobState jobState = JobRecords.getState(job);
     if (!closesResult && jobState != JobState.CANCELLED && jobState != JobState.FAILED) {
       throw new RequestRefusedException(

@@ -202,7 +202,7 @@ public final class StatementService implements AutoCloseable {
     if (!request.getMethod().equals("DELETE")) {
       return runner.continueStatement(leader, ticket, request, baseUrl);
     }
-    runner.cancelStatement(leader, ticket);
+    runner.cancelStatement(leader, ticket, request);
     return ServerResponse.createText(HttpURLConnection.HTTP_NO_CONTENT, "");
   }
 

@@ -396,6 +396,19 @@ SET SESSION sql_dialect = 'keelson'; SELECT concat('skips', NULL); RESET SESSION
   }
 
   @Test
+  void refusesCancellationOfCommittedWriteUntilItsResultIsOpened() throws Exception {
+    runStatement("CREATE TABLE s.profiled (n integer)");
+    URI uri =
+        protocol.postStatement(getFollowerUrl(), "EXPLAIN ANALYZE INSERT INTO s.profiled VALUES 1");
+    assertThat(protocol.waitForData(uri).has("data")).isTrue();
+
+    assertThat(protocol.cancelStatement(uri).statusCode()).isEqualTo(409);
+
+    assertThat(protocol.cancelStatement(URI.create(uri + "?page=0-0")).statusCode()).isEqualTo(204);
+    assertThat(runStatement("SELECT count(*) FROM s.profiled")).isEqualTo("[[1]]");
+  }
+
+  @Test
   void acknowledgesCancellationOnlyOfWritesThatDoNotCommit() throws Exception {
     runStatement("CREATE TABLE s.raced (n integer)");
     Random random = new Random(1);
