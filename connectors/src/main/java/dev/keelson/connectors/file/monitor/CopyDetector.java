@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,8 @@ record CopyDetector(
     KnownFiles knownFiles,
     LegacyPositions legacyPositions,
     FileAccess access) {
+  private static final Pattern NUMBERED_NAME = Pattern.compile("(.+)\\.(\\d{1,9})");
+
   private record Original(String key, FilePosition position, TextOverlap overlap) {}
 
   /**
@@ -144,7 +148,7 @@ record CopyDetector(
   }
 
   /** A rotation adds a suffix to a file's name, and can compress the file before the next scan. */
-  private static boolean mayBePredecessor(FilePosition original, String plainName) {
+  private boolean mayBePredecessor(FilePosition original, String plainName) {
     String name = original.getName();
     if (original.getHasCompressedSuccessor()
         || !TextFiles.removeCompressionSuffix(name).equals(name)) {
@@ -152,7 +156,24 @@ record CopyDetector(
     }
     return plainName.equals(name)
         || (original.hasMissingSinceMillis()
-            && (addsSuffix(plainName, name) || addsSuffix(plainName, original.getFirstName())));
+            && (addsSuffix(plainName, name)
+                || addsSuffix(plainName, original.getFirstName())
+                || isDisplacedByRotation(name, plainName)));
+  }
+
+  /**
+   * Returns whether a rotation has moved the missing file {@code name}, such as {@code a.json.1},
+   * to {@code newName}, the path with the next number. The evidence is a known file that has been
+   * renamed from the path without a number to {@code name}.
+   */
+  private boolean isDisplacedByRotation(String name, String newName) {
+    Matcher parts = NUMBERED_NAME.matcher(name);
+    return parts.matches()
+        && newName.equals(parts.group(1) + "." + (Integer.parseInt(parts.group(2)) + 1))
+        && knownFiles.listPresentKeys().stream()
+            .map(knownFiles::getPosition)
+            .anyMatch(
+                file -> file.getName().equals(name) && file.getFirstName().equals(parts.group(1)));
   }
 
   private static boolean addsSuffix(String name, String originalName) {

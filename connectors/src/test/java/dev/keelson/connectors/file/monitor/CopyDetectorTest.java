@@ -295,6 +295,43 @@ final class CopyDetectorTest extends ScannerTestBase {
 
   @ParameterizedTest
   @EnumSource(RepeatedTextPolicy.class)
+  void continuesCompressedSuccessorOfLogThatWasFirstSeenRotated(RepeatedTextPolicy initialPolicy)
+      throws IOException {
+    policy = initialPolicy;
+    String text = createEvents(20);
+    writeFile("a.json.1", text);
+    writeFile("a.json", createEvents(20));
+    scanDirectory();
+
+    writeFile("a.json.2.gz", text + createEvents(2));
+    deleteFile("a.json.1");
+    renameFile("a.json", "a.json.1");
+    writeFile("a.json", createEvents(20));
+    scanPastTimeouts();
+
+    assertEachEventReadOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, a.json.2.gz", "true, a.json.3.gz", "true, b.json.2.gz"})
+  void stopsAtEqualNumberedFileThatNoRotationExplains(boolean isRotated, String name)
+      throws IOException {
+    String text = createEvents(20);
+    writeFile("a.json.1", text);
+    writeFile("a.json", createEvents(20));
+    scanDirectory();
+
+    writeFile(name, text);
+    deleteFile("a.json.1");
+    if (isRotated) {
+      renameFile("a.json", "a.json.1");
+    }
+
+    assertEveryRestartFails(name + " repeats text");
+  }
+
+  @ParameterizedTest
+  @EnumSource(RepeatedTextPolicy.class)
   void waitsForUnfinishedSuccessorWithUnreadLines(RepeatedTextPolicy initialPolicy)
       throws IOException {
     policy = initialPolicy;
