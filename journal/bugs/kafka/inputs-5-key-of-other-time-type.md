@@ -6,6 +6,7 @@
 
 **Cause.** `KeyFieldCheck` gives one form to all types whose JSON is a string or a nested value.
 
-**Fix.** Open.
+**Fix.** VARBINARY and each nested type have their own form. The type of time is stored for each key field apart from the form, because a VARCHAR can have the text of any of them. Without stored types, the text of the recent keys shows the type of time.
+A recent key does not show whether a string is Base64, and its nested fields are not compared.
 
-**Test.** `system-tests/known-issues/kafka/key_of_other_time_type.py`.
+**Test.** `KafkaBatchWriteTest.refusesKeyOfAnotherTimeType`, `refusesBinaryKeyAfterStringKey` and `refusesNestedKeyWithOtherFields`.

@@ -13,6 +13,7 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.ResultFile;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.connector.StagedRows;
@@ -24,6 +25,7 @@ import dev.keelson.testservices.KafkaServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -241,12 +243,64 @@ class KafkaBatchWriteTest {
     List.of(DataType.INTEGER, DataType.ofDecimal(20, 0)).forEach(this::verifyKeyType);
   }
 
-  private void verifyKeyType(DataType type) {
-    TableDefinition definition =
-        defineKeyedTable("id").toBuilder()
-            .setColumns(0, TypeCodec.encodeFields(List.of(new Field("id", type))).getFirst())
-            .build();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesKeyOfAnotherTimeType(boolean hasOtherStorage) {
+    writeTypedKey(DataType.VARCHAR, "2027-01-04 00:00:00");
+    writeTypedKey(DataType.TIMESTAMP, LocalDateTime.of(2027, 1, 4, 0, 0));
+    if (hasOtherStorage) {
+      tables = new TestTables(directory.resolve("other"));
+    }
+
+    for (DataType type : List.of(DataType.TIMESTAMP_TZ, DataType.DATE, DataType.TIME)) {
+      TestTables.assertFailure(ErrorCode.SINK_CONFLICT, () -> verifyKeyType(type), "type");
+    }
+    List.of(DataType.TIMESTAMP, DataType.VARCHAR).forEach(this::verifyKeyType);
+  }
+
+  @Test
+  void refusesBinaryKeyAfterStringKey() {
+    writeTypedKey(DataType.VARCHAR, "abcd");
+
+    TestTables.assertFailure(
+        ErrorCode.SINK_CONFLICT, () -> verifyKeyType(DataType.VARBINARY), "Base64");
+  }
+
+  @Test
+  void refusesNestedKeyWithOtherFields() {
+    writeTypedKey(
+        new DataType(TypeKind.ROW, 0, 0, List.of(new Field("a", DataType.BIGINT))), List.of(1L));
+
+    for (Field field : List.of(new Field("b", DataType.BIGINT), new Field("a", DataType.DATE))) {
+      TestTables.assertFailure(
+          ErrorCode.SINK_CONFLICT,
+          () -> verifyKeyType(new DataType(TypeKind.ROW, 0, 0, List.of(field))),
+          "type");
+    }
+    verifyKeyType(new DataType(TypeKind.ROW, 0, 0, List.of(new Field("a", DataType.INTEGER))));
+  }
+
+  private TableDefinition defineKeyType(DataType type) {
+    return defineKeyedTable("id").toBuilder()
+        .setColumns(0, TypeCodec.encodeFields(List.of(new Field("id", type))).getFirst())
+        .build();
+  }
+
+  private void writeTypedKey(DataType type, Object value) {
+    TableDefinition definition = defineKeyType(type);
+    String jobId = UUID.randomUUID().toString();
     try (SinkCommitter committer = createCommitter(definition)) {
+      committer.publishCommit(
+          new SinkCommit(
+              jobId,
+              1,
+              false,
+              tables.stageRows(definition, Mode.APPEND, jobId, List.of(List.of(value, "a")))));
+    }
+  }
+
+  private void verifyKeyType(DataType type) {
+    try (SinkCommitter committer = createCommitter(defineKeyType(type))) {
       committer.verifySubmission(new SinkCommit("other", 1, false, List.of()));
     }
   }

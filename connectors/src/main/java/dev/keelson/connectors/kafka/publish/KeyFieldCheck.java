@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
+import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.kafka.metadata.KafkaTable;
 import dev.keelson.connectors.kafka.read.RawRecord;
 import dev.keelson.connectors.kafka.read.RecordConsumer;
@@ -21,6 +24,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Refuses a primary key whose record keys would differ from those that the topic has for the same
@@ -28,9 +32,18 @@ import java.util.function.Consumer;
  * and the text of their values.
  */
 record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) {
+  private static final String NUMBER_PREFIX = "a number with the scale ";
   private static final String FLOATING_POINT = "a floating-point number";
   private static final String BOOLEAN = "a boolean";
-  private static final String TEXT = "a string or a nested value";
+  private static final String TEXT = "a string";
+
+  /** The JSON strings that this sink writes for each type of time. */
+  private static final ImmutableMap<TypeKind, Pattern> PATTERNS_BY_TIME_TYPE =
+      ImmutableMap.of(
+          TypeKind.DATE, Pattern.compile("[-+]?\\d+-\\d\\d-\\d\\d"),
+          TypeKind.TIME, Pattern.compile("\\d\\d:\\d\\d:[\\d.]+"),
+          TypeKind.TIMESTAMP, Pattern.compile("[-+\\d]+ \\d\\d:\\d\\d:[\\d.]+"),
+          TypeKind.TIMESTAMP_TZ, Pattern.compile("[-+\\d]+ \\d\\d:\\d\\d:[\\d.]+Z"));
 
   private static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -50,6 +63,11 @@ record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) 
     ownerNames.ifPresent(this::compareNames);
     topicNames.ifPresent(this::compareNames);
     files.findKeyNames(getFormScope()).ifPresent(this::compareForms);
+    for (Field field : listTimeFields()) {
+      files
+          .findKeyNames(getTimeScope(field))
+          .ifPresent(names -> compareTimeType(field, TypeKind.valueOf(names.getFirst())));
+    }
     boolean lacksOwnerNames = isResumed && ownerNames.isEmpty();
     if (topicNames.isPresent() && !lacksOwnerNames) {
       return;
@@ -64,6 +82,9 @@ record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) 
   /** Stores the fields, unless the topic or the stream job has some already. */
   void storeFields(SinkCommit commit) {
     files.pinKeyNames(getFormScope(), listForms());
+    for (Field field : listTimeFields()) {
+      files.pinKeyNames(getTimeScope(field), List.of(field.type().kind().name()));
+    }
     files.pinKeyNames(normalizeNames(listNames()), listNames());
     if (commit.isStream()) {
       files.pinKeyNames(getOwnerScope(commit), listNames());
@@ -74,23 +95,47 @@ record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) 
     return keyFields.stream().map(Field::name).toList();
   }
 
-  /** Two types of one form give equal values the same JSON. */
   private List<String> listForms() {
-    return keyFields.stream()
-        .map(
-            field ->
-                switch (field.type().kind()) {
-                  case TINYINT, SMALLINT, INTEGER, BIGINT -> describeNumber(0);
-                  case DECIMAL -> describeNumber(field.type().scale());
-                  case REAL, DOUBLE -> FLOATING_POINT;
-                  case BOOLEAN -> BOOLEAN;
-                  default -> TEXT;
-                })
-        .toList();
+    return keyFields.stream().map(field -> describeType(field.type())).toList();
+  }
+
+  /** Two types of one form give equal values the same JSON, unless they are two types of time. */
+  private static String describeType(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> describeNumber(0);
+      case DECIMAL -> describeNumber(type.scale());
+      case REAL, DOUBLE -> FLOATING_POINT;
+      case BOOLEAN -> BOOLEAN;
+      case VARBINARY -> "a Base64 string";
+      case ARRAY, MAP, ROW ->
+          "%s of %s"
+              .formatted(
+                  type.kind(),
+                  type.fields().stream().map(field -> describeMember(type, field)).toList());
+      default -> TEXT;
+    };
+  }
+
+  private static String describeMember(DataType parent, Field field) {
+    return (parent.kind() == TypeKind.ROW ? field.name() + ": " : "")
+        + (isTime(field) ? field.type().kind().name() : describeType(field.type()));
+  }
+
+  /** A VARCHAR can have the text of any type of time, so that type is not a part of the form. */
+  private List<Field> listTimeFields() {
+    return keyFields.stream().filter(KeyFieldCheck::isTime).toList();
+  }
+
+  private static boolean isTime(Field field) {
+    return PATTERNS_BY_TIME_TYPE.containsKey(field.type().kind());
+  }
+
+  private String getTimeScope(Field field) {
+    return "time type of %s in %s".formatted(field.name(), listNames());
   }
 
   private static String describeNumber(int scale) {
-    return "a number with the scale " + scale;
+    return NUMBER_PREFIX + scale;
   }
 
   private String getFormScope() {
@@ -120,6 +165,14 @@ record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) 
       compareForms(
           Streams.zip(Streams.stream(key), listForms().stream(), KeyFieldCheck::describeValue)
               .toList());
+      for (Field field : listTimeFields()) {
+        PATTERNS_BY_TIME_TYPE.forEach(
+            (type, pattern) -> {
+              if (pattern.matcher(key.path(field.name()).asText()).matches()) {
+                compareTimeType(field, type);
+              }
+            });
+      }
     }
     return Optional.of(names).filter(_ -> key.isObject());
   }
@@ -132,7 +185,21 @@ record KeyFieldCheck(KafkaTable table, TopicFiles files, List<Field> keyFields) 
     if (value.isNumber()) {
       return describeNumber(value.decimalValue().scale());
     }
-    return value.isBoolean() ? BOOLEAN : TEXT;
+    if (value.isBoolean()) {
+      return BOOLEAN;
+    }
+    return expectedForm.startsWith(NUMBER_PREFIX) || expectedForm.equals(BOOLEAN)
+        ? "a string or a nested value"
+        : expectedForm;
+  }
+
+  private void compareTimeType(Field field, TypeKind writtenType) {
+    if (writtenType != field.type().kind()) {
+      throw new KeelsonException(
+          ErrorCode.SINK_CONFLICT,
+          "%s has record keys whose field %s is a %s, but the PRIMARY KEY declares it as %s, so an update or a deletion would miss its row. Declare the key with its former types, or write a new topic"
+              .formatted(table, field.name(), writtenType, field.type().kind()));
+    }
   }
 
   private void compareForms(List<String> writtenForms) {
