@@ -2,6 +2,7 @@ package dev.keelson.spi;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.columnar.BatchConsumer;
+import dev.keelson.columnar.Column;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.MemoryReservation;
 import dev.keelson.protocol.plan.Expression;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -91,8 +93,13 @@ public sealed interface TableSource {
     /**
      * Returns, after the splits are listed, nothing unless the table is a set of files without a
      * commit log.
+     *
+     * @param conditions as in {@link #listSplits}
+     * @param fileFilter tests a file by the value, as one row, that a column index has in all of
+     *     its rows
      */
-    default Optional<Delivery> findDelivery() {
+    default Optional<Delivery> findDelivery(
+        List<Expression> conditions, Predicate<IntFunction<Optional<Column>>> fileFilter) {
       return Optional.empty();
     }
 

@@ -56,6 +56,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
@@ -79,7 +81,6 @@ public final class FileTableSource implements TableSource.Bounded {
   private boolean isSelectedByStar;
   private boolean allowsParts;
   private boolean ignoresMissingFiles;
-  private boolean hasScanWithoutFiles;
   private @Nullable MalformedRecordHandler skippedRecordHandler;
 
   /** Calls {@code listing} at most once, which pins the table's version. */
@@ -108,8 +109,29 @@ public final class FileTableSource implements TableSource.Bounded {
   }
 
   @Override
-  public Optional<Delivery> findDelivery() {
-    return listing.get().findDelivery(hasScanWithoutFiles && !ignoresMissingFiles);
+  public Optional<Delivery> findDelivery(
+      List<Expression> conditions, Predicate<IntFunction<Optional<Column>>> fileFilter) {
+    return listing
+        .get()
+        .findDelivery(() -> !ignoresMissingFiles && !hasFile(conditions, fileFilter));
+  }
+
+  private boolean hasFile(
+      List<Expression> conditions, Predicate<IntFunction<Optional<Column>>> fileFilter) {
+    AtomicBoolean hasMatch = new AtomicBoolean();
+    listing
+        .get()
+        .forEachFile(
+            new ConditionFilter(getColumns(), conditions),
+            file -> {
+              List<PartitionValue> values = file.getPartitionValuesList();
+              if (!hasMatch.get()
+                  && fileFilter.test(
+                      index -> PartitionPaths.findConstant(values, getColumns().get(index)))) {
+                hasMatch.set(true);
+              }
+            });
+    return hasMatch.get();
   }
 
   @Override
@@ -168,7 +190,6 @@ public final class FileTableSource implements TableSource.Bounded {
                 plannedFiles.add(file);
               }
             });
-    hasScanWithoutFiles |= sample.getFileCount() == 0;
     if (needsManifest(sample)) {
       return List.of(
           manifestSplitsByScan.computeIfAbsent(

@@ -2,28 +2,20 @@ package dev.keelson.planner.job;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
-import dev.keelson.planner.logical.LogicalNode;
-import dev.keelson.planner.scan.TableScans;
+import dev.keelson.planner.scan.FileSelection;
 import dev.keelson.spi.Delivery;
-import dev.keelson.spi.TableSource;
 import dev.keelson.spi.option.BatchOptions;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Keeps a load from taking its key, which never expires, before its files have arrived. */
 final class DeliveryChecks {
   private DeliveryChecks() {}
 
-  static void checkKeyedLoad(Collection<LogicalNode> scanNodes, TableScans scans) {
+  static void checkKeyedLoad(List<FileSelection> selections) {
     List<Delivery> deliveries =
-        scanNodes.stream()
-            .flatMap(
-                node ->
-                    scans.getSource(node) instanceof TableSource.Bounded source
-                        ? source.findDelivery().stream()
-                        : Stream.empty())
+        selections.stream()
+            .flatMap(selection -> selection.findDelivery().stream())
             .sorted(Comparator.comparing(Delivery::uri))
             .toList();
     for (Delivery delivery : deliveries) {

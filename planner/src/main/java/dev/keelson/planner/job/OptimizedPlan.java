@@ -7,6 +7,7 @@ import dev.keelson.planner.logical.CallVersions;
 import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.optimizer.Optimizer;
+import dev.keelson.planner.scan.FileSelection;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.scan.SplitStatistics;
 import dev.keelson.planner.scan.TableScans;
@@ -24,11 +25,13 @@ import java.util.Optional;
  *
  * @param splits the splits of each scan of a bounded table
  * @param checkedScans by sink index, the scans whose partitions the commit of an overwrite checks
+ * @param fileSelections the references to bounded tables, if the job has a load key
  */
 record OptimizedPlan(
     LogicalPlan plan,
     Map<LogicalNode, List<PinnedSplit>> splits,
-    SetMultimap<Integer, ReadSet.Scan> checkedScans) {
+    SetMultimap<Integer, ReadSet.Scan> checkedScans,
+    List<FileSelection> fileSelections) {
   /** Optimizes {@code plan} in place, and lists its splits. */
   static OptimizedPlan optimizePlan(ScriptAnalysis analysis, LogicalPlan plan) {
     TableScans scans = analysis.getScans();
@@ -47,11 +50,15 @@ record OptimizedPlan(
             : ImmutableSetMultimap.of();
     Map<LogicalNode, List<PinnedSplit>> splits =
         SplitListing.listSplits(plan, scans, analysis.getRequest());
+    List<FileSelection> fileSelections =
+        BatchOptions.LOAD_KEY.getValue(analysis.getOptions().getValues()).isPresent()
+            ? FileSelection.listSelections(plan, scans)
+            : List.of();
     boolean isBounded =
         plan.listNodes().stream()
             .allMatch(node -> !node.getOperator().hasScan() || splits.containsKey(node));
     Optimizer.finishPlan(
         plan, isBounded ? Optional.of(new SplitStatistics(splits, scans)) : Optional.empty());
-    return new OptimizedPlan(plan, splits, checkedScans);
+    return new OptimizedPlan(plan, splits, checkedScans, fileSelections);
   }
 }

@@ -21,7 +21,6 @@ import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.ConnectorContext;
 import dev.keelson.spi.ConnectorRegistry;
 import dev.keelson.spi.function.Release;
-import dev.keelson.spi.option.BatchOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -159,9 +158,7 @@ public final class ScriptPlanner {
           "EXPLAIN ANALYZE expects bounded tables, and no other query or output in its script");
     }
 
-    if (BatchOptions.LOAD_KEY.getValue(analysis.getOptions().getValues()).isPresent()) {
-      DeliveryChecks.checkKeyedLoad(optimized.splits().keySet(), analysis.getScans());
-    }
+    DeliveryChecks.checkKeyedLoad(optimized.fileSelections());
 
     JobPlan.Builder job =
         JobPlan.newBuilder().setSettings(analysis.getSettings()).addAllResults(writes.getResults());

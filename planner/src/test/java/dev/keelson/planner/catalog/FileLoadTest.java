@@ -215,6 +215,94 @@ class FileLoadTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DATE | SELECT n FROM t WHERE file_name LIKE 'scans-2027-02-04%'
+          VARCHAR | SELECT n FROM t WHERE day = DATE '2027-02-04'
+          DATE | SELECT n FROM t WHERE day >= TIMESTAMP '2027-02-04 00:00:00'
+          VARCHAR | SELECT n FROM t WHERE day <> 'unknown' AND CAST(day AS DATE) = DATE '2027-02-04'
+          VARCHAR | SELECT n FROM t WHERE day LIKE '2027-02%' AND n > 0
+          DATE | SELECT n FROM t WHERE EXTRACT(MONTH FROM day) = 2
+          VARCHAR | SELECT n FROM t WHERE (day LIKE '%-02-%' AND n > 0) OR (day LIKE '%-03-%' AND n < 0)
+          DATE | WITH v AS (SELECT n, day FROM t) SELECT n FROM v WHERE day = DATE '2027-02-04' AND n IN (SELECT n FROM v WHERE day = DATE '2027-01-03')
+          DATE | WITH v AS (SELECT n, EXTRACT(MONTH FROM day) AS m FROM t) SELECT n FROM v WHERE m = 2 AND n IN (SELECT n FROM v WHERE m = 1)
+          """)
+  void refusesKeyedLoadUntilAFileSatisfiesItsCondition(String dayType, String query)
+      throws IOException {
+    writeFile("in/day=2027-01-03/scans-2027-01-03.csv", "7");
+    String script = declareKeyedLoad(dayType) + "INSERT INTO o " + query;
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("no data file");
+    writeFile("in/day=2027-02-04/scans-2027-02-04.csv", "7");
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "day LIKE '2027-02%' OR n = 7",
+        "NOT (day LIKE '2027-02%' AND n = 7)",
+        "CASE WHEN n = 7 THEN day LIKE '2027-01%' ELSE FALSE END",
+        "n = 7 OR CAST(file_name AS INT) = 1",
+        "day LIKE '2027-01%' AND RAND() >= 0"
+      })
+  void runsKeyedLoadWhoseConditionDependsOnRows(String condition) throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "7");
+
+    runScript(declareKeyedLoad("VARCHAR") + "INSERT INTO o SELECT n FROM t WHERE " + condition);
+
+    assertThat(readLoadedRows()).containsExactly("7");
+  }
+
+  /** The expected failure of the known issue inputs-1. The load should be refused. */
+  @Test
+  void runsKeyedLoadBeforeUploadOfPartitionThatASubquerySelects() throws IOException {
+    writeFile("in/day=2027-01-03/a.csv", "7");
+
+    runScript(
+        declareKeyedLoad("DATE")
+            + "INSERT INTO o SELECT n FROM t WHERE day > (SELECT MAX(day) FROM t)");
+
+    assertThat(readLoadedRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".part", ".download"})
+  void refusesKeyedLoadOfPatternBesideUnfinishedDownload(String suffix) throws IOException {
+    writeFile("in/a.csv", "1");
+    writeFile("in/b.csv" + suffix, "2");
+    writeFile("in/a.json" + suffix, "3");
+    String script =
+        "SET 'batch.load-key' = 'day-2';"
+            + declareTable("t (n INT)", "in/*.csv", "'csv'")
+            + declareTable("o (n INT)", "out", "'csv'")
+            + "INSERT INTO o TABLE t";
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("b.csv" + suffix);
+    Files.move(directory.resolve("in/b.csv" + suffix), directory.resolve("in/b.csv"));
+    runScript(script);
+    assertThat(readLoadedRows()).containsExactlyInAnyOrder("1", "2");
+  }
+
+  private String declareKeyedLoad(String dayType) {
+    return "SET 'batch.load-key' = 'day-2';"
+        + declareTable(
+            "t (n INT, day %s, file_name VARCHAR METADATA FROM 'file.name') PARTITIONED BY (day)"
+                .formatted(dayType),
+            "in",
+            "'csv'")
+        + declareTable("o (n INT)", "out", "'csv'");
+  }
+
+  private List<String> readLoadedRows() {
+    return runScript(declareTable("o (n INT)", "out", "'csv'") + "TABLE o");
+  }
+
+  @ParameterizedTest
   @CsvSource({"_SUCCESS, ignore", "a.csv, fail"})
   void runsKeyedLoadWithOptionalTableOrWithoutMatchingRow(String fileName, String policy)
       throws IOException {

@@ -67,10 +67,13 @@ final class DirectoryContents {
           TableFormats.findTableRoot(directoryUri, object)
               .or(() -> sparkLog.findOutputUri(object).map(DirectoryContents::describeSparkOutput))
               .ifPresent(root -> rootsByUri.put(root.uri(), root));
-          if (pattern.selectsObject(object)
-              && !DirectoryListing.isHiddenPath(
-                  DirectoryListing.getRelativePath(directoryUri, object))) {
+          if (isHidden(object)) {
+            return;
+          }
+          if (pattern.selectsObject(object)) {
             addObject(store, object, isCommitted, dataFiles);
+          } else if (pattern.selectsDownload(object)) {
+            addUnfinishedCopy(object);
           }
         });
     files = dataFiles.buildList();
@@ -108,10 +111,8 @@ final class DirectoryContents {
       CompressedObjectList.Builder dataFiles) {
     hasObjects = true;
     TableFormats.rejectContainedTables(directoryUri, List.of(object));
-    if (DirectoryListing.isUnfinishedCopy(object)
-        && unfinishedCopyUri.filter(first -> first.compareTo(object.uri()) < 0).isEmpty()
-        && !DirectoryListing.isHiddenPath(DirectoryListing.getRelativePath(directoryUri, object))) {
-      unfinishedCopyUri = Optional.of(object.uri());
+    if (DirectoryListing.isUnfinishedCopy(object) && !isHidden(object)) {
+      addUnfinishedCopy(object);
     }
     // Hadoop tools leave empty objects for buckets without rows and for directories.
     if (filter.test(object)
@@ -119,6 +120,16 @@ final class DirectoryContents {
         && DirectoryListing.isDataFile(directoryUri, object)) {
       rejectAmbiguousName(object.uri());
       dataFiles.addObject(DirectoryListing.checkFileName(store, object));
+    }
+  }
+
+  private boolean isHidden(ObjectMetadata object) {
+    return DirectoryListing.isHiddenPath(DirectoryListing.getRelativePath(directoryUri, object));
+  }
+
+  private void addUnfinishedCopy(ObjectMetadata object) {
+    if (unfinishedCopyUri.filter(first -> first.compareTo(object.uri()) < 0).isEmpty()) {
+      unfinishedCopyUri = Optional.of(object.uri());
     }
   }
 

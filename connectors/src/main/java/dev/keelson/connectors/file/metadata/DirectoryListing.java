@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -143,8 +144,8 @@ public final class DirectoryListing implements FileListing {
   }
 
   @Override
-  public Optional<Delivery> findDelivery(boolean isMissingFiles) {
-    return Optional.of(new Delivery(uri, isMissingFiles, unfinishedCopyUri));
+  public Optional<Delivery> findDelivery(BooleanSupplier isMissingFiles) {
+    return Optional.of(new Delivery(uri, isMissingFiles.getAsBoolean(), unfinishedCopyUri));
   }
 
   /** Returns {@code file}, unless its name has bytes that the listing could not decode. */

@@ -6,6 +6,7 @@ import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.spi.Delivery;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -23,7 +24,7 @@ public interface FileListing {
     return false;
   }
 
-  default Optional<Delivery> findDelivery(boolean isMissingFiles) {
+  default Optional<Delivery> findDelivery(BooleanSupplier isMissingFiles) {
     return Optional.empty();
   }
 

@@ -30,6 +30,8 @@ public final class PathPattern {
   private static final Set<String> METADATA_NAMES =
       Set.of("_delta_log", ".hoodie", "metadata", SparkCommitLog.DIRECTORY_NAME);
 
+  private static final Pattern DOWNLOAD_PATH = Pattern.compile("(.+)\\.(?:part|download)");
+
   private final String directoryUri;
   private final String glob;
   private final Pattern regex;
@@ -124,6 +126,16 @@ public final class PathPattern {
             .isPresent();
   }
 
+  /** Returns whether {@code object} is an unfinished download of a file that would be selected. */
+  boolean selectsDownload(ObjectMetadata object) {
+    return selectsDownloadPath(DirectoryListing.getRelativePath(directoryUri, object));
+  }
+
+  private boolean selectsDownloadPath(String relativePath) {
+    Matcher download = DOWNLOAD_PATH.matcher(relativePath);
+    return download.matches() && regex.matcher(download.group(1)).matches();
+  }
+
   boolean endsWith(String suffix) {
     return glob.endsWith(suffix);
   }
@@ -159,7 +171,8 @@ public final class PathPattern {
       String uri = directoryUri + "/" + entry.getName();
       if (!METADATA_NAMES.contains(entry.getName())
           && !maySelectPath(entry.getName())
-          && !selectsPath(entry.getName())) {
+          && !selectsPath(entry.getName())
+          && !selectsDownloadPath(entry.getName())) {
         continue;
       }
       if (entry.isDirectory()) {
