@@ -6,6 +6,7 @@
 
 **Cause.** The option is not among the Kafka connector's recovery keys, so it counts as a change of the rows.
 
-**Fix.** Open.
+**Fix.** `ambiguous-changes`, `tombstones` and `indexes-count-map-entries` are recovery keys with each prefix. `scan.on-missing-files`, and a `binary-handling-mode` of `bytes` or `base64`, do not affect the rows.
+`hex` and `key.format` still need `FULL`, because they can give the earlier records other values.
 
-**Test.** `system-tests/known-issues/streams/view_refuses_debezium_remedy.py`.
+**Test.** `ViewMaintenanceTest.continuesWithDebeziumOptionsThatErrorsAdvise` and `keepsStateWhenOptionWithoutEffectOnRowsChanges`.

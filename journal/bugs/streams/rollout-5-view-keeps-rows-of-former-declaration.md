@@ -6,6 +6,7 @@
 
 **Cause.** Neither the derivation of a column nor the digest of a view's sources covers the partition columns or a column's position.
 
-**Fix.** Open.
+**Fix.** `Connector.describeColumnOrigin` names what selects a column's values besides the options, and a refresh compares it for the columns that both declarations have. A view of e39a200f may still lose its `PARTITIONED BY`, which had no effect on its state.
+A stream job's resume accepts both edits like another table option, for later events only. Otherwise it could not follow a producer that inserts an Avro field.
 
-**Test.** `system-tests/known-issues/streams/view_keeps_rows_of_former_declaration.py`.
+**Test.** `ViewMaintenanceTest.refusesRefreshAfterPartitionClauseChangesValues`, `refusesRefreshAfterPositionalColumnMoves` and `keepsStateAfterPartitionClauseWithoutEffect`.

@@ -39,11 +39,20 @@ public interface Connector {
   }
 
   /**
-   * Returns whether the option {@code key} can change the rows of an unbounded table that a job
-   * continues to read from its positions.
+   * Returns whether the option {@code key} with {@code value} can change the rows of an unbounded
+   * table that a job continues to read from its positions.
    */
-  default boolean affectsStreamRows(String key) {
+  default boolean affectsStreamRows(String key, String value) {
     return true;
+  }
+
+  /**
+   * Returns, without I/O, a text that differs between two declarations with equal options if they
+   * can give the column {@code columnName} other values. It is empty for a field that is read by
+   * name.
+   */
+  default String describeColumnOrigin(TableDefinition table, String columnName) {
+    return "";
   }
 
   /**

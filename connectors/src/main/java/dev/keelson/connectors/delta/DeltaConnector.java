@@ -83,7 +83,7 @@ public final class DeltaConnector implements Connector {
   }
 
   @Override
-  public boolean affectsStreamRows(String key) {
+  public boolean affectsStreamRows(String key, String value) {
     return !key.matches("(sink|parquet|delta|vacuum|log|lookup)\\..*|source\\.monitor-interval");
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.connectors.file.metadata.DataFile;
 import dev.keelson.connectors.file.metadata.DirectoryListing;
 import dev.keelson.connectors.file.metadata.MetadataColumns;
 import dev.keelson.connectors.file.metadata.OutputDirectory;
+import dev.keelson.connectors.file.metadata.PartitionPaths;
 import dev.keelson.connectors.file.metadata.PathPattern;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.metadata.UncommittedFile;
@@ -86,9 +87,22 @@ public final class FileSystemConnector implements Connector {
   }
 
   @Override
-  public boolean affectsStreamRows(String key) {
+  public boolean affectsStreamRows(String key, String value) {
     return !key.matches(
-        "(sink|parquet)\\..*|source\\.(monitor-interval|deleted-file-retention)|compression");
+        "(sink|parquet)\\..*|source\\.(monitor-interval|deleted-file-retention)|compression|scan\\.on-missing-files");
+  }
+
+  /** PARTITIONED BY decides only about the directories in the table's own path. */
+  @Override
+  public String describeColumnOrigin(TableDefinition table, String columnName) {
+    String path = Connectors.getPath(table);
+    boolean mayBeInPath =
+        TableOptions.VARIABLE.matcher(path).find()
+            || !PartitionPaths.parseAncestors(path + "/", List.of(columnName)).isEmpty();
+    return mayBeInPath
+            && TableColumns.findName(table.getPartitionColumnsList(), columnName).isPresent()
+        ? "directory"
+        : "";
   }
 
   @Override

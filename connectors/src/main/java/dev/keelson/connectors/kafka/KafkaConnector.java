@@ -15,6 +15,7 @@ import dev.keelson.connectors.kafka.metadata.SinkOptions;
 import dev.keelson.connectors.kafka.metadata.StreamScanOptions;
 import dev.keelson.connectors.kafka.metadata.TopicSet;
 import dev.keelson.connectors.write.ColumnConstraints;
+import dev.keelson.formats.debezium.DebeziumFormat;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.formats.protobuf.ProtobufFormat;
 import dev.keelson.protocol.connector.KafkaRange;
@@ -99,9 +100,18 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
 
   /** A position has the id of its topic, so a reader notices the brokers of another cluster. */
   @Override
-  public boolean affectsStreamRows(String key) {
+  public boolean affectsStreamRows(String key, String value) {
+    // Without this option, a binary value is either Base64 or malformed.
+    if (key.endsWith("debezium-json." + DebeziumFormat.BINARY_MODE)) {
+      return !value.matches("(?i)bytes|base64");
+    }
     return !key.matches(
         "(properties|sink)\\..*|.*\\.url|scan\\.topic-partition-discovery\\.interval");
+  }
+
+  @Override
+  public String describeColumnOrigin(TableDefinition table, String columnName) {
+    return RecordLayout.describePositions(table, columnName);
   }
 
   @Override
@@ -111,6 +121,12 @@ public sealed class KafkaConnector implements Connector permits UpsertKafkaConne
         BoundedScanOptions.ON_TOMBSTONE,
         BoundedScanOptions.ON_PARTIAL_TRANSACTION,
         "protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
+        "key.protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
+        "value.protobuf." + ProtobufFormat.COUNTS_MAP_ENTRIES,
+        "debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
+        "value.debezium-json." + DebeziumFormat.AMBIGUOUS_CHANGES,
+        "debezium-json." + DebeziumFormat.TOMBSTONES,
+        "value.debezium-json." + DebeziumFormat.TOMBSTONES,
         SinkOptions.LAST_APPLIED_COMMIT,
         SinkOptions.KEY_PARTITION_COUNT);
   }

@@ -30,9 +30,9 @@ public final class DebeziumFormat implements RecordFormat {
   static final String DECIMAL_MODE = "decimal-handling-mode";
   static final String TIME_UNIT = "timestamp-unit";
   static final String POSITION_FIELDS = "position-fields";
-  static final String BINARY_MODE = "binary-handling-mode";
-  private static final String TOMBSTONES = "tombstones";
-  private static final String AMBIGUOUS_CHANGES = "ambiguous-changes";
+  public static final String BINARY_MODE = "binary-handling-mode";
+  public static final String TOMBSTONES = "tombstones";
+  public static final String AMBIGUOUS_CHANGES = "ambiguous-changes";
 
   private static final ImmutableMap<String, TimeUnit> UNITS_BY_NAME =
       ImmutableMap.of(

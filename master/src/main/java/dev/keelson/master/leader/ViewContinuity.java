@@ -1,7 +1,9 @@
 package dev.keelson.master.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -12,9 +14,11 @@ import dev.keelson.master.state.BlobStore;
 import dev.keelson.master.state.JobRecords;
 import dev.keelson.master.stream.resume.Predecessor;
 import dev.keelson.master.stream.resume.ResumeCompatibility;
+import dev.keelson.planner.migration.StoredJob;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.Submission;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.JobPlan;
 import dev.keelson.protocol.plan.SourcePositions;
 import dev.keelson.protocol.plan.StreamNode;
@@ -23,6 +27,7 @@ import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.protocol.plan.ViewJob;
 import dev.keelson.spi.Connector;
 import dev.keelson.spi.Connectors;
+import dev.keelson.spi.function.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,13 +71,48 @@ final class ViewContinuity {
             && resume
                 .stored()
                 .plan()
-                .map(previous -> computeSourceDigest(previous.getStream()))
-                .or(
+                .map(previous -> hasSameSources(plan, previous, predecessor))
+                .orElseGet(
                     () ->
-                        Optional.of(formerView)
-                            .filter(ViewJob::hasSourceDigest)
-                            .map(ViewJob::getSourceDigest))
-                .equals(Optional.of(computeSourceDigest(plan))));
+                        formerView.hasSourceDigest()
+                            && formerView.getSourceDigest() == computeSourceDigest(plan)));
+  }
+
+  private static boolean hasSameSources(
+      StreamPlan plan, JobPlan previous, Predecessor predecessor) {
+    Release release =
+        new StoredJob(predecessor.job().getSubmission(), previous, predecessor.checkpoint(), true)
+            .getRelease();
+    Map<String, TableDefinition> previousTables = indexSourceTables(previous.getStream());
+    return describeOptions(plan).equals(describeOptions(previous.getStream()))
+        && indexSourceTables(plan).values().stream()
+            .allMatch(
+                table ->
+                    hasSameOrigins(
+                        table, requireNonNull(previousTables.get(table.getName())), release));
+  }
+
+  /**
+   * Compares the columns of both declarations. An earlier release took no value from the table's
+   * path, so the state of its job also fits a declaration without PARTITIONED BY. With that clause,
+   * the user must accept the change {@code path-partition-values}.
+   */
+  private static boolean hasSameOrigins(
+      TableDefinition table, TableDefinition previous, Release release) {
+    Map<String, String> origins = describeOrigins(table);
+    List<TableDefinition> candidates =
+        release.isBefore(Release.FIFTH)
+            ? List.of(previous, previous.toBuilder().clearPartitionColumns().build())
+            : List.of(previous);
+    return origins.entrySet().stream()
+        .allMatch(
+            origin ->
+                candidates.stream()
+                    .anyMatch(
+                        candidate ->
+                            describeOrigins(candidate)
+                                .getOrDefault(origin.getKey(), origin.getValue())
+                                .equals(origin.getValue())));
   }
 
   /**
@@ -117,35 +157,52 @@ final class ViewContinuity {
 
   private static long computeSourceDigest(StreamPlan plan) {
     Hasher hasher = Hashing.sha256().newHasher();
-    new TreeMap<>(describeSources(plan))
+    addEntries(hasher, describeOptions(plan));
+    addEntries(
+        hasher,
+        Maps.transformValues(
+            indexSourceTables(plan),
+            table -> Maps.filterValues(describeOrigins(table), origin -> !origin.isEmpty())));
+    return hasher.hash().asLong();
+  }
+
+  private static void addEntries(Hasher hasher, Map<String, Map<String, String>> entriesByTable) {
+    new TreeMap<>(entriesByTable)
         .forEach(
-            (name, options) ->
-                new TreeMap<>(options)
+            (name, entries) ->
+                new TreeMap<>(entries)
                     .forEach(
                         (key, value) ->
                             List.of(name, key, value)
                                 .forEach(
                                     text -> hasher.putInt(text.length()).putString(text, UTF_8))));
-    return hasher.hash().asLong();
   }
 
-  private static Map<String, Map<String, String>> describeSources(StreamPlan plan) {
+  private static Map<String, TableDefinition> indexSourceTables(StreamPlan plan) {
     return plan.getStagesList().stream()
         .map(stage -> stage.getFragment().getNodes(0).getStream())
         .filter(StreamNode::hasSource)
         .map(node -> node.getSource().getTable())
-        .collect(
-            Collectors.toMap(
-                TableDefinition::getName,
-                table ->
-                    Map.copyOf(
-                        Maps.filterKeys(table.getOptionsMap(), key -> affectsRows(table, key)))));
+        .collect(Collectors.toMap(TableDefinition::getName, table -> table));
+  }
+
+  private static Map<String, String> describeOrigins(TableDefinition table) {
+    Connector connector = Connectors.getConnector(table);
+    return Maps.toMap(
+        Lists.transform(table.getColumnsList(), FieldDescriptor::getName),
+        name -> connector.describeColumnOrigin(table, name));
+  }
+
+  private static Map<String, Map<String, String>> describeOptions(StreamPlan plan) {
+    return Maps.transformValues(
+        indexSourceTables(plan),
+        table -> Maps.filterKeys(table.getOptionsMap(), key -> affectsRows(table, key)));
   }
 
   /** A credential can change without changing the rows, unlike a location or a format. */
   private static boolean affectsRows(TableDefinition table, String key) {
     Connector connector = Connectors.getConnector(table);
-    return connector.affectsStreamRows(key)
+    return connector.affectsStreamRows(key, table.getOptionsOrThrow(key))
         && !connector.getRecoveryKeys().contains(key)
         && (connector.getLocationKeys().contains(key) || !Connectors.mayHoldSecret(table, key));
   }

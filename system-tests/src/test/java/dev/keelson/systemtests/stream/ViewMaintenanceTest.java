@@ -125,11 +125,7 @@ class ViewMaintenanceTest {
     TopicPartition partition = new TopicPartition("scans", 0);
     try (KafkaServer kafka = KafkaServer.start();
         Admin admin = kafka.createAdmin();
-        KafkaProducer<String, String> producer =
-            new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.getBootstrapServers()),
-                new StringSerializer(),
-                new StringSerializer())) {
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
       kafka.createTopic("scans", 1);
       for (int cents : List.of(1000, 100, 20)) {
         producer.send(new ProducerRecord<>("scans", "{\"cents\":%d}".formatted(cents))).get();
@@ -159,7 +155,7 @@ class ViewMaintenanceTest {
 
     cluster.runJob(
         addSchema(
-            "CREATE OR REPLACE TABLE scans (cents BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = '%s', 'source.monitor-interval' = '60 ms')"
+            "CREATE OR REPLACE TABLE scans (cents BIGINT) WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = '%s', 'source.monitor-interval' = '60 ms', 'scan.on-missing-files' = 'ignore')"
                 .formatted(inputDirectory)));
 
     runFill(REFRESH);
@@ -167,14 +163,91 @@ class ViewMaintenanceTest {
     waitForTotal("120");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRefreshAfterPartitionClauseChangesValues(boolean addsClause) throws Exception {
+    Path partition = Files.createDirectory(inputDirectory.resolve("cents=7"));
+    Files.writeString(partition.resolve("a.json"), "{\"cents\":100}\n");
+    declareDirectory(partition, !addsClause);
+    runFill(ON_DEMAND_VIEW);
+
+    declareDirectory(partition, addsClause);
+
+    assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("cannot be continued");
+    runFill(REFRESH + " FULL");
+    assertThat(readTotal()).isEqualTo(addsClause ? "7" : "100");
+  }
+
+  @Test
+  void keepsStateAfterPartitionClauseWithoutEffect() throws Exception {
+    declareDirectory(inputDirectory, false);
+    runFill(ON_DEMAND_VIEW);
+    Files.delete(inputDirectory.resolve("100.json"));
+
+    declareDirectory(inputDirectory, true);
+
+    writeEvent("20");
+    runFill(REFRESH);
+    assertThat(readTotal()).isEqualTo("120");
+  }
+
+  @Test
+  void refusesRefreshAfterPositionalColumnMoves() throws Exception {
+    try (KafkaServer kafka = KafkaServer.start();
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
+      kafka.createTopic("scans", 1);
+      // The Avro encoding of the integers 1 and 50.
+      producer.send(new ProducerRecord<>("scans", "\2\144")).get();
+      String format = "'format' = 'avro'";
+      declareTopic(kafka, "cents INT NOT NULL, depot INT NOT NULL", format);
+      runFill(ON_DEMAND_VIEW);
+      declareTopic(kafka, "cents INT NOT NULL, depot INT NOT NULL, note VARCHAR", format);
+      runFill(REFRESH);
+
+      declareTopic(kafka, "depot INT NOT NULL, cents INT NOT NULL", format);
+
+      assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("cannot be continued");
+      runFill(REFRESH + " FULL");
+      assertThat(readTotal()).isEqualTo("50");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "value."})
+  void continuesWithDebeziumOptionsThatErrorsAdvise(String prefix) throws Exception {
+    try (KafkaServer kafka = KafkaServer.start();
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
+      kafka.createTopic("scans", 1);
+      String change =
+          """
+          {"before":null,"after":%s,"op":"%s","source":{"connector":"postgresql","lsn":%d,"txId":%3$d,"sequence":"[\\"%3$d\\",\\"%3$d\\"]","ts_ms":%3$d}}""";
+      String columns = "id INT PRIMARY KEY NOT ENFORCED, cents BIGINT, discount BIGINT";
+      String format = "'%sformat' = 'debezium-json'".formatted(prefix);
+      String row = "{\"id\":1,\"cents\":100,\"discount\":5}";
+      producer.send(new ProducerRecord<>("scans", change.formatted(row, "c", 1))).get();
+      declareTopic(kafka, columns, format);
+      runFill(
+          "CREATE MATERIALIZED VIEW totals AS SELECT SUM(cents - COALESCE(discount, 0)) AS cents FROM scans");
+      String narrowRow = "{\"id\":1,\"cents\":120}";
+      producer.send(new ProducerRecord<>("scans", change.formatted(narrowRow, "u", 2))).get();
+      assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("ambiguous-changes");
+      String options =
+          "%s, '%sambiguous-changes' = 'apply', '%2$stombstones' = 'ignore', '%2$sbinary-handling-mode' = "
+              .formatted(format, prefix + "debezium-json.");
+
+      declareTopic(kafka, columns, options + "'base64'");
+
+      runFill(REFRESH);
+      assertThat(readTotal()).isEqualTo("120");
+      declareTopic(kafka, columns, options + "'hex'");
+      assertThatThrownBy(() -> runFill(REFRESH)).hasMessageContaining("cannot be continued");
+    }
+  }
+
   @Test
   void keepsFirstStartOfTopicWhoseTableIsRedefined() throws Exception {
     try (KafkaServer kafka = KafkaServer.start();
-        KafkaProducer<String, String> producer =
-            new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.getBootstrapServers()),
-                new StringSerializer(),
-                new StringSerializer())) {
+        KafkaProducer<String, String> producer = createProducer(kafka)) {
       String address = kafka.getBootstrapServers();
       String definition =
           "CREATE OR REPLACE TABLE %s (cents BIGINT) WITH ('connector' = 'kafka', %s, 'properties.bootstrap.servers' = '%s', 'scan.startup.mode' = '%s-offset')";
@@ -487,6 +560,27 @@ class ViewMaintenanceTest {
       cluster.getClient().cancelJob(jobId);
       cluster.getClient().waitForJob(jobId, _ -> {});
     }
+  }
+
+  private void declareDirectory(Path path, boolean isPartitioned) {
+    cluster.runJob(
+        addSchema(
+            "CREATE OR REPLACE TABLE scans (depot INT, cents BIGINT) %s WITH ('connector' = 'filesystem', 'format' = 'json', 'path' = '%s', 'source.monitor-interval' = '50 ms')"
+                .formatted(isPartitioned ? "PARTITIONED BY (cents)" : "", path)));
+  }
+
+  private void declareTopic(KafkaServer kafka, String columns, String options) {
+    cluster.runJob(
+        addSchema(
+            "CREATE OR REPLACE TABLE scans (%s) WITH ('connector' = 'kafka', 'topic' = 'scans', 'properties.bootstrap.servers' = '%s', 'scan.startup.mode' = 'earliest-offset', %s)"
+                .formatted(columns, kafka.getBootstrapServers(), options)));
+  }
+
+  private static KafkaProducer<String, String> createProducer(KafkaServer kafka) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", kafka.getBootstrapServers()),
+        new StringSerializer(),
+        new StringSerializer());
   }
 
   private void useDeltaInput() {

@@ -15,6 +15,7 @@ import dev.keelson.formats.json.JsonDecoder;
 import dev.keelson.formats.json.JsonLinesFormat;
 import dev.keelson.formats.protobuf.ProtobufFormat;
 import dev.keelson.formats.value.RawDecoder;
+import dev.keelson.protocol.plan.FieldDescriptor;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Changelog;
 import dev.keelson.spi.Connectors;
@@ -154,6 +155,35 @@ public final class RecordLayout {
     return hasFormat(table, KEY_FORMAT, JSON)
         && hasFormat(table, getValueFormatKey(table), JSON)
         && table.getMetadataKeysCount() == 0;
+  }
+
+  /**
+   * Returns the indexes of {@code columnName} in the Avro key and value whose schemas are derived
+   * from the declaration, without validating the options. The option {@code key.fields} orders the
+   * key of any table other than one of upserts.
+   */
+  public static String describePositions(TableDefinition table, String columnName) {
+    List<String> keyNames = table.getPrimaryKeyList();
+    List<String> valueNames =
+        table.getColumnsList().stream()
+            .map(FieldDescriptor::getName)
+            .filter(name -> !table.containsMetadataKeys(name))
+            .toList();
+    boolean hasKeyPosition =
+        getMode(table) == Mode.UPSERTS
+            && isPositional(table, KEY_FORMAT)
+            && keyNames.contains(columnName);
+    boolean hasValuePosition =
+        isPositional(table, getValueFormatKey(table))
+            && valueNames.contains(columnName)
+            && Changelog.COLUMNS.stream().noneMatch(column -> column.name().equals(columnName));
+    return (hasKeyPosition ? "key " + keyNames.indexOf(columnName) : "")
+        + (hasValuePosition ? "value " + valueNames.indexOf(columnName) : "");
+  }
+
+  private static boolean isPositional(TableDefinition table, String formatKey) {
+    return table.getOptionsOrDefault(formatKey, JSON).equalsIgnoreCase("avro")
+        && !table.containsOptions(formatKey.replace("format", "avro.schema"));
   }
 
   /**
