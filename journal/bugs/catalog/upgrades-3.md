@@ -7,6 +7,6 @@ and fill a view again if it plans the query differently.
 
 **Cause.** `CatalogDependency` got the field `meaning_digest`. That release compares the whole message, and the equality of Protobuf messages includes unknown fields.
 
-**Fix.** The field is written only once protocol version 7 is active. Until a job's next resume or refresh after that, a `COMMENT` or a key rotation counts as a change of its input, as in e39a200f.
+**Fix.** The digest is stored beside the dependencies, in `Submission.meaning_digests`. Writing the field only with protocol version 7 had caused rollout-8.
 
 **Test.** `CatalogDependenciesTest.comparesDependencyOfE39a200fByItsStoredEntry`.

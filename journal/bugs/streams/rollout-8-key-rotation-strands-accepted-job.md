@@ -4,8 +4,9 @@
 
 **Symptom.** A job of e39a200f over a catalog view accepted `earlier-plan` before protocol version 7 was active. After a later rotation of `encryption.key`, every resume of its unchanged script was refused.
 
-**Cause.** A dependency gets its `meaning_digest` only with protocol version 7. Without it the re-encrypted entry counts as changed, so the script counts as edited and does not keep the earlier plan.
+**Cause.** A dependency got its `meaning_digest` only with protocol version 7. Without it the re-encrypted entry counted as changed, so the script counted as edited and did not keep the earlier plan.
 
-**Fix.** Open.
+**Fix.** The digests are now in `Submission.meaning_digests`. Release e39a200f compares whole dependencies, but ignores an unknown field of the submission, so they are written at every protocol version.
+A job that only a leader of e39a200f has submitted still has none, and needs the resume that the changelog names.
 
-**Test.** `system-tests/known-issues/upgrades/key_rotation_strands_accepted_job.py`, with `KEELSON_E39A200F` set to that release's launcher.
+**Test.** `CatalogStoreTest.dependencyFromBeforeTheActivationSurvivesKeyRotation`.

@@ -174,15 +174,10 @@ public record CatalogAdmission(LeaderContext context) {
               transaction.getChangesList(), before, submission.getViewJob()));
     }
     if (submission.getIsStream()) {
+      CatalogDependencies dependencies = new CatalogDependencies(after, context.blobs().getKey());
       transaction
           .getReadsList()
-          .forEach(
-              read ->
-                  result.addCatalogDependencies(
-                      new CatalogDependencies(after, context.blobs().getKey())
-                          .createDependency(
-                              TableName.ofRead(read),
-                              context.state().getCluster().getProtocolVersion())));
+          .forEach(read -> dependencies.addDependency(TableName.ofRead(read), result));
     }
     return result.build();
   }
@@ -195,6 +190,6 @@ public record CatalogAdmission(LeaderContext context) {
     CatalogDependencies dependencies =
         new CatalogDependencies(
             context.state().getCatalog().getSnapshot(), context.blobs().getKey());
-    return submission.getCatalogDependenciesList().stream().allMatch(dependencies::isUnchanged);
+    return dependencies.areUnchanged(submission);
   }
 }

@@ -7,37 +7,38 @@ import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.CatalogSnapshot;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.log.CatalogDependency;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
+import java.util.Map;
 import java.util.Optional;
 
 /** Records and compares what the entries of the catalog mean for a stream job's script. */
 record CatalogDependencies(CatalogSnapshot snapshot, EncryptionKey key) {
-  /** Release e39a200f takes a dependency with an unknown field as changed. */
-  private static final int MIN_MEANING_DIGEST_PROTOCOL_VERSION = 7;
-
-  CatalogDependency createDependency(TableName name, int protocolVersion) {
+  void addDependency(TableName name, Submission.Builder submission) {
     CatalogEntry entry = findEntry(name);
-    CatalogDependency.Builder dependency =
+    long fingerprint = computeFingerprint(entry);
+    submission.addCatalogDependencies(
         CatalogDependency.newBuilder()
             .setSchemaName(name.schemaName())
             .setTableName(name.simpleName())
-            .setFingerprint(computeFingerprint(entry));
-    if (protocolVersion >= MIN_MEANING_DIGEST_PROTOCOL_VERSION) {
-      describeMeaning(entry)
-          .ifPresent(text -> dependency.setMeaningDigest(computeDigest(key, text)));
-    }
-    return dependency.build();
+            .setFingerprint(fingerprint));
+    describeMeaning(entry)
+        .ifPresent(text -> submission.putMeaningDigests(fingerprint, computeDigest(key, text)));
   }
 
-  boolean isUnchanged(CatalogDependency dependency) {
+  boolean areUnchanged(Submission submission) {
+    return submission.getCatalogDependenciesList().stream()
+        .allMatch(dependency -> isUnchanged(dependency, submission.getMeaningDigestsMap()));
+  }
+
+  private boolean isUnchanged(CatalogDependency dependency, Map<Long, Long> meaningDigests) {
     CatalogEntry entry =
         findEntry(new TableName(dependency.getSchemaName(), dependency.getTableName()));
     return dependency.getFingerprint() == computeFingerprint(entry)
-        || (dependency.hasMeaningDigest()
+        || (meaningDigests.get(dependency.getFingerprint()) instanceof Long digest
             && describeMeaning(entry).orElse(null) instanceof String text
-            && key.listKeys().stream()
-                .anyMatch(each -> computeDigest(each, text) == dependency.getMeaningDigest()));
+            && key.listKeys().stream().anyMatch(each -> computeDigest(each, text) == digest));
   }
 
   private CatalogEntry findEntry(TableName name) {

@@ -105,7 +105,7 @@ public final class CatalogInputs {
     }
     CatalogDependencies meanings = new CatalogDependencies(decided, context.blobs().getKey());
     List<CatalogDependency> dependencies = job.getSubmission().getCatalogDependenciesList();
-    if (!dependencies.stream().allMatch(meanings::isUnchanged)) {
+    if (!meanings.areUnchanged(job.getSubmission())) {
       if (ViewJobs.isContinuation(job)) {
         // ViewMaintainer replaces or ends the job.
         return successorTransaction.filter(each -> store.findConflict(each).isEmpty()).isPresent()

@@ -9,6 +9,7 @@ import dev.keelson.planner.catalog.CatalogEntries;
 import dev.keelson.planner.catalog.CatalogSnapshot;
 import dev.keelson.planner.catalog.TableName;
 import dev.keelson.protocol.log.CatalogDependency;
+import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogDefinition;
 import dev.keelson.protocol.plan.CatalogEntry;
 import dev.keelson.protocol.plan.TableDefinition;
@@ -26,37 +27,46 @@ class CatalogDependenciesTest {
 
   @Test
   void ignoresCommentsAndRotationButNotSecrets() {
-    CatalogDependency dependency = storeTable(TABLE, "", KEY).createDependency(NAME, 7);
+    Submission submission = createSubmission(storeTable(TABLE, "", KEY));
     EncryptionKey rotated = new EncryptionKey("new", List.of("old"));
 
-    assertThat(storeTable(TABLE, "by depot", rotated).isUnchanged(dependency)).isTrue();
+    assertThat(storeTable(TABLE, "by depot", rotated).areUnchanged(submission)).isTrue();
     assertThat(
             storeTable(TABLE.toBuilder().putOptions("password", "second").build(), "", KEY)
-                .isUnchanged(dependency))
+                .areUnchanged(submission))
         .isFalse();
   }
 
   @Test
   void comparesDependencyOfE39a200fByItsStoredEntry() {
     CatalogDependencies catalog = storeTable(TABLE, "", KEY);
-    CatalogDependency dependency = catalog.createDependency(NAME, 6);
+    Submission submission = createSubmission(catalog).toBuilder().clearMeaningDigests().build();
 
-    assertThat(dependency.hasMeaningDigest()).as("e39a200f compares all fields").isFalse();
-    assertThat(catalog.isUnchanged(dependency)).isTrue();
+    assertThat(CatalogDependency.getDescriptor().getFields())
+        .as("e39a200f compares all fields")
+        .extracting(Descriptors.FieldDescriptor::getName)
+        .containsExactly("schema_name", "table_name", "fingerprint");
+    assertThat(catalog.areUnchanged(submission)).isTrue();
     assertThat(
             storeTable(TABLE.toBuilder().addPrimaryKey("depot").build(), "", KEY)
-                .isUnchanged(dependency))
+                .areUnchanged(submission))
         .isFalse();
   }
 
   @Test
   void coversEachFieldOfTableOtherThanComments() {
-    CatalogDependency dependency = storeTable(TABLE, "", KEY).createDependency(NAME, 7);
+    Submission submission = createSubmission(storeTable(TABLE, "", KEY));
 
     assertThat(TableDefinition.getDescriptor().getFields())
-        .filteredOn(field -> storeTable(changeField(field), "", KEY).isUnchanged(dependency))
+        .filteredOn(field -> storeTable(changeField(field), "", KEY).areUnchanged(submission))
         .extracting(Descriptors.FieldDescriptor::getName)
         .containsExactlyInAnyOrder("comment", "column_comments");
+  }
+
+  private static Submission createSubmission(CatalogDependencies catalog) {
+    Submission.Builder submission = Submission.newBuilder();
+    catalog.addDependency(NAME, submission);
+    return submission.build();
   }
 
   private static TableDefinition changeField(Descriptors.FieldDescriptor field) {

@@ -346,6 +346,24 @@ class CatalogStoreTest {
   }
 
   @Test
+  void dependencyFromBeforeTheActivationSurvivesKeyRotation() {
+    assertThat(state.getCluster().getProtocolVersion()).isLessThan(7);
+    Submission submission =
+        new CatalogAdmission(context)
+            .attachTransaction(
+                "stream",
+                Submission.newBuilder().setIsStream(true).build(),
+                planScript("INSERT INTO s.t SELECT 1 FROM s.v").getCatalogTransaction());
+
+    startLeader(new EncryptionKey("second", List.of("first")));
+    new CatalogMaintainer(context).maintainCatalog();
+
+    assertThat(new CatalogAdmission(context).hasUnchangedDependencies(submission)).isTrue();
+    runScript("CREATE OR REPLACE VIEW s.v AS SELECT 'other' AS salt");
+    assertThat(new CatalogAdmission(context).hasUnchangedDependencies(submission)).isFalse();
+  }
+
+  @Test
   void scriptWaitsForTheNewNameOfACommittingJobButNotForAnother() throws InterruptedException {
     String jobId = submitPlan(planScript(CREATION));
     decideCommit(jobId);
