@@ -2,6 +2,7 @@ package dev.keelson.master.leader;
 
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.ApiJson;
+import dev.keelson.api.client.JobState;
 import dev.keelson.api.client.StageStatus;
 import dev.keelson.api.client.StreamStatus;
 import dev.keelson.api.client.TaskTotals;
@@ -36,6 +37,8 @@ public record JobSummary(
           .map(RecordComponent::getName)
           .filter(name -> !name.equals("checkpointId") && !name.equals("unknownFields"))
           .toList();
+
+  private static final double MAX_UNSUCCESSFUL_PROGRESS = 0.99;
 
   // Bounds the job's last log record and the history.
   private static final int MAX_STORED_STAGE_COUNT = 500;
@@ -102,6 +105,14 @@ public record JobSummary(
         0,
         List.of(),
         UNLOGGED_STREAM_FIELDS);
+  }
+
+  /** Returns the progress of a batch job in {@code state}, which can fail after its last task. */
+  double getProgress(JobState state) {
+    if (state == JobState.SUCCEEDED) {
+      return 1;
+    }
+    return state.isTerminal() ? Math.min(progress, MAX_UNSUCCESSFUL_PROGRESS) : progress;
   }
 
   /** Returns the figures of a finished job, whose summary was taken while its tasks still ran. */

@@ -237,7 +237,7 @@ public final class StatusReporter {
         JobRecords.getName(job),
         Strings.emptyToNull(JobRecords.getUserName(job)),
         state,
-        isStream ? null : Double.valueOf(state == JobState.SUCCEEDED ? 1 : summary.progress()),
+        isStream ? null : Double.valueOf(summary.getProgress(state)),
         job.getSubmitTimeMillis(),
         state.isTerminal() ? job.getEndTimeMillis() : null,
         job.hasFailure()

@@ -2,7 +2,10 @@ package dev.keelson.master.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.api.client.JobState;
+import dev.keelson.api.client.TaskTotals;
 import dev.keelson.protocol.log.JobRecord;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -16,5 +19,15 @@ final class JobSummaryTest {
 
     assertThat(JobSummary.UNKNOWN.getStreamStatus(job, Stream.of(predecessor)).lagMillis())
         .isGreaterThan(3_600_000);
+  }
+
+  @Test
+  void jobThatFailsAfterItsLastTaskIsIncomplete() {
+    JobSummary summary = new JobSummary(1, List.of(), TaskTotals.EMPTY, List.of(), null);
+
+    assertThat(Stream.of(JobState.FAILED, JobState.CANCELLED, JobState.ABANDONED))
+        .allMatch(state -> summary.getProgress(state) < 1);
+    assertThat(summary.getProgress(JobState.COMMITTING)).isOne();
+    assertThat(JobSummary.UNKNOWN.getProgress(JobState.SUCCEEDED)).isOne();
   }
 }
