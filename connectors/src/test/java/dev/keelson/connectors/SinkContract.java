@@ -270,7 +270,7 @@ public abstract class SinkContract {
     assertThat(readCommittedRows()).hasSize(2);
   }
 
-  private SinkCommit stageLoad(String jobId, String loadId) {
+  protected final SinkCommit stageLoad(String jobId, String loadId) {
     return new SinkCommit(
         jobId,
         1,

@@ -332,6 +332,17 @@ class MasterNodeTest {
     assertThat(client.getJob(submitJob()).state()).isEqualTo(JobState.QUEUED);
   }
 
+  /** Known issue L32. */
+  @Test
+  void refusesScriptThatSetsItsGroupWhileTheDefaultGroupIsFull() {
+    assertThat(Stream.generate(this::submitJob).limit(3)).hasSize(3);
+    SubmitJobRequest request = SubmitJobRequest.forScript("SET 'job.group' = 'night'; SELECT 1");
+
+    assertThatThrownBy(() -> client.submitJob(request))
+        .hasMessageContaining("jobs.max-unfinished is 3");
+    assertThat(client.submitJob(request.withOptions(Map.of("job.group", "night")))).isNotEmpty();
+  }
+
   @Test
   void queuesAndThenRefusesJobsBeyondTheLimits() {
     List<String> jobIds = Stream.generate(this::submitJob).limit(3).toList();

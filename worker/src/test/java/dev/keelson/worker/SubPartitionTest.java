@@ -95,6 +95,27 @@ class SubPartitionTest {
     }
   }
 
+  /** Known issue ranges-1. */
+  @Test
+  void splitsPartitionAgainForTheRerunOfOneRange() throws Exception {
+    try (TestWorkers workers = startSource()) {
+      assertHasRange(workers, LARGE_JOB, readQuarter(workers, 1, 0));
+      Path splitFile = workers.listFiles("worker-0/temporary").getFirst();
+      for (int quarter = 1; quarter < 4; quarter++) {
+        assertHasRange(workers, LARGE_JOB, readQuarter(workers, 1, quarter));
+      }
+      workers.leader.waitUntilDeleted(splitFile);
+      Task lostTask = LARGE_JOB.createReduceTask(0, 2);
+
+      assertHasRange(
+          workers,
+          LARGE_JOB,
+          readRange(workers, 0, createReadStage(LARGE_JOB, 8), lostTask, (byte) 0b1111_1100));
+
+      assertThat(workers.getMetric(0, "keelson_shuffle_splits_total")).isEqualTo(2);
+    }
+  }
+
   /**
    * Map 0 is on two sources, of which one cannot split. Both lose their maps after the prefetch.
    */

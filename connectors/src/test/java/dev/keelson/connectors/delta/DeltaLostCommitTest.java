@@ -60,6 +60,18 @@ class DeltaLostCommitTest extends DeltaTableFixture {
     assertFailure(ErrorCode.SINK_CONFLICT, () -> tables.readRows(table), "job nightly");
   }
 
+  /** Known issue K11. */
+  @Test
+  void missesOverwriteOfVersionBeforeTheLastEightBatchCommits() {
+    for (long id = 0; id < 10; id++) {
+      writeIds(Mode.APPEND, id);
+    }
+
+    store.writeObject(getCommitUri(1), FOREIGN_COMMIT);
+
+    assertIds(0, 2, 3, 4, 5, 6, 7, 8, 9);
+  }
+
   @Test
   void warnsOfCommitBelowCleanedLogUntilItIsDeleted() {
     table = table.toBuilder().putOptions("log.retention", "0 s").build();

@@ -348,6 +348,30 @@ class KafkaBatchReadTest extends KafkaFaultFixture {
     assertThat(read.readRows(0)).extracting(List::getFirst).containsExactly(2L, 3L);
   }
 
+  /** Known issue L58. */
+  @Test
+  void returnsDeletedRowAfterItsTombstoneInAnotherPartitionHasExpired() throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 1, "a", "{\"id\":1}")).get();
+    }
+    sendRecord("a", null);
+    configureTopic(
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "1",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            "0"));
+    compactUntil(keys -> keys.equals(List.of("a")));
+    configureTopic(Map.of("delete.retention.ms", "86400000"));
+
+    assertThat(tables.readRows(declareBounded().addPrimaryKey("id").build()))
+        .containsExactly(List.of(1L));
+  }
+
   @Test
   void compactedReadContinuesIfASecondCompactionRemovesTheSuccessorOfAKey() throws Exception {
     PlannedTopicRead read = planReadOfTwoKeys();

@@ -125,6 +125,21 @@ class KafkaTest extends SinkContract {
         ErrorCode.INVALID_OPTION, () -> tables.readRows(source), "scan.startup.mode");
   }
 
+  /** Known issue runbooks-2. */
+  @Test
+  void commitsLoadKeyAgainAfterItsGroupOffsetsHaveExpired() throws Exception {
+    for (String jobId : List.of("first", "second")) {
+      try (SinkCommitter committer = createCommitter(Mode.APPEND, NEXT_TOKEN)) {
+        SinkCommit commit = stageLoad(jobId, "monday");
+        committer.verifyCommit(commit);
+        committer.publishCommit(commit);
+      }
+      admin.deleteConsumerGroups(List.of("keelson-v1-" + topic + "-load-monday")).all().get();
+    }
+
+    assertThat(readCommittedRows()).hasSize(2);
+  }
+
   @Test
   void postponesMarkerRenewalWhileBrokerIsUnresponsive() throws IOException {
     try (ServerSocket broker = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {

@@ -149,6 +149,36 @@ class ReplicatedLogTest {
     for (RaftMember member : group) {
       stopMember(member);
     }
+
+    restartGroupFromCopies(survivor);
+
+    assertThat(waitForLeader().leaderLog.orElseThrow().getEpoch()).isGreaterThan(missedEpoch);
+    appendRecords(1);
+    assertConverged();
+  }
+
+  /** Known issue L64. */
+  @Test
+  void recoveryFromALaggingSurvivorLosesAcknowledgedRecords() throws Exception {
+    appendRecords(1);
+    assertConverged();
+    RaftMember survivor = listFollowers().getFirst();
+    stopMember(survivor);
+    appendRecords(1);
+    for (RaftMember member : group) {
+      if (!member.equals(survivor)) {
+        stopMember(member);
+      }
+    }
+
+    restartGroupFromCopies(survivor);
+
+    appendRecords(1);
+    acknowledgedRecords.remove(1);
+    assertConverged();
+  }
+
+  private void restartGroupFromCopies(RaftMember survivor) throws Exception {
     for (RaftMember member : group) {
       if (!member.equals(survivor)) {
         directories.put(
@@ -157,12 +187,7 @@ class ReplicatedLogTest {
                 copyDirectory(directories.get(survivor)), root.resolve("copy-" + member.nodeId())));
       }
     }
-
     startGroup();
-
-    assertThat(waitForLeader().leaderLog.orElseThrow().getEpoch()).isGreaterThan(missedEpoch);
-    appendRecords(1);
-    assertConverged();
   }
 
   /** Without the gate, a rolled-back or torn member elects the lagging one, which lacks records. */

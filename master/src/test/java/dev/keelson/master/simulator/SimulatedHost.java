@@ -57,6 +57,7 @@ final class SimulatedHost {
 
   // The size of the disk, or 0 for a disk that never fills and is not reported.
   long diskBytes;
+  long tableWriteDelayMillis;
 
   SimulatedWorker worker;
   // While set, the only master that this host reaches.

@@ -83,7 +83,8 @@ final class SimulatedPublishers {
     SinkWrites writes = request.getWrites(response.getOutcomesCount());
     int sinkIndex = writes.getSinkIndex();
     long fenceMillis = worker.cluster.tableWriteMillis / 2;
-    long commitMillis = worker.cluster.tableWriteMillis - fenceMillis;
+    long commitMillis =
+        worker.cluster.tableWriteMillis - fenceMillis + worker.host.tableWriteDelayMillis;
     response.putOutcomes(sinkIndex, WriteOutcome.WRITE_NOT_SENT);
     worker.postAction(
         fenceMillis,

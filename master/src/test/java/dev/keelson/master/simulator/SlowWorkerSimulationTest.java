@@ -81,6 +81,20 @@ class SlowWorkerSimulationTest {
     assertThat(cluster.leader.findWorkerState(slowHost)).contains("ALIVE");
   }
 
+  /** Known issue billing-8. */
+  @Test
+  void keepsPublisherOfStreamOnWorkerWithSlowPathToTheSink() {
+    SimulatedStream stream = new SimulatedStream(cluster, 3);
+    cluster.advanceTime(5_000);
+    assertThat(slowHost.worker.publishers.hasRecentRequest()).isTrue();
+
+    slowHost.tableWriteDelayMillis = 10_000;
+    cluster.advanceTime(120_000);
+
+    assertThat(slowHost.worker.publishers.isBusy()).isTrue();
+    assertThat(stream.computeLagMillis()).isGreaterThan(10_000);
+  }
+
   @Test
   void excludesNoWorkerWithAHotKey() {
     SimulatedStream _ = new SimulatedStream(cluster, 3);
@@ -97,6 +111,27 @@ class SlowWorkerSimulationTest {
   @ParameterizedTest
   @ValueSource(strings = {"CPU", "disk", "network"})
   void excludesNoWorkerWhoseOwnThreadsDelayItsProbesDuringWarmUp(String resource) {
+    startWarmUp(resource);
+
+    assertExcludedCountStaysBelow(1, 9);
+    slowHost.ownThreadsPerCore = 1;
+    slowHost.fixedForeignCpuShare = 0;
+    slowHost.slowdownFactor = 1;
+
+    assertExcludedCountStaysBelow(1, 20);
+  }
+
+  /** Known issue slow-1. */
+  @Test
+  void excludesHealthyWorkerWhoseOwnThreadsDelayItsProbesForOverTenSeconds() {
+    startWarmUp("CPU");
+
+    cluster.advanceTime(15_000);
+
+    assertThat(cluster.leader.listExcludedWorkerIds()).containsExactly(slowHost.workerId);
+  }
+
+  private void startWarmUp(String resource) {
     for (SimulatedHost host : cluster.hosts) {
       switch (resource) {
         case "CPU" -> host.fixedForeignCpuShare = host.equals(slowHost) ? 0.4 : 0;
@@ -110,13 +145,6 @@ class SlowWorkerSimulationTest {
     slowHost.slowdownFactor = 8;
     cluster.submitJob(JobShape.createChain(1, 30 * WORKER_COUNT, 1_000));
     cluster.waitUntil(() -> cluster.metrics.probeCount > 0);
-
-    assertExcludedCountStaysBelow(1, 9);
-    slowHost.ownThreadsPerCore = 1;
-    slowHost.fixedForeignCpuShare = 0;
-    slowHost.slowdownFactor = 1;
-
-    assertExcludedCountStaysBelow(1, 20);
   }
 
   @ParameterizedTest

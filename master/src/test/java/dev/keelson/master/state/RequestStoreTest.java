@@ -2,6 +2,7 @@ package dev.keelson.master.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.keelson.protocol.log.ArchivedRequests;
 import dev.keelson.protocol.log.ExpiredRequest;
 import dev.keelson.protocol.log.JobRecord;
@@ -68,6 +69,18 @@ class RequestStoreTest {
     assertThat(archivedIds).allMatch(requests::mayBeArchived);
     assertThat(IntStream.range(0, 100_000).filter(index -> requests.mayBeArchived("new-" + index)))
         .hasSizeLessThan(3);
+  }
+
+  /** Known issue L33. */
+  @Test
+  void filterMatchesFortyPercentOfNewIdsAfterThreeMillionArchivedOnes() {
+    RequestIdFilter filter = new RequestIdFilter(ByteString.EMPTY);
+
+    IntStream.range(0, 3_000_000).forEach(index -> filter.addId("old-" + index));
+
+    assertThat(
+            IntStream.range(0, 10_000).filter(index -> filter.mayContainId("new-" + index)).count())
+        .isBetween(3_800L, 4_200L);
   }
 
   private void refuseRequest(String requestId) {

@@ -178,6 +178,20 @@ c 1 2 1 1 1; c 3 4 2 2 2; d 3 5 2 2 -                           | DEFERRABLE
     assertThat(committedCents).containsExactly(1L, 2L);
   }
 
+  /** Known issue suspects-3. The table has lost key 0, as by a TRUNCATE that Debezium skips. */
+  @Test
+  void keepsRowThatSecondSnapshotLacks() {
+    addEvents("r - 100 1 1 7");
+
+    job.addChanges(
+        List.of(new Change(Changelog.SNAPSHOT_ROW, 1, 8L, null, 0L, "p0", 0L, 9)),
+        _ -> decodePosition(List.of("r", "-", "200", "2", "9", "8")));
+    job.getRunner().takeCheckpoint();
+
+    assertThat(job.getStreamRows()).containsExactlyInAnyOrder(List.of(0, 7L), List.of(1, 8L));
+    assertThat(job.runBatchJob()).isEqualTo(job.getStreamRows());
+  }
+
   @Test
   @Timeout(120)
   void publishesOlderChangeThatSnapshotLacksAfterRestart() throws InterruptedException {
