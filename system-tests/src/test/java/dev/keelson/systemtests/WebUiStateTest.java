@@ -255,6 +255,23 @@ class WebUiStateTest {
     assertThat(browser.countElements(".chart")).isEqualTo(2);
   }
 
+  /** Known issue L34. */
+  @Test
+  void eventTableOmitsEventsBeforeTheLastHundred() throws Exception {
+    String jobId = client.submitJob(SubmitJobRequest.forScript("SELECT 1"));
+    client.waitForJob(jobId, _ -> {});
+    browser.stubResponses(
+        "/logs$",
+        "Response.json({ entries: Array.from({ length: 101 }, (_, index) => ({ timeMillis: index, level: 'INFO', message: `Event ${index}.` })) })");
+
+    browser.openJob(jobId);
+    browser.waitForText("Event 100.");
+
+    assertThat(browser.findElement("body").getText())
+        .contains("Event 1.")
+        .doesNotContain("Event 0.");
+  }
+
   @Test
   void jobListFitsNarrowWindow() throws Exception {
     String jobId = startStreamJob("narrow");

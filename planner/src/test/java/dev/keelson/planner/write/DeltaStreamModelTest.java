@@ -193,6 +193,23 @@ class DeltaStreamModelTest {
         .hasMessageContaining("version 1 drops, renames or retypes column r or one of its fields");
   }
 
+  /** Known issue L60. */
+  @Test
+  void failsIfAnotherEngineHasDeletedTheLogOfAnUnreadVersion() throws IOException {
+    createTable("", "", 2);
+    DeltaStreamFollower follower = new DeltaStreamFollower(directory, 1, "id");
+    follower.catchUp();
+    runScript("INSERT INTO t " + selectRows(1));
+    runScript("INSERT INTO t " + selectRows(1));
+    DeltaRs.createCheckpoint(directory.resolve("t"));
+
+    for (int version = 0; version < 2; version++) {
+      Files.delete(directory.resolve("t/_delta_log/%020d.json".formatted(version)));
+    }
+
+    assertThatThrownBy(follower::catchUp).hasMessageContaining("no longer has version");
+  }
+
   @Test
   void failsAtPartitionTimeWithoutZone() {
     tables.runScript(
