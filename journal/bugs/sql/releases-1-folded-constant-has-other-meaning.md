@@ -1,0 +1,11 @@
+# releases-1: a batch job has two meanings of a function before the activation
+
+**Found by** an independent model tester of upgrades.
+
+**Symptom.** A comparison of `parse_datetime` with `yy`, or of a decimal cast to `double`, for a column and an equal constant was false. It is true on e39a200f and after the activation.
+
+**Cause.** `PreviousKernels` and `MixedReleases.selectBatchRelease` select the former kernels after the planner has folded constants with the current ones.
+
+**Fix.** Open.
+
+**Test.** `system-tests/known-issues/upgrades/folded_constant_has_other_meaning.py`.
