@@ -8,6 +8,6 @@ After `helm uninstall` and a new installation, the policy can instead allow a ro
 **Cause.** The policy's parameter is a StatefulSet. When the last binding with a built-in parameter kind is deleted, the API server stops that kind's informer until it restarts
 (kubernetes/kubernetes#130887). A later policy reads the outdated `readyReplicas`, or finds no parameter.
 
-**Fix:** open.
+**Fix.** The policy, which no release had, is removed. runbooks-5 stays open.
 
-**Test.** `kubernetes/recreated_policy_blocks_rollouts.py` and `kubernetes/reinstalled_policy_allows_quorum_loss.py`.
+**Test.** None, since the chart has no such object. The finder's scripts are in 8daf88b9.

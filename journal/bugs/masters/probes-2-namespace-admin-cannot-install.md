@@ -6,6 +6,6 @@
 
 **Cause.** `masters.admissionPolicy` is true by default, and the policy is a cluster-wide object.
 
-**Fix:** open.
+**Fix.** The policy, which no release had, is removed. runbooks-5 stays open.
 
-**Test.** `kubernetes/namespace_admin_cannot_install.py`.
+**Test.** None, since the chart has no such object. The finder's scripts are in 8daf88b9.

@@ -10,8 +10,9 @@ updates. `OrderedReady` cannot start a new group.
 **Fix.** The chart refuses a change of the masters' pods if the controller would replace a master that the quorum needs. Other changes, such as the
 workers' count, still work. `masters.allowQuorumLoss` permits an update that is itself the repair.
 
-That check runs only at the start of `helm upgrade`. An admission policy therefore refuses the controller's deletion of a ready master unless the StatefulSet has more ready
-pods than a quorum, and the controller retries. A first version exempted a count below the quorum, but the controller deletes the next pod before its status counts the last
-replaced one. The cost: the chart needs a cluster-wide permission. Kubernetes 1.29 lacks the API.
+That check runs only at the start of `helm upgrade`.
 
-**Test.** `HelmChartTest.refusesToReplaceAMasterThatTheQuorumNeeds` and `pausesARolloutWhileAnotherMasterIsDown`.
+**Failed attempt.** An admission policy refused the controller's deletion of a ready master unless the StatefulSet had more ready pods than a quorum (9582f4cb). It passed its test,
+but could block every rollout (probes-1) and needed a cluster-wide permission (probes-2). Both are worse than this bug, so it was reverted.
+
+**Test.** `HelmChartTest.refusesToReplaceAMasterThatTheQuorumNeeds`; `kubernetes/rollout_ends_quorum.py` shows what remains.

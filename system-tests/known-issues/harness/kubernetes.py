@@ -8,11 +8,11 @@ from pathlib import Path
 from harness.scenario import HOST, HarnessError, poll_until, wait_until
 
 BIN_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "keelson/test-kubernetes/bin"
-TOKENS = "admin,admin,1,system:masters\ncontroller,system:kube-controller-manager,2,system:masters\ntenant,tenant,3\n"
+TOKENS = "admin,admin,1,system:masters\ncontroller,system:kube-controller-manager,2,system:masters\n"
 
 
 class KubernetesServer:
-    """Has the users admin and tenant. No container runs: a pod is ready unless unready_pods has its name and image."""
+    """No container runs: a pod is ready unless unready_pods has its name and image."""
 
     def __init__(self, environment):
         self.directory, self.unready_pods = environment.directory, set()
@@ -22,7 +22,7 @@ class KubernetesServer:
             BIN_DIRECTORY / "etcd", f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}", f"--listen-peer-urls={peer_url}",
             f"--initial-advertise-peer-urls={peer_url}", f"--initial-cluster=default={peer_url}"])
         (self.directory / "tokens.csv").write_text(TOKENS)
-        for user in ("admin", "controller", "tenant"):
+        for user in ("admin", "controller"):
             (self.directory / user).write_text(f"""
 clusters: [{{name: test, cluster: {{server: "{server_url}", certificate-authority: apiserver.crt}}}}]
 users: [{{name: test, user: {{token: {user}}}}}]

@@ -26,9 +26,6 @@ masters:
   topologyKey: kubernetes.io/hostname
   # Replaces the masters' pods even if that ends the quorum, because others are not ready.
   allowQuorumLoss: false
-  # Pauses a rollout that would end the quorum. It needs the permission to manage the cluster-wide
-  # ValidatingAdmissionPolicies and their bindings, and has no effect before Kubernetes 1.30.
-  admissionPolicy: true
   # Master options of docs/configuration.md.
   options: {}
   nodeSelector: {}

@@ -172,59 +172,6 @@ class HelmChartTest {
         .contains("image: next");
   }
 
-  @Test
-  void pausesARolloutWhileAnotherMasterIsDown() throws Exception {
-    installChart("paused", "workers.count=1,image=earlier");
-    waitForField("paused", "statefulset/keelson-master", "{.status.currentReplicas}=3");
-    installChart("paused", "workers.count=1,image=later");
-    waitForField("paused", "statefulset/keelson-master", "{.status.updatedReplicas}=1");
-    setReadiness("paused", "False", "True");
-    // The API server loads the policy in the background.
-    while (canControllerDelete("paused", "keelson-master-1")) {
-      Thread.sleep(100);
-    }
-    assertThat(canControllerDelete("paused", "keelson-master-0")).isTrue();
-
-    setReadiness("paused", "False", "True", "True");
-    while (!server
-        .runClient("kubectl", "--namespace=paused", "get", "events")
-        .contains("Another master is not ready")) {
-      Thread.sleep(100);
-    }
-    waitForField("paused", "statefulset/keelson-master", "{.status.readyReplicas}=2");
-    waitForField("paused", "pod/keelson-master-1", "{.spec.containers[0].image}=earlier");
-
-    setReadiness("paused", "True");
-    waitForField("paused", "statefulset/keelson-master", "{.status.updatedReplicas}=2");
-  }
-
-  private static boolean canControllerDelete(String namespace, String podName) throws IOException {
-    try {
-      server.runClient(
-          "kubectl",
-          "--namespace=" + namespace,
-          "--as=system:serviceaccount:kube-system:statefulset-controller",
-          "delete",
-          "pod/" + podName,
-          "--dry-run=server");
-      return true;
-    } catch (IOException e) {
-      assertThat(e).hasMessageContaining("Another master is not ready");
-      return false;
-    }
-  }
-
-  private static void waitForField(String namespace, String object, String condition)
-      throws IOException {
-    server.runClient(
-        "kubectl",
-        "--namespace=" + namespace,
-        "wait",
-        "--for=jsonpath=" + condition,
-        "--timeout=300s",
-        object);
-  }
-
   private static void setReadiness(String namespace, String... statuses) throws IOException {
     for (int ordinal = 0; ordinal < statuses.length; ordinal++) {
       String pod = "pod/keelson-master-" + ordinal;

@@ -21,8 +21,6 @@ public final class KubernetesServer implements AutoCloseable {
   private final ServiceProcess apiServer = new ServiceProcess("kube-apiserver");
   private final ServiceProcess controllers = new ServiceProcess("kube-controller-manager");
   private final Path configurationFile = apiServer.getDirectory().resolve("kubeconfig");
-  private final Path controllerConfigurationFile =
-      apiServer.getDirectory().resolve("controller-kubeconfig");
 
   private KubernetesServer() throws IOException {}
 
@@ -32,7 +30,7 @@ public final class KubernetesServer implements AutoCloseable {
     server.controllers.start(
         List.of(
             findProgram("kube-controller-manager"),
-            "--kubeconfig=" + server.controllerConfigurationFile,
+            "--kubeconfig=" + server.configurationFile,
             "--secure-port=0",
             "--leader-elect=false",
             "--controllers=statefulset,deployment,replicaset,serviceaccount"),
@@ -81,11 +79,7 @@ public final class KubernetesServer implements AutoCloseable {
     Path directory = apiServer.getDirectory();
     int port = LoopbackPorts.findFreePort();
     String token = UUID.randomUUID().toString();
-    String controllerToken = UUID.randomUUID().toString();
-    Files.writeString(
-        directory.resolve("tokens.csv"),
-        "%s,admin,1,system:masters\n%s,system:kube-controller-manager,2,system:masters\n"
-            .formatted(token, controllerToken));
+    Files.writeString(directory.resolve("tokens.csv"), token + ",admin,1,system:masters\n");
     byte[] key = KeyPairGenerator.getInstance("RSA").generateKeyPair().getPrivate().getEncoded();
     Files.writeString(
         directory.resolve("accounts.key"),
@@ -100,9 +94,6 @@ public final class KubernetesServer implements AutoCloseable {
         current-context: test
         """
             .formatted(port, token));
-    Files.writeString(
-        controllerConfigurationFile,
-        Files.readString(configurationFile).replace(token, controllerToken));
     apiServer.start(
         List.of(
             findProgram("kube-apiserver"),
