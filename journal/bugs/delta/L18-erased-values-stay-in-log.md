@@ -7,7 +7,7 @@
 **Cause.** `VACUUM` wrote a checkpoint, but deleted no log file, not even an expired one.
 
 **Fix.** Partial. `VACUUM` deletes the expired log before its checkpoint. With `log.retention` = `0 s` that is all of it, unless a job needs it.
-`RETAIN 0 HOURS` also erases dropped columns and fields: tasks compare each footer of a table with column mapping with the schema, and rewrite the file if it has a further field. A commit that would keep such a file of a skipped group fails.
+`RETAIN 0 HOURS` also erases dropped columns and fields: tasks compare each footer with the schema, and rewrite the file if it has a further field. A commit that would keep such a file of a skipped group fails.
 
 **Rejected.** Deleting the log at every `RETAIN 0 HOURS` silently loses the commit of a slower outside writer, which creates a deleted version again, and it ends the table's history unasked. Rewriting old commit files without their statistics changes files that every reader and checksum treats as immutable.
 

@@ -32,6 +32,11 @@ public final class DeltaRs {
     callFunction("write_rows", table, query, "overwrite", predicate);
   }
 
+  /** Like {@link #overwriteRows}, and gives the table the columns of {@code query}. */
+  public static void overwriteSchema(Path table, String predicate, String query) {
+    callFunction("write_rows", table, query, "overwrite", predicate, "overwrite");
+  }
+
   public static void deleteRows(Path table, String predicate) {
     callFunction("delete_rows", table, predicate);
   }

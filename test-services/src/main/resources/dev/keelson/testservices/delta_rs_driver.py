@@ -23,8 +23,9 @@ def run_query(path: str, query: str) -> Rows:
     return [[None if value is None else str(value) for value in row.values()] for row in rows]
 
 
-def write_rows(path: str, query: str, mode: Literal["append", "overwrite"], predicate: str | None = None) -> None:
-    write_deltalake(path, compute_rows(path, query), mode=mode, predicate=predicate)
+def write_rows(path: str, query: str, mode: Literal["append", "overwrite"], predicate: str | None = None,
+               schema_mode: Literal["overwrite"] | None = None) -> None:
+    write_deltalake(path, compute_rows(path, query), mode=mode, predicate=predicate, schema_mode=schema_mode)
 
 
 def delete_rows(path: str, predicate: str) -> None:

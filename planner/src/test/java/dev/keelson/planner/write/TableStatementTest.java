@@ -306,6 +306,31 @@ class TableStatementTest {
     assertThat(readRows("SELECT id FROM t")).containsExactly("2", "3", "4", "5");
   }
 
+  @Test
+  void vacuumErasesColumnThatWasDroppedWithoutColumnMapping() throws IOException {
+    Path tableDirectory = tables.directory().resolve("t");
+    DeltaRs.overwriteSchema(tableDirectory, "p = 1", "SELECT id, p FROM target WHERE p = 1");
+    assertThat(listStoredColumnNames()).contains("name");
+
+    runScript("VACUUM t RETAIN 0 HOURS");
+
+    assertThat(listStoredColumnNames()).contains("id").doesNotContain("name");
+    assertThat(readRows("SELECT * FROM t")).containsExactly("1,0", "2,0", "3,1", "4,0", "5,1");
+    Set<String> files = tables.listFiles("t");
+    runScript("VACUUM t RETAIN 0 HOURS");
+    assertThat(tables.listFiles("t")).isEqualTo(files);
+  }
+
+  @Test
+  void vacuumSkipsFooterOfDeletedFile() throws IOException {
+    Set<String> files = tables.listFiles("t");
+    Files.delete(ObjectUris.toPath(files.iterator().next()));
+
+    runScript("VACUUM t RETAIN 0 HOURS");
+
+    assertThat(tables.listFiles("t")).isEqualTo(files);
+  }
+
   private List<String> listStoredColumnNames() throws IOException {
     try (Stream<Path> files = Files.walk(tables.directory().resolve("t"))) {
       return files

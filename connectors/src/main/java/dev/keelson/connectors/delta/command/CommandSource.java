@@ -48,7 +48,7 @@ public record CommandSource(
           new RewriteManifest(context.objectStore().createUpload(manifestUri))) {
         new RewritePlanner(
                 commands.stream().anyMatch(TableCommand::hasOptimize),
-                DroppedFields.needsErasure(commands, snapshot.get()),
+                DroppedFields.needsErasure(commands),
                 manifest::addGroup)
             .planGroups(snapshot.get());
         splits.addAll(manifest.completeSplits(tableUri));

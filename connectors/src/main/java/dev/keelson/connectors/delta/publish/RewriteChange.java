@@ -165,7 +165,7 @@ final class RewriteChange implements TableChange {
   /** A kept input is one of a skipped group. */
   private boolean keepsDroppedField(FileAction file) {
     return liveCountsByFile.containsKey(RowSetKeys.computeKey(target.tableUri(), file))
-        && DroppedFields.needsErasure(target.definition().getCommandsList(), snapshot)
+        && DroppedFields.needsErasure(target.definition().getCommandsList())
         && DroppedFields.hasDroppedField(target, snapshot.getCodec().describeFile(file));
   }
 

@@ -6,7 +6,6 @@ import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.delta.metadata.DeltaFileList;
-import dev.keelson.connectors.delta.metadata.DeltaSnapshot;
 import dev.keelson.connectors.delta.metadata.DeltaTarget;
 import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.protocol.connector.FileSplit;
@@ -22,26 +21,30 @@ public final class DroppedFields {
 
   /**
    * Returns whether {@code commands} must rewrite such files. That can copy the whole table, so
-   * only {@code VACUUM RETAIN 0 HOURS} does it. A drop requires column mapping.
+   * only {@code VACUUM RETAIN 0 HOURS} does it. A table without column mapping can have them too,
+   * because delta-rs can overwrite the schema with only a part of the rows.
    */
-  public static boolean needsErasure(List<TableCommand> commands, DeltaSnapshot snapshot) {
-    return snapshot.getTableMetadata().mapsColumns()
-        && TableCommands.findVacuum(commands)
-            .filter(vacuum -> vacuum.hasRetentionMillis() && vacuum.getRetentionMillis() == 0)
-            .isPresent();
+  public static boolean needsErasure(List<TableCommand> commands) {
+    return TableCommands.findVacuum(commands)
+        .filter(vacuum -> vacuum.hasRetentionMillis() && vacuum.getRetentionMillis() == 0)
+        .isPresent();
   }
 
   /** Reads the footer of {@code file}, and returns whether it has a field that the table lacks. */
   public static boolean hasDroppedField(DeltaTarget target, FileSplit file) {
     ColumnMapping mapping =
         new ColumnMapping(WriteFormats.getPlannedFormat(target).getStoredNamesMap());
-    ObjectMetadata object =
-        DeltaFileList.resolveFiles(target.getStore(), List.of(file)).getFirst().object();
     try {
+      ObjectMetadata object =
+          DeltaFileList.resolveFiles(target.getStore(), List.of(file)).getFirst().object();
       return !containsFields(
           target.layout().columns().stream().map(mapping::renameColumn).toList(),
           target.format().inferColumns(List.of(object)));
     } catch (KeelsonException e) {
+      // A concurrent VACUUM can delete a file that another writer has replaced.
+      if (target.getStore().getMetadata(file.getUri()).isEmpty()) {
+        return false;
+      }
       // A dropped column can have a type that no query could read.
       if (e.getErrorCode() != ErrorCode.SCHEMA_MISMATCH
           && e.getErrorCode() != ErrorCode.UNSUPPORTED) {
