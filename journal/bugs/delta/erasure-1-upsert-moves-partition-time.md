@@ -4,8 +4,8 @@
 
 **Symptom.** Spark had written the partition value in the zone Asia/Tokyo. After an upsert whose column list omitted that column, Spark read the row nine hours later. The upsert needed no `partition.on-missing-time-zone`.
 
-**Cause.** `OmittedColumns` reads the stored value as UTC, and the new row is written with that zone. `DeltaSink` checks only the key columns of an upsert.
+**Cause.** `OmittedColumns` reads the stored value as UTC, and the new row is written with that zone. `DeltaSink` checked only the key columns of an upsert.
 
-**Fix.** Open.
+**Fix.** Without the option, `DeltaMerger` fails a commit that replaces a row whose omitted partition time has no zone. A check at the planning would miss a file that is added later, and would refuse an upsert of new keys. For the first reason, each commit also repeats the check of the key columns. A resume with the option publishes the failed commit.
 
-**Test.** `system-tests/known-issues/delta/upsert_moves_partition_time.py`.
+**Test.** `DeltaPartitionTimeTest.upsertNeedsOptionToKeepOmittedTime` and `upsertNeedsOptionForKeyThatLosesZoneAfterPlanning`.

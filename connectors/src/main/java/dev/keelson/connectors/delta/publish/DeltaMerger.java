@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.keelson.columnar.BatchConsumer;
 import dev.keelson.columnar.Column;
 import dev.keelson.columnar.ErrorCode;
+import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.columnar.LongColumn;
 import dev.keelson.columnar.RowBatch;
@@ -22,6 +23,7 @@ import dev.keelson.connectors.write.RowChanges;
 import dev.keelson.connectors.write.RowStagingWriter;
 import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
+import dev.keelson.spi.TableOptions;
 import dev.keelson.spi.publish.SinkCommit;
 import dev.keelson.spi.write.TaskServices;
 import java.util.List;
@@ -47,6 +49,7 @@ final class DeltaMerger implements AutoCloseable {
 
   private final DeltaTarget target;
   private final DeltaWriterFactory writers;
+  private final DeltaSnapshot snapshot;
   private final SinkCommit commit;
   private final RowConstraints constraints;
   private final RewrittenFiles rewrittenFiles;
@@ -67,6 +70,7 @@ final class DeltaMerger implements AutoCloseable {
       RowConstraints constraints,
       RewrittenFiles rewrittenFiles) {
     this.writers = writers;
+    this.snapshot = snapshot;
     this.commit = commit;
     this.constraints = constraints;
     this.rewrittenFiles = rewrittenFiles;
@@ -183,8 +187,32 @@ final class DeltaMerger implements AutoCloseable {
           });
     }
     List<ChangedRowFinder.ChangedFile> changedFiles = List.copyOf(finder.findChangedFiles());
+    checkPartitionTimes(changedFiles);
     finder.findRepeatedKey().ifPresent(this::rejectRepeatedKey);
     return changedFiles;
+  }
+
+  /**
+   * An upsert compares the keys of all files, and writes the omitted values of {@code changedFiles}
+   * with a zone. Another engine can add a file without one after the job's planning.
+   */
+  private void checkPartitionTimes(List<ChangedRowFinder.ChangedFile> changedFiles) {
+    if (!snapshot.exists()) {
+      return;
+    }
+    ZonelessPartitionTimes times =
+        ZonelessPartitionTimes.parseOptions(
+            new TableOptions(target.definition().getTable(), target.context()));
+    List<Field> columns = target.layout().columns();
+    var _ = times.checkTable(snapshot, Lists.transform(target.keyIndexes(), columns::get));
+    List<String> omittedNames =
+        times.listCheckedColumns(
+            snapshot.getTableMetadata(),
+            Lists.transform(target.definition().getOmittedColumnsList(), columns::get));
+    for (ChangedRowFinder.ChangedFile changed : changedFiles) {
+      FileSplit file = changed.removal().file();
+      var _ = times.checkFile(file.getUri(), file.getPartitionValuesList(), omittedNames);
+    }
   }
 
   /** Returns null if nothing needs the values of the removed rows. */

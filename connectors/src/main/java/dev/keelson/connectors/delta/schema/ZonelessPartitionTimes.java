@@ -1,5 +1,7 @@
 package dev.keelson.connectors.delta.schema;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.Field;
 import dev.keelson.columnar.KeelsonException;
@@ -116,16 +118,20 @@ public record ZonelessPartitionTimes(String tableUri, boolean isUtc) {
     if (!uri.startsWith(tableUri + "/job-") && !uri.startsWith(tableUri + "/merged/")) {
       return false;
     }
-    List<String> times =
-        values.stream()
-            .map(PartitionValue::getText)
-            .filter(text -> text.contains(" ") && ZONELESS_TIME.matcher(text).matches())
-            .toList();
-    String path = PartitionPaths.decodePath(uri.substring(tableUri.length()));
-    return !times.isEmpty()
-        && values.stream()
-            .allMatch(value -> !value.hasText() || path.contains("=" + value.getText() + "/"))
-        && times.stream().noneMatch(text -> path.contains("=" + text.replace(' ', 'T')));
+    // A renamed column has another name than its directory, so only the texts are compared.
+    Multiset<String> texts = collectTexts(values);
+    return texts.stream()
+            .anyMatch(text -> text.contains(" ") && ZONELESS_TIME.matcher(text).matches())
+        && texts.equals(
+            collectTexts(PartitionPaths.parseDirectories(uri.substring(tableUri.length()))));
+  }
+
+  /** Omits the empty text, which means NULL in the log. */
+  private static Multiset<String> collectTexts(List<PartitionValue> values) {
+    return values.stream()
+        .map(PartitionValue::getText)
+        .filter(text -> !text.isEmpty())
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   private static List<PartitionValue> selectZonelessValues(
