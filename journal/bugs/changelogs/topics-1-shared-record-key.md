@@ -1,0 +1,11 @@
+# topics-1: a dead letter affects the other rows of its record key
+
+**Found by** an independent tester of the fix for inputs-4.
+
+**Symptom.** A Debezium topic's record key was `customer_id`, as with `message.key.columns`. After one malformed update, a valid update of another row of that customer became a dead letter. A complete change of another row let the first row take an outdated large value again.
+
+**Cause.** `RejectedChanges` identifies a row by the hash of its record key, not by its primary key.
+
+**Fix:** open.
+
+**Test.** `system-tests/known-issues/kafka/shared_record_key_rejects_other_rows.py`.
