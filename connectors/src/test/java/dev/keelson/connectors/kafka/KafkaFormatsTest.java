@@ -16,6 +16,7 @@ import dev.keelson.columnar.TypeKind;
 import dev.keelson.connectors.TestTables;
 import dev.keelson.connectors.kafka.metadata.RecordMetadata;
 import dev.keelson.protocol.TypeCodec;
+import dev.keelson.protocol.connector.KafkaRange;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Changelog;
 import dev.keelson.spi.Connector;
@@ -68,6 +69,7 @@ class KafkaFormatsTest {
 """
 {"type": "record", "name": "Scan", "fields": [{"name": "id", "type": "long", "aliases": ["number"]},
  {"name": "depot", "type": "string", "default": "none"}]}""";
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
   private static KafkaServer server;
   private static KafkaProducer<byte[], byte[]> producer;
 
@@ -389,41 +391,95 @@ class KafkaFormatsTest {
   @CsvSource({"new, 0, true", "__debezium_unavailable_value, 0, false", "new, 256, false"})
   void rejectsOmittedValueThatRejectedChangeMayHaveSet(
       String rejectedText, int otherKeyCount, boolean isRejected) {
-    String placeholder = "__debezium_unavailable_value";
     TableDefinition table = defineDebeziumTable();
     sendUpdate(4, "x", rejectedText);
     IntStream.range(0, otherKeyCount).forEach(index -> sendUpdate(100 + index, "x", ""));
-    producer.flush();
-    Map<String, ByteString> positions;
-    try (StreamReader reader = openReader(table, getStartPositions(table))) {
-      pollUntil(reader, () -> errors.size() > otherKeyCount);
-      positions = reader.getPositions();
-    }
-    errors.clear();
-    sendUpdate(4, "4", placeholder);
-    sendUpdate(5, "5", placeholder);
+    Map<String, ByteString> positions =
+        readRecords(table, getStartPositions(table), 1 + otherKeyCount);
+    sendUpdate(4, "4", PLACEHOLDER);
+    sendUpdate(5, "5", PLACEHOLDER);
     sendUpdate(4, "4", "newer");
-    sendUpdate(4, "4", placeholder);
-    producer.flush();
+    sendUpdate(4, "4", PLACEHOLDER);
 
-    AtomicInteger rowCount = new AtomicInteger();
-    try (StreamReader reader = openReader(table, positions)) {
-      while (rowCount.get() + errors.size() < 4) {
-        reader.pollRecords(Duration.ofMillis(20), batch -> rowCount.addAndGet(batch.getRowCount()));
-      }
-    }
+    var _ = readRecords(table, positions, 4);
 
     assertThat(errors)
         .hasSize(isRejected ? 1 : 0)
         .allMatch(error -> error.startsWith("1: the change omits the unchanged values"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"customer":7}             | id | %s
+          {"payload":{"customer":7}} | ID | {"payload":%s}
+          Struct{customer=7}         | id | %s
+          """)
+  void rejectsOmittedValueOnlyOfRejectedRowIfRecordKeyIsShared(
+      String key, String idName, String envelope) {
+    String event = envelope.formatted("{\"op\":\"%s\",\"source\":{\"lsn\":%s},%s}");
+    String after = "\"after\":{\"" + idName + "\":%d,\"depot\":\"%s\"}";
+    TableDefinition table = defineDebeziumTable("debezium-json.tombstones", "ignore");
+    sendRecord(key, event.formatted("u", "null", after.formatted(4, "new")));
+    sendRecord(key, event.formatted("u", "null", after.formatted(6, "new")));
+    Map<String, ByteString> positions = readRecords(table, getStartPositions(table), 2);
+    sendRecord(key, event.formatted("u", 1, after.formatted(5, PLACEHOLDER)));
+    sendRecord(key, event.formatted("u", 2, after.formatted(5, "new")));
+    sendRecord(key, event.formatted("u", 3, after.formatted(4, PLACEHOLDER)));
+    sendRecord(key, event.formatted("u", 4, after.formatted(4, "newer")));
+    sendRecord(key, event.formatted("u", 5, after.formatted(4, PLACEHOLDER)));
+    sendRecord(key, event.formatted("u", 6, after.formatted(6, PLACEHOLDER)));
+    sendRecord(key, event.formatted("d", 7, "\"after\":null,\"before\":{\"id\":6}"));
+
+    assertThat(readRecords(table, positions, 7).values())
+        .allSatisfy(
+            position ->
+                assertThat(KafkaRange.parseFrom(position).getRejectedChangesList()).isEmpty());
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("4", "7");
+  }
+
+  /** A complete change of any row ends that, which is the known issue inputs-4. */
+  @Test
+  void rejectsOmittedValuesOfRecordKeyIfRejectedChangeHasNoPrimaryKey() {
+    String key = "{\"customer\":7}";
+    TableDefinition table = defineDebeziumTable("debezium-json.tombstones", "ignore");
+    sendRecord(key, "{");
+    sendRecord(key, formatUpdate("4", PLACEHOLDER));
+    sendRecord(key, formatUpdate("5", "new"));
+    sendRecord(key, formatUpdate("4", PLACEHOLDER));
+
+    var _ = readRecords(table, getStartPositions(table), 4);
+
+    assertThat(errors).map(error -> error.split(":", 2)[0]).containsExactly("0", "1");
+  }
+
+  /** Returns the positions after {@code recordCount} records, and leaves only their errors. */
+  private Map<String, ByteString> readRecords(
+      TableDefinition table, Map<String, ByteString> positions, int recordCount) {
+    producer.flush();
+    errors.clear();
+    AtomicInteger rowCount = new AtomicInteger();
+    try (StreamReader reader = openReader(table, positions)) {
+      while (rowCount.get() + errors.size() < recordCount) {
+        reader.pollRecords(Duration.ofMillis(20), batch -> rowCount.addAndGet(batch.getRowCount()));
+      }
+      return reader.getPositions();
+    }
+  }
+
   private void sendUpdate(int key, String id, String text) {
-    String event =
-        "{\"op\":\"u\",\"source\":{\"lsn\":1},\"after\":{\"id\":\"%s\",\"%s\":\"%s\"}}"
-            .formatted(id, COLUMNS.get(1).name(), text);
-    byte[] keyBytes = "{\"id\":%d}".formatted(key).getBytes(UTF_8);
-    var _ = producer.send(new ProducerRecord<>(topic, keyBytes, event.getBytes(UTF_8)));
+    sendRecord("{\"id\":%d}".formatted(key), formatUpdate(id, text));
+  }
+
+  private static String formatUpdate(String id, String text) {
+    return "{\"op\":\"u\",\"source\":{\"lsn\":1},\"after\":{\"id\":\"%s\",\"%s\":\"%s\"}}"
+        .formatted(id, COLUMNS.get(1).name(), text);
+  }
+
+  private void sendRecord(String key, String value) {
+    var _ = producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8)));
   }
 
   /** {@code key} is text, or hexadecimal digits after "0x". */

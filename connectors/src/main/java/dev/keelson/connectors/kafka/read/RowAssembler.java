@@ -89,7 +89,15 @@ final class RowAssembler implements RowDecoder {
             .toList();
     rejectedChanges =
         mode == RecordLayout.Mode.CHANGE_EVENTS
-            ? new RejectedChanges(valueColumns.stream().map(Field::name).toList())
+            ? new RejectedChanges(
+                valueColumns.stream().map(Field::name).toList(),
+                columns.stream()
+                    .filter(layout::isChangeKey)
+                    .map(
+                        column -> keyColumns.contains(column) ? layout.getKeyField(column) : column)
+                    .map(Field::name)
+                    .sorted()
+                    .toList())
             : null;
     keys =
         keyColumns.isEmpty()
