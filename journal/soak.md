@@ -82,3 +82,17 @@ All other series were within their tolerances.
 The probable cause comes from reading `GarbageCollector`. Queries now have a history of their own, so the small jobs no longer displace the batch runs, and 852 of those do not reach
 `jobs.max-history`. Both series rise by about 50 KiB per batch run, and should therefore level off at 1,000 runs. **This is not confirmed**: there is no heap dump, and no longer run.
 A run past 1,000 batch runs, or one with a smaller history, would decide it. The test's tolerances and load are unchanged.
+
+## An hour at 82147f4b
+
+On eight cores of its own, through 290 faults and 113 epochs, 463 batch runs, both streams and all small jobs were exact. The masters' heap and disk level off once the history is full.
+The run **failed** on one series, the storage's file count.
+
+| Series | Medians by quarter |
+|---|---|
+| Master heap, MiB | 38, 44, 44, 46 |
+| Master disk, MiB | 10, 19, 20, 20 |
+| Files in the storage | 111, 200, 375, 503 |
+
+The new files are in the archive of request ids (L33). Each writing job that leaves the history stores 70 bytes there, so that its id never creates a second job (P5).
+The shorter history of the fix for soak-1 brings that within the hour. The test is unchanged. Packing the entries into a bounded number of files would satisfy it, but changes a stored format, and was not attempted.

@@ -13,4 +13,4 @@ Compressing the figures would halve a record, but not end the growth within the 
 
 Cost: the default history keeps about 160 nightly runs instead of 1,000.
 
-**Test.** `GarbageCollectorTest.largeBatchJobsHaveAByteAllowanceThatExpiresNoSmallJob`. No complete soak test has confirmed the fix.
+**Test.** `GarbageCollectorTest.largeBatchJobsHaveAByteAllowanceThatExpiresNoSmallJob`. An hour of the soak test at 82147f4b confirmed the fix.
