@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.storage.ObjectUris;
 import dev.keelson.testservices.DeltaRs;
 import dev.keelson.testservices.SparkSql;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -350,6 +352,47 @@ class DeltaFeatureTest {
             new DeltaStreamFollower(requireNonNull(tableDirectory.getParent()), 1, "p")::catchUp)
         .hasMessageContaining("add the table option");
     assertThat(tables.readRows(acceptingTable + query)).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeDataKeepsPartitionTimeWithoutZone(boolean hasDeletionVectors) throws IOException {
+    String table =
+        "CREATE TABLE t (id INT PRIMARY KEY, p TIMESTAMP_LTZ) PARTITIONED BY (p)" + OPTIONS;
+    String time = "TIMESTAMP '2027-01-01 10:00:00'";
+    tables.runScript(
+        table + "INSERT INTO t VALUES (1, %1$s), (2, %1$s), (3, %1$s)".formatted(time));
+    DeltaRs.appendRows(tableDirectory, "SELECT CAST(id + 3 AS INT) AS id, p FROM target");
+    tables.runScript(
+        TABLE
+            + "ALTER TABLE t SET ('delta.enableChangeDataFeed' = 'true', 'delta.enableDeletionVectors' = '%s')"
+                .formatted(hasDeletionVectors));
+
+    tables.runScript(TABLE + "DELETE FROM t WHERE id IN (1, 4)");
+    assertThat(listLatestChangeTimes())
+        .containsExactlyInAnyOrder("2027-01-01T10:00:00.000000Z", "2027-01-01 10:00:00.000000");
+
+    tables.runScript(table + "INSERT INTO t VALUES (2, %1$s), (5, %1$s)".formatted(time));
+    assertThat(listLatestChangeTimes())
+        .containsExactlyInAnyOrder("2027-01-01T10:00:00.000000Z", "2027-01-01 10:00:00.000000");
+    assertThat(runSpark("SELECT _change_type, id FROM TABLE_CHANGES('$t', 3)"))
+        .containsExactlyInAnyOrder(
+            "delete,1",
+            "delete,4",
+            "update_preimage,2",
+            "update_postimage,2",
+            "update_preimage,5",
+            "update_postimage,5");
+    assertThat(runSpark("SELECT id FROM $t")).containsExactlyInAnyOrder("2", "3", "5", "6");
+  }
+
+  private List<String> listLatestChangeTimes() throws IOException {
+    String name = "_delta_log/%020d.json".formatted(tables.readSnapshot("t").getVersion());
+    List<String> times = new ArrayList<>();
+    for (String line : Files.readAllLines(tableDirectory.resolve(name))) {
+      times.add(new ObjectMapper().readTree(line).at("/cdc/partitionValues/p").asText());
+    }
+    return times.stream().filter(time -> !time.isEmpty()).toList();
   }
 
   @Test

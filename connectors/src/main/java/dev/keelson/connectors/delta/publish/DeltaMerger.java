@@ -111,24 +111,22 @@ final class DeltaMerger implements AutoCloseable {
     try (PartitionedWriter writer = rewrittenFiles.createWriter(writers);
         ChangeDataWriter changeData = rewrittenFiles.createChangeDataWriter(writers)) {
       writer.setTargetFileRowCount(FILE_ROW_COUNT);
-      BiConsumer<RowBatch, IntPredicate> removedRows =
-          createRemovedRowConsumer(changeData::addOldRows);
-      // Without deletion vectors, the remaining rows of a file are copied.
+      boolean copiesRows = writesChangeData || !writers.format().getHasDeletionVectors();
       Map<Boolean, List<ChangedRowFinder.ChangedFile>> filesByNeedsOwnCopy =
           changedFiles.stream()
               .collect(
                   Collectors.partitioningBy(
-                      changed ->
-                          !writers.format().getHasDeletionVectors()
-                              && hasUnknownZone.test(changed.file())));
-      removeRows(requireNonNull(filesByNeedsOwnCopy.get(false)), writer, removedRows, output);
+                      changed -> copiesRows && hasUnknownZone.test(changed.file())));
+      removeRows(requireNonNull(filesByNeedsOwnCopy.get(false)), writer, changeData, output);
       for (ChangedRowFinder.ChangedFile changed : requireNonNull(filesByNeedsOwnCopy.get(true))) {
-        try (PartitionedWriter copyWriter = rewrittenFiles.createWriter(writers)) {
-          removeRows(List.of(changed), copyWriter, removedRows, output);
+        try (PartitionedWriter copyWriter = rewrittenFiles.createWriter(writers);
+            ChangeDataWriter oldRows = rewrittenFiles.createChangeDataWriter(writers)) {
+          removeRows(List.of(changed), copyWriter, oldRows, output);
           List<FileSplit> originals = List.of(changed.removal().file());
           for (StagedFile copy : copyWriter.completeFiles()) {
             addedFiles.accept(FileEditor.describeCopy(copy, target.tableUri(), originals).build());
           }
+          oldRows.completeCopies(target.tableUri(), originals).forEach(addedFiles);
         }
       }
       emitNewRows(
@@ -154,13 +152,13 @@ final class DeltaMerger implements AutoCloseable {
   private void removeRows(
       List<ChangedRowFinder.ChangedFile> changedFiles,
       BatchConsumer copiedRows,
-      @Nullable BiConsumer<RowBatch, IntPredicate> removedRows,
+      ChangeDataWriter changeData,
       Consumer<JsonNode> output) {
     List<StagedFile> changes =
         editor.removeRows(
             Lists.transform(changedFiles, ChangedRowFinder.ChangedFile::removal),
             copiedRows,
-            removedRows);
+            createRemovedRowConsumer(changeData::addOldRows));
     var _ = editor.completeVectorFiles();
     for (int index = 0; index < changes.size(); index++) {
       FileAction file = changedFiles.get(index).file();

@@ -11,6 +11,7 @@ import dev.keelson.connectors.file.metadata.ColumnMapping;
 import dev.keelson.connectors.file.metadata.TableLayout;
 import dev.keelson.connectors.file.write.PartitionedWriter;
 import dev.keelson.protocol.connector.DeltaWriteFormat;
+import dev.keelson.protocol.connector.FileSplit;
 import dev.keelson.protocol.connector.StagedFile;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +72,18 @@ public final class ChangeDataWriter implements AutoCloseable {
   public List<StagedFile> completeFiles() {
     return files.completeFiles().stream()
         .map(file -> file.toBuilder().setContent(StagedFile.Content.CHANGE_DATA).build())
+        .toList();
+  }
+
+  /**
+   * Completes files that have only old rows of {@code originals}, which are of one partition. They
+   * get the partition values of a {@linkplain FileEditor#describeCopy copy}.
+   */
+  public List<StagedFile> completeCopies(String tableUri, List<FileSplit> originals) {
+    return completeFiles().stream()
+        .map(
+            file ->
+                FileEditor.describeCopy(file, tableUri, originals).clearHasRemainingRows().build())
         .toList();
   }
 

@@ -112,9 +112,6 @@ public final class RowRemover implements SinkWriter {
         .values()
         .forEach(this::editPartition);
     changes.addAll(editor.completeVectorFiles());
-    if (changeData != null) {
-      changes.addAll(changeData.completeFiles());
-    }
     removalsByFile.clear();
     memory.resize(0);
   }
@@ -143,5 +140,8 @@ public final class RowRemover implements SinkWriter {
     remainingRows
         .completeFiles()
         .forEach(file -> changes.add(FileEditor.describeCopy(file, tableUri, originals).build()));
+    if (changeData != null) {
+      changes.addAll(changeData.completeCopies(tableUri, originals));
+    }
   }
 }
