@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The stores of one stateful operator in one task. */
 final class OperatorState implements AutoCloseable {
@@ -42,7 +43,10 @@ final class OperatorState implements AutoCloseable {
   private final StreamNode node;
   private final StateEnvironment environment;
   private final OperatorContext context;
+
+  /** The operator's parts of the restored checkpoint, except those of removed stores. */
   private final List<OperatorSnapshot> restoredStores;
+
   private final StateTimes restoredTimes;
   private final StateTimeTracker times;
   private final Map<KeyedStateStore, ValueExpiry> valueExpiries = new HashMap<>();
@@ -57,7 +61,7 @@ final class OperatorState implements AutoCloseable {
     this.restoredStores =
         environment.checkpoint().getOperatorsList().stream()
             .filter(store -> StoreNames.getOperatorId(store).equals(node.getOperatorId()))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     StateTimes.Builder restored = StateTimes.newBuilder();
     restoredStores.forEach(store -> restored.mergeFrom(store.getTimes()));
     this.restoredTimes = restored.build();
@@ -149,9 +153,14 @@ final class OperatorState implements AutoCloseable {
     return emptyStore;
   }
 
-  /** Closes {@code store}, and omits it from later snapshots. */
+  /**
+   * Closes {@code store}, and omits it from later snapshots. A store that is then opened with the
+   * same name is empty.
+   */
   void removeStore(KeyedStateStore store) {
-    stores.removeIf(named -> named.store().equals(store));
+    NamedStore named = stores.remove(Lists.transform(stores, NamedStore::store).indexOf(store));
+    String id = formatStoreId(named.schema());
+    restoredStores.removeIf(part -> part.getOperatorId().equals(id));
     store.close();
   }
 
