@@ -22,6 +22,7 @@ import dev.keelson.spi.function.BuiltInScalar;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -84,6 +85,24 @@ public final class ClosureEvaluator extends Evaluator {
           "The expression in %s is nested too deeply".formatted(function),
           e);
     }
+  }
+
+  /**
+   * Returns {@code call} with {@code mapping} applied to its body, if it has one. An unchanged body
+   * keeps its bytes, which stored state descriptions cover.
+   */
+  public static Call mapBody(Call call, UnaryOperator<Expression> mapping) {
+    Expression body = findBody(call).orElse(null);
+    if (body == null) {
+      return call;
+    }
+    Expression mappedBody = mapping.apply(body);
+    if (mappedBody.equals(body)) {
+      return call;
+    }
+    Call.Builder result = call.toBuilder();
+    result.getArgumentsBuilder(0).getLiteralBuilder().setBytesValue(mappedBody.toByteString());
+    return result.build();
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.keelson.execution.migration;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.keelson.execution.expression.ClosureEvaluator;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.plan.Call;
+import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.Fragment;
 import dev.keelson.spi.function.Release;
 import java.util.List;
@@ -32,10 +34,13 @@ public final class PreviousKernels {
                 result.setField(field, rewriteValue(value));
               }
             });
-    if (result instanceof Call.Builder call && call.getFormerRelease() == 0) {
+    if (!(result instanceof Call.Builder call)) {
+      return result.build();
+    }
+    if (call.getFormerRelease() == 0) {
       call.setFormerRelease(Release.FOURTH.getNumber());
     }
-    return result.build();
+    return ClosureEvaluator.mapBody(call.build(), body -> (Expression) rewriteCalls(body));
   }
 
   private static Object rewriteValue(Object value) {

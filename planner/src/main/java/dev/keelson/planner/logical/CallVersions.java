@@ -106,7 +106,7 @@ public final class CallVersions {
 
   private static Expression setFormerRelease(Expression original, int releaseNumber) {
     Expression expression =
-        Expressions.mapArguments(original, argument -> setFormerRelease(argument, releaseNumber));
+        Expressions.mapArgumentsAndBody(original, part -> setFormerRelease(part, releaseNumber));
     return expression.hasCall()
         ? expression.toBuilder()
             .setCall(expression.getCall().toBuilder().setFormerRelease(releaseNumber))

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.keelson.columnar.Cancellation;
 import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.TypeKind;
+import dev.keelson.execution.expression.ClosureEvaluator;
 import dev.keelson.execution.expression.function.FunctionLibrary;
 import dev.keelson.protocol.TypeCodec;
 import dev.keelson.protocol.plan.Call;
@@ -214,5 +215,15 @@ public final class Expressions {
     Call.Builder call = expression.getCall().toBuilder().clearArguments();
     getArguments(expression).forEach(argument -> call.addArguments(mapping.apply(argument)));
     return expression.toBuilder().setCall(call).build();
+  }
+
+  /** Also maps the serialized body of TRY or of a lambda, which has its own column indexes. */
+  public static Expression mapArgumentsAndBody(
+      Expression expression, UnaryOperator<Expression> mapping) {
+    return expression.hasCall()
+        ? expression.toBuilder()
+            .setCall(ClosureEvaluator.mapBody(mapArguments(expression, mapping).getCall(), mapping))
+            .build()
+        : expression;
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.planner.migration;
 
+import dev.keelson.execution.expression.ClosureEvaluator;
 import dev.keelson.execution.stream.RelationKinds;
 import dev.keelson.execution.stream.RelationKinds.Kind;
 import dev.keelson.execution.stream.body.BodyFragment;
@@ -244,11 +245,21 @@ public final class StateDependence {
     if (expression.hasColumnIndex()) {
       return columns.get(expression.getColumnIndex());
     }
-    return expression.hasCall() && change.affectsCall().test(expression)
+    return hasAffectedCall(expression)
         ? Influence.COMPUTED
         : findMaximum(
             Expressions.getArguments(expression).stream()
                 .map(argument -> analyzeExpression(argument, columns)));
+  }
+
+  /** Also searches the bodies of TRY and lambdas, whose column indexes are not the input's. */
+  private boolean hasAffectedCall(Expression expression) {
+    return expression.hasCall()
+        && (change.affectsCall().test(expression)
+            || Stream.concat(
+                    ClosureEvaluator.findBody(expression.getCall()).stream(),
+                    Expressions.getArguments(expression).stream())
+                .anyMatch(this::hasAffectedCall));
   }
 
   private static Relation uniteRelations(PlanNode node, List<Relation> relations) {

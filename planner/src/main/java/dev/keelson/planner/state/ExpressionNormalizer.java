@@ -25,8 +25,25 @@ final class ExpressionNormalizer {
   }
 
   private static Expression normalizeExpression(Expression expression) {
-    return PlanRewriter.rewriteCalls(
-        Simplifier.simplifyExpression(expression), ExpressionNormalizer::normalizeCall);
+    return normalizeCalls(
+        PlanRewriter.rewriteCalls(
+            Simplifier.simplifyExpression(expression), ExpressionNormalizer::restoreDecimalCast));
+  }
+
+  /** Skips the bodies of TRY and lambdas, as the state descriptions that e39a200f stored do. */
+  private static Expression normalizeCalls(Expression expression) {
+    return expression.hasCall()
+        ? normalizeCall(Expressions.mapArguments(expression, ExpressionNormalizer::normalizeCalls))
+        : expression;
+  }
+
+  /** Earlier plans have a CAST here. The change trino-decimal-casts covers the last digit. */
+  private static Expression restoreDecimalCast(Expression call) {
+    List<Expression> arguments = Expressions.getArguments(call);
+    return Expressions.isCall(call, BuiltInScalar.IEEE_MATH)
+            && arguments.getFirst().equals(Expressions.createString("decimal"))
+        ? Expressions.createCast(arguments.getLast(), call.getType())
+        : call;
   }
 
   /** Returns whether the value of {@code call} is the same for each order of its arguments. */
@@ -48,11 +65,6 @@ final class ExpressionNormalizer {
       case IN -> expandList(call);
       case CAST ->
           arguments.getFirst().getType().equals(call.getType()) ? arguments.getFirst() : call;
-      // Earlier plans have a CAST here. The change trino-decimal-casts covers the last digit.
-      case IEEE_MATH ->
-          arguments.getFirst().equals(Expressions.createString("decimal"))
-              ? Expressions.createCast(arguments.getLast(), call.getType())
-              : call;
       default -> call;
     };
   }

@@ -25,7 +25,10 @@ import java.util.function.UnaryOperator;
  */
 public record PlanRewriter(
     UnaryOperator<Expression> expressionRewriter, UnaryOperator<WindowCall> aggregateRewriter) {
-  /** Returns a rewriter that applies {@code callRewriter} to each scalar call, arguments first. */
+  /**
+   * Returns a rewriter that applies {@code callRewriter} to each scalar call, arguments first. That
+   * includes the calls in the body of TRY or of a lambda.
+   */
   public static PlanRewriter createForCalls(
       UnaryOperator<Expression> callRewriter, UnaryOperator<WindowCall> aggregateRewriter) {
     return new PlanRewriter(
@@ -35,7 +38,7 @@ public record PlanRewriter(
   static Expression rewriteCalls(Expression expression, UnaryOperator<Expression> callRewriter) {
     return expression.hasCall()
         ? callRewriter.apply(
-            Expressions.mapArguments(expression, argument -> rewriteCalls(argument, callRewriter)))
+            Expressions.mapArgumentsAndBody(expression, part -> rewriteCalls(part, callRewriter)))
         : expression;
   }
 

@@ -7,6 +7,9 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
+import dev.keelson.planner.logical.Expressions;
+import dev.keelson.planner.state.PlanRewriter;
+import dev.keelson.planner.state.StateDescriber;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.JobPlan;
@@ -59,6 +62,89 @@ final class MeaningChangesTest {
 
     assertThat(computeResult(plan, List.of(changeId))).isEqualTo(formerResult);
     assertThat(computeResult(plan, List.of())).isEqualTo(currentResult);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try(%s)",
+        "transform(ARRAY[k], x -> %s)[1]",
+        "try(transform(ARRAY[k], x -> try(%s)))[1]",
+        "reduce(ARRAY[k], '', (s, x) -> CAST(%s AS varchar), s -> s)"
+      })
+  void findsAndSuppressesChangeInClosure(String closure) {
+    String call = "year(parse_datetime('69' || z, 'yy'))";
+    JobPlan plan =
+        planQuery(
+            "SELECT COUNT(*), %s FROM events GROUP BY 2".formatted(closure.formatted(call)),
+            Map.of("sql.dialect", "trino"));
+
+    List<MeaningChange> changes =
+        MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance());
+
+    assertThat(changes).map(MeaningChange::id).containsExactly("trino-two-digit-years");
+    assertThat(StateDependence.needsFormerResults(plan.getStream(), changes.getFirst())).isTrue();
+    assertThat(computeResult(plan, List.of("trino-two-digit-years"))).isEqualTo("2069");
+    assertThat(computeResult(plan, List.of())).isEqualTo("1969");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try(regexp_like(z, 'm+'))",
+        "try(parse_datetime(z, 'yyyy-MM-dd'))",
+        "try(sqrt(CAST(k AS double)) / 2)"
+      })
+  void findsNoChangeInClosureOfUnchangedCalls(String closure) {
+    JobPlan plan =
+        planQuery("SELECT k, %s FROM events".formatted(closure), Map.of("sql.dialect", "trino"));
+
+    assertThat(MixedReleases.listChanges(plan, StreamCheckpoint.getDefaultInstance())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"try(%s)", "transform(ARRAY[id], x -> %s)[1]"})
+  void batchJobHasNoNewKernelInClosureBeforeActivation(String closure) {
+    String call =
+        "CAST(CAST('0.1234567890123456' || CAST(id + 7 AS varchar) AS decimal(17, 17)) AS double)";
+    JobPlan plan =
+        MixedReleases.selectBatchRelease(
+            LocalJobRunner.planScript(
+                "CREATE TABLE n WITH ('connector' = 'range', 'end' = '1'); SELECT %s FROM n"
+                    .formatted(closure.formatted(call)),
+                Map.of("sql.dialect", "trino"),
+                directory),
+            6);
+
+    assertThat(plan.getBatchPlannerState().toStringUtf8()).doesNotContain("ieee_math");
+    assertThat(LocalJobRunner.runPlan(plan, directory).getRows())
+        .containsExactly(List.of(0.12345678901234566));
+  }
+
+  /** A description of e39a200f has the serialized body as that release has planned it. */
+  @Test
+  void stateDescriptionIgnoresOnlyTheDecimalKernelInClosure() {
+    String query = "SELECT COUNT(*), try(%s) FROM events GROUP BY 2";
+    Map<String, String> options = Map.of("sql.dialect", "trino");
+    StreamPlan plan =
+        planQuery(query.formatted("CAST(CAST(z AS decimal(17, 17)) AS double) IS NULL"), options)
+            .getStream();
+    StreamPlan formerPlan =
+        PlanRewriter.createForCalls(
+                call ->
+                    SqlChanges.isTrinoDecimalCast(call)
+                        ? Expressions.createCast(call.getCall().getArguments(1), call.getType())
+                        : call,
+                call -> call)
+            .rewritePlan(plan);
+
+    assertThat(formerPlan).isNotEqualTo(plan);
+    assertThat(StateDescriber.describePlan(plan))
+        .isEqualTo(StateDescriber.describePlan(formerPlan));
+    assertThat(
+            StateDescriber.describePlan(planQuery(query.formatted("k > 1"), options).getStream()))
+        .isNotEqualTo(
+            StateDescriber.describePlan(planQuery(query.formatted("1 < k"), options).getStream()));
   }
 
   /**

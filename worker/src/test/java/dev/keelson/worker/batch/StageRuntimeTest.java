@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.control.StageDefinition;
 import dev.keelson.protocol.plan.Call;
 import dev.keelson.protocol.plan.Expression;
+import dev.keelson.protocol.plan.Literal;
+import dev.keelson.spi.function.BuiltInScalar;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +31,12 @@ final class StageRuntimeTest {
         .addNodesBuilder()
         .getProjectBuilder()
         .addProjectionsBuilder()
-        .setCall(call.addArguments(argument));
+        .setCall(
+            call.setFunctionName(BuiltInScalar.TRY.getPlanName())
+                .addArguments(
+                    Expression.newBuilder()
+                        .setLiteral(Literal.newBuilder().setBytesValue(argument.toByteString())))
+                .addArguments(argument));
     return stage.build();
   }
 }
