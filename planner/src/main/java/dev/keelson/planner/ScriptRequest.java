@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param jobId names the directory in storage to which the script's JARs are copied
  * @param resume is present if the job resumes another
  * @param protocolVersion the cluster's active version
+ * @param newJobRules the rules that apply without {@code resume}
  */
 public record ScriptRequest(
     String jobId,
@@ -23,7 +24,27 @@ public record ScriptRequest(
     long submissionTimeMicros,
     Optional<ResumeContext> resume,
     Catalog catalog,
-    int protocolVersion) {
+    int protocolVersion,
+    PlanningRules newJobRules) {
+  public ScriptRequest(
+      String jobId,
+      String script,
+      Session session,
+      long submissionTimeMicros,
+      Optional<ResumeContext> resume,
+      Catalog catalog,
+      int protocolVersion) {
+    this(
+        jobId,
+        script,
+        session,
+        submissionTimeMicros,
+        resume,
+        catalog,
+        protocolVersion,
+        PlanningRules.CURRENT);
+  }
+
   /** Creates a request for a cluster that has activated the formats of this release. */
   public ScriptRequest(
       String jobId,
@@ -66,12 +87,25 @@ public record ScriptRequest(
         submissionTimeMicros,
         Optional.of(context),
         catalog,
-        protocolVersion);
+        protocolVersion,
+        newJobRules);
   }
 
   public ScriptRequest withCatalog(Catalog newCatalog) {
     return new ScriptRequest(
-        jobId, script, session, submissionTimeMicros, resume, newCatalog, protocolVersion);
+        jobId,
+        script,
+        session,
+        submissionTimeMicros,
+        resume,
+        newCatalog,
+        protocolVersion,
+        newJobRules);
+  }
+
+  public ScriptRequest withNewJobRules(PlanningRules rules) {
+    return new ScriptRequest(
+        jobId, script, session, submissionTimeMicros, resume, catalog, protocolVersion, rules);
   }
 
   /** Returns whether the job resumes one that had the same script. */
@@ -88,7 +122,7 @@ public record ScriptRequest(
   }
 
   public PlanningRules getRules() {
-    return resume.map(ResumeContext::rules).orElse(PlanningRules.CURRENT);
+    return resume.map(ResumeContext::rules).orElse(newJobRules);
   }
 
   /** Returns the table's entry in {@link ResumeContext#columnsByTable}. */

@@ -8,6 +8,8 @@ import dev.keelson.planner.analysis.ScriptAnalysis;
 import dev.keelson.planner.analysis.ScriptAnalyzer;
 import dev.keelson.planner.analysis.ViewFill;
 import dev.keelson.planner.catalog.Catalog;
+import dev.keelson.planner.logical.PlanningRules;
+import dev.keelson.planner.migration.MixedReleases;
 import dev.keelson.planner.scan.SplitListing;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.write.WritePlanner;
@@ -76,6 +78,20 @@ public final class ScriptPlanner {
 
   static PlannedScript planScript(
       ScriptRequest request, ConnectorContext jobContext, ConnectorRegistry connectors) {
+    if (request.resume().isEmpty()
+        && MixedReleases.mayHavePreviousWorker(request.protocolVersion())) {
+      // The constants of a batch job need the kernels of its tasks. A stream job has current ones.
+      PlannedScript planned =
+          tryPlanScript(
+                  request.withNewJobRules(PlanningRules.PREVIOUS_KERNELS),
+                  jobContext,
+                  connectors,
+                  false)
+              .orElseThrow();
+      if (!planned.plan().hasStream()) {
+        return planned;
+      }
+    }
     boolean checksZeros =
         request.resume().isEmpty() && request.protocolVersion() >= MIN_ZERO_CHECK_PROTOCOL_VERSION;
     return tryPlanScript(request, jobContext, connectors, checksZeros)

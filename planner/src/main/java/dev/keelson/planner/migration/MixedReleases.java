@@ -19,6 +19,11 @@ public final class MixedReleases {
 
   private MixedReleases() {}
 
+  /** Returns whether a cluster with the active {@code protocolVersion} admits such a worker. */
+  public static boolean mayHavePreviousWorker(int protocolVersion) {
+    return protocolVersion < MIN_PROTOCOL_VERSION;
+  }
+
   /** Lists the changes by which the two releases may differ for a stream job. */
   static List<MeaningChange> listChanges(JobPlan plan, StreamCheckpoint checkpoint) {
     Submission submission =

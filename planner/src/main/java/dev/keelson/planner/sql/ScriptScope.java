@@ -16,7 +16,6 @@ import dev.keelson.planner.expression.UserOperators;
 import dev.keelson.planner.logical.PlanningRules;
 import dev.keelson.protocol.plan.Expression;
 import dev.keelson.protocol.plan.TableVersion;
-import dev.keelson.spi.function.Release;
 import dev.keelson.spi.function.SqlVersions;
 import dev.keelson.spi.option.SqlDialect;
 import java.util.Collections;
@@ -58,7 +57,7 @@ public final class ScriptScope implements Environment {
   private final StoredZeroChecks storedZeroChecks = new StoredZeroChecks();
   private final BooleanSupplier readsUnboundedTable;
   private final int sqlVersion;
-  private final Release kernelRelease;
+  private final PlanningRules rules;
   private final boolean usesFirstReleaseLayout;
   private Function<TableName, Optional<Relation>> catalogResolver = _ -> Optional.empty();
   private String schemaName = "";
@@ -73,9 +72,9 @@ public final class ScriptScope implements Environment {
 
   /** {@code readsUnboundedTable} tells whether the queries translated so far read a stream. */
   public ScriptScope(BooleanSupplier readsUnboundedTable, PlanningRules rules) {
-    this.kernelRelease = rules.kernelRelease();
     this.usesFirstReleaseLayout = rules.sqlVersion() == SqlVersions.FIRST_RELEASE;
     this.sqlVersion = usesFirstReleaseLayout ? SqlVersions.INITIAL : rules.sqlVersion();
+    this.rules = new PlanningRules(sqlVersion, rules.kernelRelease(), rules.marksKernels());
     this.readsUnboundedTable = readsUnboundedTable;
   }
 
@@ -343,7 +342,7 @@ public final class ScriptScope implements Environment {
 
   @Override
   public PlanningRules getRules() {
-    return new PlanningRules(sqlVersion, kernelRelease);
+    return rules;
   }
 
   @Override

@@ -7,6 +7,10 @@ import dev.keelson.columnar.DataType;
 import dev.keelson.columnar.KeelsonException;
 import dev.keelson.planner.LocalJobRunner;
 import dev.keelson.planner.LocalStreamRunner;
+import dev.keelson.planner.ScriptRequest;
+import dev.keelson.planner.Session;
+import dev.keelson.planner.catalog.Catalog;
+import dev.keelson.planner.job.ScriptPlanner;
 import dev.keelson.planner.logical.Expressions;
 import dev.keelson.planner.state.PlanRewriter;
 import dev.keelson.planner.state.StateDescriber;
@@ -22,6 +26,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,50 @@ final class MeaningChangesTest {
     assertThat(plan.getBatchPlannerState().toStringUtf8()).doesNotContain("ieee_math");
     assertThat(LocalJobRunner.runPlan(plan, directory).getRows())
         .containsExactly(List.of(0.12345678901234566));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          year(parse_datetime('69', 'yy')) | 2069 | 1969
+          try(year(parse_datetime('69', 'yy'))) | 2069 | 1969
+          regexp_like(concat('5 m', chr(178)), '\\bm\\b') | true | false
+          CAST(DECIMAL '0.12345678901234567' AS double) | 0.12345678901234566 | 0.12345678901234568
+          """)
+  void batchJobFoldsConstantsWithPreviousKernelsUntilActivation(
+      String expression, String formerResult, String currentResult) {
+    String script = "SELECT " + expression;
+
+    assertThat(LocalJobRunner.runPlan(planForVersion(script, 6), directory).getRows())
+        .hasToString("[[%s]]".formatted(formerResult));
+    assertThat(LocalJobRunner.runPlan(planForVersion(script, 7), directory).getRows())
+        .hasToString("[[%s]]".formatted(currentResult));
+  }
+
+  @Test
+  void streamJobHasCurrentKernelsBeforeActivation() {
+    String script =
+        TABLES
+            + "SELECT '', CAST(MAX(year(parse_datetime('69', 'yy')) + year(parse_datetime('69' || z, 'yy'))) AS varchar) FROM events";
+
+    assertThat(planForVersion(script, 6).getStream())
+        .isEqualTo(planForVersion(script, 7).getStream());
+  }
+
+  private JobPlan planForVersion(String script, int protocolVersion) {
+    return ScriptPlanner.planScript(
+        new ScriptRequest(
+            "job",
+            script,
+            new Session(Map.of("sql.dialect", "trino"), directory.toString()),
+            0,
+            Optional.empty(),
+            Catalog.EMPTY,
+            protocolVersion),
+        LocalJobRunner.createContext(directory));
   }
 
   /** A description of e39a200f has the serialized body as that release has planned it. */
