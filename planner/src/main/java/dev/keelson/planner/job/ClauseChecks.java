@@ -8,6 +8,7 @@ import dev.keelson.planner.logical.LogicalNode;
 import dev.keelson.planner.logical.LogicalPlan;
 import dev.keelson.planner.script.Token;
 import dev.keelson.planner.stream.FiniteScans;
+import dev.keelson.planner.stream.SinkLoops;
 import dev.keelson.protocol.plan.SinkDefinition;
 import dev.keelson.protocol.plan.TableDefinition;
 import dev.keelson.spi.Connectors;
@@ -70,18 +71,25 @@ record ClauseChecks(ScriptAnalysis analysis, LogicalPlan plan) {
 
   /** A job that reads its own output would process each event again at every checkpoint. */
   private void rejectDiscoveredSinks() {
-    List<TableDefinition> writtenTables =
-        new ArrayList<>(
-            analysis.getWrites().getSinks().stream().map(SinkDefinition::getTable).toList());
-    analysis.findDeadLetterTable().map(Table::getSinkDefinition).ifPresent(writtenTables::add);
-    plan.listNodes().stream()
+    SinkLoops loops = new SinkLoops(analysis.getConnectors());
+    for (LogicalNode root : plan.roots()) {
+      if (root.getOperator().hasSink()) {
+        loops.addSink(
+            root.getOperator().getSink().getSink().getTable(),
+            listUnboundedTables(new LogicalPlan(List.of(root))));
+      }
+    }
+    analysis
+        .findDeadLetterTable()
+        .ifPresent(table -> loops.addSink(table.getSinkDefinition(), listUnboundedTables(plan)));
+    loops.rejectLoops();
+  }
+
+  private List<TableDefinition> listUnboundedTables(LogicalPlan subplan) {
+    return subplan.listNodes().stream()
         .filter(node -> analysis.getScans().getSource(node) instanceof TableSource.Unbounded)
         .map(node -> node.getOperator().getScan().getTable())
-        .distinct()
-        .forEach(
-            table ->
-                writtenTables.forEach(
-                    written -> analysis.getConnectors().rejectDiscoveredSink(table, written)));
+        .toList();
   }
 
   /**

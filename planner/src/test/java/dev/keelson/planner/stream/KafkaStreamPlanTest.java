@@ -1,6 +1,7 @@
 package dev.keelson.planner.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.execution.migration.DeploymentCheck;
@@ -47,7 +48,7 @@ final class KafkaStreamPlanTest {
   @BeforeAll
   static void startBroker() throws IOException {
     server = KafkaServer.start();
-    List.of("scans_north", "scans_all", "copies", "rejected", "rates")
+    List.of("scans_north", "scans_all", "copies", "rejected", "rates", "raw")
         .forEach(topic -> server.createTopic(topic, 1));
   }
 
@@ -117,21 +118,7 @@ final class KafkaStreamPlanTest {
             Map.of(),
             directory)
             .toBuilder();
-    plan.getStreamBuilder().getStagesBuilderList().stream()
-        .flatMap(stage -> stage.getFragmentBuilder().getNodesBuilderList().stream())
-        .filter(node -> node.getStream().hasSource())
-        .forEach(
-            node ->
-                node.getStreamBuilder()
-                    .getSourceBuilder()
-                    .getTableBuilder()
-                    .putOptions("topic-pattern", pattern));
-    StoredJob job =
-        new StoredJob(
-            Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build(),
-            plan.build(),
-            StreamCheckpoint.getDefaultInstance(),
-            false);
+    StoredJob job = createStoredJob(plan, pattern);
     ConnectorRegistry connectors = new ConnectorRegistry(LocalJobRunner.createContext(directory));
 
     if (expectedTopic.isEmpty()) {
@@ -140,6 +127,75 @@ final class KafkaStreamPlanTest {
       assertThatThrownBy(() -> StoredSinkLoops.rejectDiscoveredSinks(job, connectors))
           .hasMessageContaining("excludes the topic " + expectedTopic);
     }
+  }
+
+  /** The table scans matches the topic of north, which the job fills from raw. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO archive TABLE scans | false
+          INSERT INTO copies TABLE scans | false
+          INSERT INTO copies TABLE scans; INSERT INTO archive TABLE copies | false
+          INSERT INTO north TABLE scans | true
+          INSERT INTO raw TABLE scans | true
+          INSERT INTO copies TABLE scans; INSERT INTO raw TABLE copies | true
+          INSERT INTO copies SELECT DISTINCT cents FROM scans; INSERT INTO north TABLE copies | true
+          """)
+  void refusesMatchedTopicOnlyIfEventsOfPatternReachIt(String statements, boolean isRefused) {
+    String script =
+        """
+        CREATE TABLE raw (cents BIGINT) %s;
+        CREATE TABLE north (cents BIGINT) %s;
+        CREATE TABLE copies (cents BIGINT) %s;
+        CREATE TABLE scans (cents BIGINT) %s;
+        CREATE TABLE archive (cents BIGINT) WITH ('connector' = 'delta', 'path' = 'archive');
+        INSERT INTO north TABLE raw; %s"""
+            .formatted(
+                formatOptions("topic", "raw", ""),
+                formatOptions("topic", "scans_north", ""),
+                formatOptions("topic", "copies", ""),
+                formatOptions("topic-pattern", "scans_.*", ""),
+                statements);
+    StoredJob job =
+        createStoredJob(
+            LocalJobRunner.planScript(script.replace("scans_.*", "scans_a.*"), Map.of(), directory)
+                .toBuilder(),
+            "scans_.*");
+    List<Runnable> checks =
+        List.of(
+            () -> LocalJobRunner.planScript(script, Map.of(), directory),
+            () -> planResume(script, true),
+            () ->
+                StoredSinkLoops.rejectDiscoveredSinks(
+                    job, new ConnectorRegistry(LocalJobRunner.createContext(directory))));
+
+    for (Runnable check : checks) {
+      if (isRefused) {
+        assertThatThrownBy(check::run).hasMessageContaining("excludes the topic scans_north");
+      } else {
+        assertThatCode(check::run).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  /** Returns a job of e39a200f whose {@code topic-pattern} is replaced by {@code pattern}. */
+  private static StoredJob createStoredJob(JobPlan.Builder plan, String pattern) {
+    plan.getStreamBuilder().getStagesBuilderList().stream()
+        .flatMap(stage -> stage.getFragmentBuilder().getNodesBuilderList().stream())
+        .filter(node -> node.getStream().getSource().getTable().containsOptions("topic-pattern"))
+        .forEach(
+            node ->
+                node.getStreamBuilder()
+                    .getSourceBuilder()
+                    .getTableBuilder()
+                    .putOptions("topic-pattern", pattern));
+    return new StoredJob(
+        Submission.newBuilder().setReleaseNumber(Release.FOURTH.getNumber()).build(),
+        plan.build(),
+        StreamCheckpoint.getDefaultInstance(),
+        false);
   }
 
   @Test
