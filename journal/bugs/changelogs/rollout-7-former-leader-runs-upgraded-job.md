@@ -8,4 +8,6 @@
 
 **Fix.** Before protocol version 7, the stored plan of such a job lists a JAR URI that this release skips and that fails every task on e39a200f. A table option would have changed the identity of state, and a release number that the former leader does not know would have refused the resume after a downgrade.
 
-**Test.** `KafkaStreamPlanTest.changedJobExcludesPreviousWorkers`.
+An explicit resume or `REFRESH` under the former leader plans the script again, without that URI, and stays open.
+
+**Test.** `KafkaStreamPlanTest.changedJobExcludesPreviousWorkers` and `JobClassLoadersTest`; for the resume, `system-tests/known-issues/upgrades/former_leader_resumes_with_former_meaning.py`.

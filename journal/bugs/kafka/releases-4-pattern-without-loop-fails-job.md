@@ -6,6 +6,6 @@
 
 **Cause.** `StoredSinkLoops` and `ClauseChecks` compare every source with every sink, whether or not the source feeds it.
 
-**Fix.** Open.
+**Fix.** Both use `SinkLoops`, which refuses a matched topic only if the events of the pattern reach it, also through other tables that the job writes and reads. Every source reaches the dead-letter table.
 
-**Test.** `system-tests/known-issues/upgrades/pattern_without_loop_fails_job.py`.
+**Test.** `KafkaStreamPlanTest.refusesMatchedTopicOnlyIfEventsOfPatternReachIt`.

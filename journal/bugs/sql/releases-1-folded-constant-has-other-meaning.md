@@ -6,6 +6,6 @@
 
 **Cause.** `PreviousKernels` and `MixedReleases.selectBatchRelease` select the former kernels after the planner has folded constants with the current ones.
 
-**Fix.** Open.
+**Fix.** Before protocol version 7, a new job is planned with `PlanningRules.PREVIOUS_KERNELS`, whose changed calls name e39a200f, so every later evaluation in the planner uses its kernels too. A script that turns out to be a stream job is planned again with the current ones.
 
-**Test.** `system-tests/known-issues/upgrades/folded_constant_has_other_meaning.py`.
+**Test.** `MeaningChangesTest.batchJobFoldsConstantsWithPreviousKernelsUntilActivation` and `streamJobHasCurrentKernelsBeforeActivation`.

@@ -6,6 +6,6 @@
 
 **Cause.** `PlanRewriter` does not decode the serialized body of a closure, so `MixedReleases.restoreDecimalCast` misses the call.
 
-**Fix.** Open.
+**Fix.** That of releases-3.
 
-**Test.** `system-tests/known-issues/upgrades/lambda_cast_fails_on_former_worker.py`.
+**Test.** `MeaningChangesTest.batchJobHasNoNewKernelInClosureBeforeActivation`.

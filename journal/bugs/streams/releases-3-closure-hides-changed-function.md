@@ -6,6 +6,6 @@
 
 **Cause.** The body of a closure is a serialized expression in a literal, which `PlanRewriter`, `PreviousKernels`, `CallVersions` and `StateDependence` do not decode.
 
-**Fix.** Open.
+**Fix.** They enter the body through `ClosureEvaluator.mapBody` or `findBody`. `ExpressionNormalizer` only restores the decimal cast there, because any other rewrite would change the state descriptions that e39a200f has stored.
 
-**Test.** `system-tests/known-issues/upgrades/closure_hides_changed_function.py`.
+**Test.** `MeaningChangesTest.findsAndSuppressesChangeInClosure` and `stateDescriptionIgnoresOnlyTheDecimalKernelInClosure`, and `StageRuntimeTest`.
