@@ -8,4 +8,4 @@
 
 **Fix.** The delay was undone, because it affected every such job, while cdc-6 needs an unread change of the value and ends in a failure. The progress now covers only the known partitions.
 
-**Test.** `ChangelogModelTest.failsAtOlderChangeOfOtherPartitionAfterValueWasTakenFromRow` and `KafkaPausedBrokerTest.runningReaderMovesToALeaderThatItsMetadataLacksAsAReplica`.
+**Test.** `ChangelogModelTest.failsAtOlderChangeOfOtherPartitionAfterValueWasTakenFromRow` and `KafkaTest.advancesReadThroughTimeWithoutPartitionDiscovery`.

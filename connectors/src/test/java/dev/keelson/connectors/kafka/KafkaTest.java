@@ -306,6 +306,22 @@ class KafkaTest extends SinkContract {
   }
 
   @Test
+  void advancesReadThroughTimeWithoutPartitionDiscovery() {
+    table = table.toBuilder().putOptions("scan.topic-partition-discovery.interval", "1 h").build();
+    sendKeyedRecords(0, 1);
+    try (StreamReader reader = openReader(0, 1, Map.of())) {
+      pollUntil(reader, 1);
+
+      // The offset of 2 s excludes the metadata requests of the reader's start.
+      long expectedTimeMillis = System.currentTimeMillis() + 2000;
+      while (reader.getReadThroughTimeMillis() < expectedTimeMillis) {
+        assertThat(Thread.interrupted()).as("timed out before expectedTimeMillis").isFalse();
+        assertThat(reader.pollRecords(Duration.ofMillis(10), _ -> {})).isZero();
+      }
+    }
+  }
+
+  @Test
   void failsOnDeletedOffsets() throws Exception {
     Map<String, ByteString> positions = createSource().resolveStartPositions();
     sendTransaction(true, 1, "{}", "{}");
