@@ -196,8 +196,8 @@ public final class StorageVerifier implements AutoCloseable {
       while (!closed && !termination.isDone()) {
         try {
           if (verifyStorage() && areMarkersVerified) {
-            if (leaderLog != null) {
-              new CheckpointKeys(store, storageUri, key).storeCurrentKey();
+            if (leaderLog instanceof DecisionLog log) {
+              storeCheckpointKey(log);
             }
             leadershipGains.acquire();
             continue;
@@ -214,6 +214,15 @@ public final class StorageVerifier implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       // The master is closing.
+    }
+  }
+
+  private void storeCheckpointKey(DecisionLog log) {
+    long keyId = new CheckpointKeys(store, storageUri, key).storeCurrentKey();
+    StorageIdentity storage = state.getCluster().getStorage();
+    if (storage.getCheckpointKeyId() != keyId) {
+      log.appendRecord(
+          LogRecord.newBuilder().setStorage(storage.toBuilder().setCheckpointKeyId(keyId)));
     }
   }
 

@@ -344,7 +344,7 @@ final class StreamAdmission {
                     jobId,
                     checkpoint,
                     BlobStore.MAX_TRANSIENT_INLINE_BYTES / 2,
-                    context.state().getCluster().getProtocolVersion()))
+                    context.state().getCluster()))
         .build();
   }
 

@@ -390,7 +390,7 @@ final class StreamJobManager {
                             jobId,
                             checkpoint,
                             MAX_INLINE_CHECKPOINT_BYTES,
-                            context.state().getCluster().getProtocolVersion()));
+                            context.state().getCluster()));
     Garbage garbage =
         Retrier.createForOutages(context, jobId)
             .call("Storing the checkpoint", () -> CheckpointGarbage.createGarbage(context, action));

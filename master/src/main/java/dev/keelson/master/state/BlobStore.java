@@ -77,11 +77,11 @@ public final class BlobStore {
 
   /** Stores a stream's checkpoint, whose rows, state and statistics can have cell values. */
   public Blob writeCheckpoint(
-      String jobId, StreamCheckpoint checkpoint, int maxInlineBytes, int protocolVersion) {
-    if (protocolVersion < MIN_CHECKPOINT_KEY_PROTOCOL_VERSION) {
+      String jobId, StreamCheckpoint checkpoint, int maxInlineBytes, ClusterStore cluster) {
+    if (cluster.getProtocolVersion() < MIN_CHECKPOINT_KEY_PROTOCOL_VERSION) {
       return writeBlob(jobId, checkpoint, maxInlineBytes);
     }
-    EncryptionKey checkpointKey = checkpointKeys.getCurrentKey();
+    EncryptionKey checkpointKey = checkpointKeys.getStoredCurrentKey(cluster.getStorage());
     return writeContent(jobId, checkpointKey.encryptBytes(checkpoint.toByteArray()), maxInlineBytes)
         .setIsEncrypted(true)
         .setCheckpointKeyId(checkpointKey.getKeyId())

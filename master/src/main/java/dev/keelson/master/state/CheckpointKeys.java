@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.columnar.ErrorCode;
 import dev.keelson.columnar.KeelsonException;
+import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.storage.ObjectStore;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,15 +35,24 @@ public final class CheckpointKeys {
     return masterKey.computeDigest("checkpoint key", "").toString();
   }
 
-  EncryptionKey getCurrentKey() {
+  /**
+   * Returns the key for new checkpoints once the storage has its copy. Calls the storage only if
+   * {@code storage} does not record that copy, so a failover during an outage stalls no job.
+   */
+  EncryptionKey getStoredCurrentKey(StorageIdentity storage) {
+    if (storage.getCheckpointKeyId() != currentKey.getKeyId()) {
+      var _ = storeCurrentKey();
+    }
     return currentKey;
   }
 
-  public void storeCurrentKey() {
+  /** Returns the id of the key. */
+  public long storeCurrentKey() {
     String uri = getUri(currentKey.getKeyId());
     if (objectStore.readObject(uri).isEmpty()) {
       var _ = objectStore.putIfAbsent(uri, currentSecret.getBytes(UTF_8));
     }
+    return currentKey.getKeyId();
   }
 
   /** Calls the storage only if this master lacks the {@code encryption.key} of {@code keyId}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
+import dev.keelson.protocol.control.StorageIdentity;
 import dev.keelson.protocol.control.StreamCheckpoint;
 import dev.keelson.protocol.log.Blob;
 import dev.keelson.protocol.log.LogRecord;
@@ -80,25 +81,50 @@ class StoredFormatTest {
     BlobStore blobs = createBlobStore(directory, "key");
     StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("confidential").build();
 
-    Blob blob = blobs.writeCheckpoint("job", checkpoint, 1000, 7);
+    Blob blob =
+        blobs.writeCheckpoint(
+            "job", checkpoint, 1000, createCluster(7, StorageIdentity.newBuilder()));
 
     assertThat(blob.toByteString().toString(ISO_8859_1)).doesNotContain("confidential");
     assertThat(blobs.readBlob(blobs.archiveBlob("job", blob), StreamCheckpoint.parser()))
         .isEqualTo(checkpoint);
-    BlobStore rotated = createBlobStore(directory, "next key");
-    assertThatThrownBy(() -> rotated.readBlob(blob, StreamCheckpoint.parser()))
+    assertThat(createBlobStore(directory, "next key").readBlob(blob, StreamCheckpoint.parser()))
+        .isEqualTo(checkpoint);
+    BlobStore blobsWithoutCopy = createBlobStore(directory.resolve("empty"), "next key");
+    assertThatThrownBy(() -> blobsWithoutCopy.readBlob(blob, StreamCheckpoint.parser()))
         .hasMessageContaining("checkpoint-keys");
-    new CheckpointKeys(new ObjectStores(Map.of()), ObjectUris.toUri(directory), blobs.getKey())
-        .storeCurrentKey();
-    assertThat(rotated.readBlob(blob, StreamCheckpoint.parser())).isEqualTo(checkpoint);
+  }
+
+  @Test
+  void writesCheckpointWithoutTheStorageIfTheLogRecordsTheKeysCopy(@TempDir Path directory) {
+    BlobStore blobs = createBlobStore(directory.resolve("unused"), "key");
+    long keyId =
+        new CheckpointKeys(new ObjectStores(Map.of()), ObjectUris.toUri(directory), blobs.getKey())
+            .storeCurrentKey();
+    ClusterStore cluster = createCluster(7, StorageIdentity.newBuilder().setCheckpointKeyId(keyId));
+
+    Blob blob = blobs.writeCheckpoint("job", StreamCheckpoint.getDefaultInstance(), 1000, cluster);
+
+    assertThat(blob.getCheckpointKeyId()).isEqualTo(keyId);
+    assertThat(directory.resolve("unused")).doesNotExist();
   }
 
   @Test
   void storesCheckpointInTheFormatOfE39a200fUntilVersion7IsActive(@TempDir Path directory) {
     StreamCheckpoint checkpoint = StreamCheckpoint.newBuilder().setOwnerId("job").build();
 
-    assertThat(createBlobStore(directory, "key").writeCheckpoint("job", checkpoint, 1000, 6))
+    assertThat(
+            createBlobStore(directory, "key")
+                .writeCheckpoint(
+                    "job", checkpoint, 1000, createCluster(6, StorageIdentity.newBuilder())))
         .isEqualTo(Blob.newBuilder().setContent(checkpoint.toByteString()).build());
+  }
+
+  private static ClusterStore createCluster(int protocolVersion, StorageIdentity.Builder storage) {
+    ClusterStore cluster = new ClusterStore();
+    cluster.applyRecord(LogRecord.newBuilder().setProtocolVersion(protocolVersion).build());
+    cluster.applyRecord(LogRecord.newBuilder().setStorage(storage).build());
+    return cluster;
   }
 
   private static BlobStore createBlobStore(Path directory, String key) {
