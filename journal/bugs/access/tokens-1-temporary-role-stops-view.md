@@ -6,6 +6,6 @@
 
 **Cause.** `ViewMaintainer` submits with all roles of the latest token, and `GrantEnforcer` takes the developer or operator role of a submission as needed.
 
-**Fix.** Open. The refresh could omit those two roles unless the creator had them.
+**Fix.** The refresh lowers those two roles to what the creator had. Only if it is refused that way does it use the gained role, which it then needs: a creator who became an operator may have no other role.
 
-**Test.** `system-tests/known-issues/users/temporary_role_stops_view.py`.
+**Test.** `NamedUserTest.viewNeedsNoRoleThatItsCreatorHadTemporarily`.

@@ -6,6 +6,7 @@
 
 **Cause.** `TokenRecorder` compares `iat` with the leader's clock, and marks the submitting token as seen without logging it.
 
-**Fix.** Open. The submission could store the `iat` of its token.
+**Fix.** A stream job's submission stores the `iat` of its token, which also counts as a token of that user, and later tokens are compared with it. A job without one is compared by its submit time plus the allowed skew.
+A job that is submitted with an older token than the user's latest now has the latest one's roles too, except a `REFRESH`, whose failure would end the view's maintenance. The catalog and the plan cache do not get the `iat`.
 
-**Test.** `system-tests/known-issues/users/earlier_token_fails_job.py`.
+**Test.** `NamedUserTest.ordersTokensByTheProvidersClockAndIgnoresFutureIssueTimes`.

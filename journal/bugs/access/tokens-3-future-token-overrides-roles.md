@@ -6,6 +6,6 @@
 
 **Cause.** `JwtVerifier` does not bound `iat`, and `UserStore` keeps the maximum.
 
-**Fix.** Open. An `iat` beyond the allowed clock skew could be ignored.
+**Fix.** An `iat` over 60 s ahead counts as absent. The token stays valid.
 
-**Test.** `system-tests/known-issues/users/future_token_overrides_roles.py`.
+**Test.** `AuthenticatorTest.reportsNoTokenWithAFutureIssueTime` and `NamedUserTest.ordersTokensByTheProvidersClockAndIgnoresFutureIssueTimes`.

@@ -191,18 +191,111 @@ class NamedUserTest {
     assertThat(ann.client().waitForJob(jobId, _ -> {}).error().message()).contains(expectedError);
   }
 
-  /** Returns a client of user ben, whose token is issued {@code issueSeconds} after the start. */
-  private static JobRunner createRunnerOfBen(int issueSeconds, String... roleNames) {
+  private static JobRunner createRunner(String userName, Instant issueTime, String... roleNames) {
     return createRunner(
         ISSUER.signClaims(
-            JwtIssuer.createClaims("ben", roleNames)
-                .issueTime(Date.from(START_TIME.plusSeconds(issueSeconds)))));
+            JwtIssuer.createClaims(userName, roleNames).issueTime(Date.from(issueTime))));
   }
 
-  private static void sendTokenOfBen(int issueSeconds, String... roleNames) {
-    try (KeelsonClient client = createRunnerOfBen(issueSeconds, roleNames).client()) {
+  private static void sendToken(String userName, Instant issueTime, String... roleNames) {
+    try (KeelsonClient client = createRunner(userName, issueTime, roleNames).client()) {
       var _ = client.searchJobs("notes.", JobState.RUNNING);
     }
+  }
+
+  /**
+   * Creates a table {@code schemaName.t} with one row. Only {@code roleName} and ann have grants.
+   */
+  private static void createSchemaForRole(String schemaName, String roleName) {
+    runScript(
+        operator,
+        """
+        CREATE SCHEMA %1$s;
+        CREATE TABLE %1$s.t WITH ('source.monitor-interval' = '100 ms') AS SELECT 1 AS k;
+        GRANT ALL ON SCHEMA %1$s TO ROLE %2$s; GRANT SELECT ON SCHEMA %1$s TO USER ann
+        """
+            .formatted(schemaName, roleName));
+  }
+
+  @Test
+  void ordersTokensByTheProvidersClockAndIgnoresFutureIssueTimes() throws InterruptedException {
+    createSchemaForRole("skew", "clerks");
+    runScript(operator, "CREATE TABLE skew.counts (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED)");
+    Instant providerTime = Instant.now().plusSeconds(55);
+    try (KeelsonClient client =
+        createRunner("cleo", providerTime, Users.SUBMITTER_ROLE, "clerks", "staff").client()) {
+      String jobId =
+          client.submitJob(
+              SubmitJobRequest.forScript(
+                  "SET 'parallelism.default' = '1'; INSERT INTO skew.counts SELECT k, COUNT(*) FROM skew.t GROUP BY k"));
+
+      sendToken("cleo", providerTime.minusSeconds(1), Users.SUBMITTER_ROLE);
+      sendToken("cleo", providerTime.plus(Duration.ofDays(1)), Users.SUBMITTER_ROLE);
+      waitForRows("TABLE skew.counts", "1", "1");
+      sendToken("cleo", providerTime.plusSeconds(1), Users.SUBMITTER_ROLE, "staff");
+
+      waitUntil("the job has ended", () -> client.getJob(jobId).state().isTerminal());
+      // Only the last token has the role staff.
+      assertThat(client.getJob(jobId).error().message()).contains("lacks the roles [clerks];");
+    }
+  }
+
+  @Test
+  void viewNeedsNoRoleThatItsCreatorHadTemporarily() throws InterruptedException {
+    createSchemaForRole("loans", "tellers");
+    runScript(
+        operator, "CREATE TABLE loans.counts (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED)");
+    JobRunner creator =
+        createRunner("dora", START_TIME.minusSeconds(10), Users.SUBMITTER_ROLE, "tellers");
+    try (KeelsonClient client = creator.client()) {
+      runScript(
+          creator,
+          "SET 'parallelism.default' = '1'; CREATE MATERIALIZED VIEW loans.m WITH ('freshness' = '1 s') AS SELECT SUM(k) AS n FROM loans.t");
+      insertAndWaitForSum(2);
+
+      // The failure of this job shows that the leader has checked the jobs with the next token.
+      String developerJobId;
+      try (KeelsonClient developer =
+          createRunner(
+                  "dora",
+                  START_TIME.minusSeconds(9),
+                  Users.DEVELOPER_ROLE,
+                  Users.OPERATOR_ROLE,
+                  "tellers")
+              .client()) {
+        developerJobId =
+            developer.submitJob(
+                SubmitJobRequest.forScript(
+                    "SET 'parallelism.default' = '1'; INSERT INTO loans.counts SELECT k, COUNT(*) FROM loans.t GROUP BY k"));
+      }
+      refreshAndWaitForMaintenance();
+      sendToken("dora", START_TIME.minusSeconds(8), Users.SUBMITTER_ROLE, "tellers");
+      waitUntil(
+          "the developer's job has ended",
+          () -> client.getJob(developerJobId).state().isTerminal());
+      insertAndWaitForSum(3);
+
+      // Without the role tellers, the view does need the gained role.
+      sendToken("dora", START_TIME.minusSeconds(7), Users.OPERATOR_ROLE);
+      refreshAndWaitForMaintenance();
+      insertAndWaitForSum(4);
+
+      assertThat(client.searchJobs("loans.m", JobState.FAILED).matchCount()).isZero();
+      runScript(operator, "DROP SCHEMA loans CASCADE");
+    }
+  }
+
+  private static void refreshAndWaitForMaintenance() throws InterruptedException {
+    runScript(operator, "REFRESH MATERIALIZED VIEW loans.m");
+    waitUntil(
+        "the leader maintains the view",
+        () -> operator.client().searchJobs("loans.m", JobState.RUNNING).matchCount() == 1);
+  }
+
+  /** Inserts a row into the input of loans.m, and waits until the view has {@code expectedSum}. */
+  private static void insertAndWaitForSum(int expectedSum) throws InterruptedException {
+    runScript(operator, "INSERT INTO loans.t VALUES (1)");
+    waitForRows("TABLE loans.m", String.valueOf(expectedSum));
   }
 
   @Test
@@ -216,7 +309,8 @@ class NamedUserTest {
         GRANT SELECT ON SCHEMA salaries TO ROLE accountants; GRANT SELECT ON SCHEMA salaries TO ROLE auditors;
         GRANT ALL ON SCHEMA notes TO USER ben; GRANT SELECT ON SCHEMA notes TO USER ann
         """);
-    JobRunner member = createRunnerOfBen(-10, Users.SUBMITTER_ROLE, "accountants");
+    JobRunner member =
+        createRunner("ben", START_TIME.minusSeconds(10), Users.SUBMITTER_ROLE, "accountants");
     try (KeelsonClient client = member.client()) {
       var _ =
           client.submitJob(
@@ -231,14 +325,14 @@ class NamedUserTest {
       List<JobStatus> jobs = client.searchJobs("notes.", JobState.RUNNING).jobs();
 
       // Neither an earlier token nor a move to another role with the grant ends them.
-      sendTokenOfBen(-20, Users.SUBMITTER_ROLE);
-      sendTokenOfBen(7200, Users.SUBMITTER_ROLE, "auditors");
-      sendTokenOfBen(3600, Users.SUBMITTER_ROLE);
+      sendToken("ben", START_TIME.minusSeconds(20), Users.SUBMITTER_ROLE);
+      sendToken("ben", START_TIME.minusSeconds(6), Users.SUBMITTER_ROLE, "auditors");
+      sendToken("ben", START_TIME.minusSeconds(8), Users.SUBMITTER_ROLE);
       runScript(operator, "INSERT INTO salaries.t VALUES (1)");
       waitForRows("TABLE notes.t", "1", "2");
       waitForRows("TABLE notes.m", "2");
 
-      sendTokenOfBen(10_800, Users.SUBMITTER_ROLE);
+      sendToken("ben", START_TIME.minusSeconds(4), Users.SUBMITTER_ROLE);
 
       for (JobStatus job : jobs) {
         waitUntil("the job has ended", () -> client.getJob(job.id()).state().isTerminal());

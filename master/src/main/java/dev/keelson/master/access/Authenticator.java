@@ -1,9 +1,9 @@
 package dev.keelson.master.access;
 
 import dev.keelson.planner.access.Users;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.Role;
-import dev.keelson.protocol.log.LatestToken;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -22,15 +22,22 @@ public final class Authenticator {
   private static final long KEY_REFRESH_SECONDS = 30;
 
   private final BearerTokens tokens;
-  private final Consumer<LatestToken> tokenListener;
+  private final Consumer<UserIdentity> tokenListener;
+  private final boolean hasPartialRoles;
   private final @Nullable JwtVerifier verifier;
 
-  /** {@code tokenListener} gets each valid JWT, whether or not its roles allow the request. */
+  /**
+   * {@code tokenListener} gets each valid JWT with an issue time, whether or not its roles allow
+   * the request. If the provider has partial roles, it gets each valid JWT without its issue time.
+   */
   public Authenticator(
-      BearerTokens tokens, Optional<IdentityProvider> provider, Consumer<LatestToken> tokenListener)
+      BearerTokens tokens,
+      Optional<IdentityProvider> provider,
+      Consumer<UserIdentity> tokenListener)
       throws IOException {
     this.tokenListener = tokenListener;
     this.tokens = tokens;
+    this.hasPartialRoles = provider.filter(IdentityProvider::hasPartialRoles).isPresent();
     this.verifier = provider.isPresent() ? new JwtVerifier(provider.get()) : null;
   }
 
@@ -40,9 +47,11 @@ public final class Authenticator {
     if (role == Role.ANONYMOUS && verifier != null) {
       Matcher jwt = JWT_HEADER.matcher(authorization);
       if (jwt.matches()) {
-        LatestToken token = verifier.verifyToken(jwt.group(1));
-        tokenListener.accept(token);
-        return Caller.createForUser(token.getUser());
+        UserIdentity user = verifier.verifyToken(jwt.group(1));
+        if (user.hasIssueTimeMillis() || hasPartialRoles) {
+          tokenListener.accept(user);
+        }
+        return Caller.createForUser(user);
       }
     }
     return new Caller(role, Users.UNNAMED);

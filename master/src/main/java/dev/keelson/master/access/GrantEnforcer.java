@@ -11,7 +11,6 @@ import dev.keelson.protocol.http.Role;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
-import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.log.Submission;
 import java.util.HashMap;
 import java.util.List;
@@ -67,18 +66,24 @@ public final class GrantEnforcer {
     checkedUsersByJobId = usersByJobId;
   }
 
-  /** The leader submits the job that maintains a view, so its time is not that of any token. */
   private UserIdentity getCurrentUser(JobRecord job) {
     return context
         .state()
         .getUsers()
         .findLatestToken(JobRecords.getUserName(job))
-        .filter(
-            token ->
-                job.getSubmission().getViewJob().hasFreshnessMillis()
-                    || TokenRecorder.isLaterTokenOfUser(token, job))
-        .map(LatestToken::getUser)
+        .filter(token -> replacesRoles(token, job))
         .orElse(job.getSubmission().getUser());
+  }
+
+  private static boolean replacesRoles(UserIdentity token, JobRecord job) {
+    Submission submission = job.getSubmission();
+    // The leader submits the job that maintains a view, so it has no token of its own.
+    if (submission.getViewJob().hasFreshnessMillis()) {
+      return true;
+    }
+    // A REFRESH has replaced the maintenance, so a token that precedes it must not fail it.
+    return TokenRecorder.isLaterTokenOfUser(token, job)
+        && (!submission.hasViewJob() || token.getIssueTimeMillis() > job.getSubmitTimeMillis());
   }
 
   private static void checkJob(Submission submission, UserIdentity user, CatalogSnapshot catalog) {

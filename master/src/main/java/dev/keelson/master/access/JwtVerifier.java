@@ -23,7 +23,6 @@ import dev.keelson.master.request.RequestRefusedException;
 import dev.keelson.master.request.RequestRefusedException.Reason;
 import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
-import dev.keelson.protocol.log.LatestToken;
 import java.io.IOException;
 import java.text.ParseException;
 import java.time.Duration;
@@ -36,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** Verifies the JWTs of one identity provider. Thread-safe; blocks while it fetches the keys. */
 final class JwtVerifier {
+  static final long MAX_CLOCK_SKEW_MILLIS =
+      DefaultJWTClaimsVerifier.DEFAULT_MAX_CLOCK_SKEW_SECONDS * 1000L;
+
   private static final Logger logger = LoggerFactory.getLogger(JwtVerifier.class);
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_JWKS_BYTES = 1 << 20;
@@ -89,7 +91,7 @@ final class JwtVerifier {
     }
   }
 
-  LatestToken verifyToken(String token) {
+  UserIdentity verifyToken(String token) {
     JWTClaimsSet claims;
     try {
       claims = processor.process(SignedJWT.parse(token), null);
@@ -114,11 +116,12 @@ final class JwtVerifier {
           "Claim '%s' is missing or invalid; expected %s"
               .formatted(provider.userClaim(), Users.NAME_EXPECTATION));
     }
-    LatestToken.Builder result =
-        LatestToken.newBuilder()
-            .setUser(
-                UserIdentity.newBuilder().setName(name).addAllRoleNames(listRoleNames(claims)));
-    if (claims.getIssueTime() != null && !provider.hasPartialRoles()) {
+    UserIdentity.Builder result =
+        UserIdentity.newBuilder().setName(name).addAllRoleNames(listRoleNames(claims));
+    // A future issue time would supersede all correct tokens until that time.
+    if (claims.getIssueTime() != null
+        && claims.getIssueTime().getTime() <= System.currentTimeMillis() + MAX_CLOCK_SKEW_MILLIS
+        && !provider.hasPartialRoles()) {
       result.setIssueTimeMillis(claims.getIssueTime().getTime());
     }
     return result.build();

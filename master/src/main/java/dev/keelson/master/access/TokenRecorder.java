@@ -3,6 +3,8 @@ package dev.keelson.master.access;
 import com.google.common.cache.CacheBuilder;
 import dev.keelson.master.commit.LeaderContext;
 import dev.keelson.master.state.JobRecords;
+import dev.keelson.planner.access.Users;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobRecord;
 import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.log.LogRecord;
@@ -18,41 +20,61 @@ public final class TokenRecorder {
   private static final int MIN_PROTOCOL_VERSION = 7;
   private static final int MAX_SEEN_TOKEN_COUNT = 10_000;
 
+  /** A token that was irrelevant at its first use is logged once its user has a stored token. */
+  private record SeenToken(UserIdentity token, boolean hasStoredToken) {}
+
   private final LeaderContext context;
-  private final Set<LatestToken> seenTokens =
+  private final Set<SeenToken> seenTokens =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder()
               .maximumSize(MAX_SEEN_TOKEN_COUNT)
-              .<LatestToken, Boolean>build()
+              .<SeenToken, Boolean>build()
               .asMap());
 
   public TokenRecorder(LeaderContext context) {
     this.context = context;
   }
 
+  private static boolean isActive(LeaderContext context) {
+    return context.state().getCluster().getProtocolVersion() >= MIN_PROTOCOL_VERSION;
+  }
+
+  /** Returns {@code user} as a stream job's submission stores it, which also records the token. */
+  public static UserIdentity createStreamUser(LeaderContext context, UserIdentity user) {
+    return isActive(context) ? user : Users.removeIssueTime(user);
+  }
+
   /** Does not block. If the record is lost, the next leader logs the token at its next use. */
-  public void recordToken(LatestToken token) {
-    if (context.state().getCluster().getProtocolVersion() < MIN_PROTOCOL_VERSION) {
+  public void recordToken(UserIdentity token) {
+    if (!isActive(context)) {
       return;
     }
-    boolean isStored =
-        context.state().getUsers().findLatestToken(token.getUser().getName()).isPresent();
+    boolean isStored = context.state().getUsers().findLatestToken(token.getName()).isPresent();
     if (token.hasIssueTimeMillis()
-        ? seenTokens.add(token) && (isStored || followsStreamJob(token))
+        ? seenTokens.add(new SeenToken(token, isStored)) && (isStored || followsStreamJob(token))
         : isStored) {
-      context.log().startAppend(LogRecord.newBuilder().setLatestToken(token));
+      context
+          .log()
+          .startAppend(
+              LogRecord.newBuilder().setLatestToken(LatestToken.newBuilder().setUser(token)));
     }
   }
 
-  private boolean followsStreamJob(LatestToken token) {
+  private boolean followsStreamJob(UserIdentity token) {
     return Stream.concat(
             context.state().getJobs().listUnfinishedJobs().stream().filter(JobRecords::isStream),
             context.state().getJobs().listViewJobs().stream())
         .anyMatch(job -> isLaterTokenOfUser(token, job));
   }
 
-  static boolean isLaterTokenOfUser(LatestToken token, JobRecord job) {
-    return JobRecords.getUserName(job).equals(token.getUser().getName())
-        && token.getIssueTimeMillis() > job.getSubmitTimeMillis();
+  /** If the job's token has no issue time, the submit time plus the clock skew bounds it. */
+  static boolean isLaterTokenOfUser(UserIdentity token, JobRecord job) {
+    UserIdentity submitter = job.getSubmission().getUser();
+    long maxIssueTimeMillis =
+        submitter.hasIssueTimeMillis()
+            ? submitter.getIssueTimeMillis()
+            : job.getSubmitTimeMillis() + JwtVerifier.MAX_CLOCK_SKEW_MILLIS;
+    return submitter.getName().equals(token.getName())
+        && token.getIssueTimeMillis() > maxIssueTimeMillis;
   }
 }

@@ -17,7 +17,6 @@ import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.JobEnd;
 import dev.keelson.protocol.log.JobOutcome;
 import dev.keelson.protocol.log.JobRecord;
-import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.Submission;
 import dev.keelson.protocol.plan.CatalogEntry;
@@ -183,15 +182,15 @@ public final class ViewMaintainer {
             .state()
             .getUsers()
             .findLatestToken(creator.getName())
-            .map(LatestToken::getUser)
+            .map(Users::removeIssueTime)
             .orElse(creator);
     try {
       context
           .state()
           .getJobs()
           .findJob(
-              submitter.submitJob(
-                  ViewRequests.createRefresh(name, false).withRequestId(requestId), owner))
+              submitWithLeastRoles(
+                  ViewRequests.createRefresh(name, false).withRequestId(requestId), owner, creator))
           // An earlier release let the job run during the fill.
           .filter(
               refresh ->
@@ -214,6 +213,24 @@ public final class ViewMaintainer {
         logFailedJob(job, name, owner, e);
         throw e;
       }
+    }
+  }
+
+  /**
+   * GrantEnforcer takes the operator or developer role of a submission as needed, so the job gets
+   * one that {@code owner} has gained since the view's creation only if it is refused without.
+   */
+  private String submitWithLeastRoles(
+      SubmitJobRequest request, UserIdentity owner, UserIdentity creator)
+      throws InterruptedException {
+    UserIdentity limitedOwner = Users.limitBuiltInRoles(owner, creator);
+    try {
+      return submitter.submitJob(request, limitedOwner);
+    } catch (KeelsonException e) {
+      if (e.getErrorCode() != ErrorCode.ACCESS_DENIED || limitedOwner.equals(owner)) {
+        throw e;
+      }
+      return submitter.submitJob(request, owner);
     }
   }
 

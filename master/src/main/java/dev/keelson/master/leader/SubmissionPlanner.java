@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.keelson.api.client.SubmitJobRequest;
+import dev.keelson.master.access.TokenRecorder;
 import dev.keelson.master.admission.ResourceGroup;
 import dev.keelson.master.catalog.WarehouseLocation;
 import dev.keelson.master.commit.LeaderContext;
@@ -141,7 +142,10 @@ final class SubmissionPlanner {
         new ScriptRequest(
             jobId,
             request.script(),
-            new Session(request.options(), getBaseDirectory(request), requester.user()),
+            new Session(
+                request.options(),
+                getBaseDirectory(request),
+                Users.removeIssueTime(requester.user())),
             ChronoUnit.MICROS.between(Instant.EPOCH, now),
             Optional.empty(),
             new Catalog(
@@ -197,8 +201,8 @@ final class SubmissionPlanner {
     if (!requester.user().equals(Users.UNNAMED)) {
       submission.setUser(
           plan.hasStream()
-              ? requester.user()
-              : requester.user().toBuilder().clearRoleNames().build());
+              ? TokenRecorder.createStreamUser(context, requester.user())
+              : requester.user().toBuilder().clearRoleNames().clearIssueTimeMillis().build());
     }
     if (plan.hasViewJob()) {
       submission.setViewJob(plan.getViewJob());

@@ -1,6 +1,6 @@
 package dev.keelson.master.state;
 
-import dev.keelson.protocol.log.LatestToken;
+import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.log.LogRecord;
 import dev.keelson.protocol.log.StateSnapshot;
 import java.util.Map;
@@ -11,37 +11,37 @@ import java.util.TreeSet;
 
 /** The roles in the latest token of each user who has had a stream job. Thread-safe. */
 public final class UserStore implements StateComponent {
-  private final Map<String, LatestToken> tokensByUserName = new TreeMap<>();
+  private final Map<String, UserIdentity> tokensByUserName = new TreeMap<>();
 
-  public synchronized Optional<LatestToken> findLatestToken(String userName) {
+  public synchronized Optional<UserIdentity> findLatestToken(String userName) {
     return Optional.ofNullable(tokensByUserName.get(userName));
   }
 
   @Override
   public synchronized void applyRecord(LogRecord record) {
     if (record.hasLatestToken()) {
-      applyToken(record.getLatestToken());
+      applyToken(record.getLatestToken().getUser());
+    } else if (record.getSubmission().getUser().hasIssueTimeMillis()) {
+      applyToken(record.getSubmission().getUser());
     }
   }
 
-  private void applyToken(LatestToken token) {
+  private void applyToken(UserIdentity token) {
     if (token.hasIssueTimeMillis()) {
-      tokensByUserName.merge(token.getUser().getName(), token, UserStore::mergeTokens);
+      tokensByUserName.merge(token.getName(), token, UserStore::mergeTokens);
     } else {
-      tokensByUserName.remove(token.getUser().getName());
+      tokensByUserName.remove(token.getName());
     }
   }
 
   /** Tokens of the same second have no order, so neither shows the loss of a role. */
-  private static LatestToken mergeTokens(LatestToken stored, LatestToken token) {
+  private static UserIdentity mergeTokens(UserIdentity stored, UserIdentity token) {
     if (stored.getIssueTimeMillis() != token.getIssueTimeMillis()) {
       return stored.getIssueTimeMillis() > token.getIssueTimeMillis() ? stored : token;
     }
-    Set<String> roleNames = new TreeSet<>(stored.getUser().getRoleNamesList());
-    roleNames.addAll(token.getUser().getRoleNamesList());
-    return stored.toBuilder()
-        .setUser(stored.getUser().toBuilder().clearRoleNames().addAllRoleNames(roleNames))
-        .build();
+    Set<String> roleNames = new TreeSet<>(stored.getRoleNamesList());
+    roleNames.addAll(token.getRoleNamesList());
+    return stored.toBuilder().clearRoleNames().addAllRoleNames(roleNames).build();
   }
 
   @Override

@@ -15,7 +15,6 @@ import dev.keelson.planner.access.Users;
 import dev.keelson.protocol.client.UserIdentity;
 import dev.keelson.protocol.http.BearerTokens;
 import dev.keelson.protocol.http.Role;
-import dev.keelson.protocol.log.LatestToken;
 import dev.keelson.protocol.transport.ClusterCredentials;
 import dev.keelson.testservices.JwtIssuer;
 import java.io.IOException;
@@ -120,28 +119,41 @@ class AuthenticatorTest {
         Reason.UNAUTHENTICATED);
   }
 
+  private List<UserIdentity> listReportedTokens(
+      boolean hasPartialRoles, JWTClaimsSet.Builder claims) throws IOException {
+    List<UserIdentity> tokens = new ArrayList<>();
+    IdentityProvider provider =
+        new IdentityProvider(
+            getJwksFile().toUri(),
+            JwtIssuer.ISSUER,
+            JwtIssuer.AUDIENCE,
+            "sub",
+            "roles",
+            hasPartialRoles);
+    var _ =
+        new Authenticator(TOKENS, Optional.of(provider), tokens::add)
+            .authenticateCaller("Bearer " + ISSUER.signClaims(claims));
+    return tokens;
+  }
+
   @Test
   void reportsIssueTimeUnlessTokensMayOmitRoles() throws IOException {
-    List<LatestToken> tokens = new ArrayList<>();
-    for (boolean hasPartialRoles : List.of(false, true)) {
-      IdentityProvider provider =
-          new IdentityProvider(
-              getJwksFile().toUri(),
-              JwtIssuer.ISSUER,
-              JwtIssuer.AUDIENCE,
-              "sub",
-              "roles",
-              hasPartialRoles);
-      var _ =
-          new Authenticator(TOKENS, Optional.of(provider), tokens::add)
-              .authenticateCaller(
-                  "Bearer "
-                      + ISSUER.signClaims(
-                          createClaims().issueTime(Date.from(Instant.ofEpochSecond(5)))));
-    }
+    JWTClaimsSet.Builder claims = createClaims().issueTime(Date.from(Instant.ofEpochSecond(5)));
 
-    assertThat(tokens.getFirst().getIssueTimeMillis()).isEqualTo(5000);
-    assertThat(tokens.getLast().hasIssueTimeMillis()).isFalse();
+    assertThat(listReportedTokens(false, claims).getFirst().getIssueTimeMillis()).isEqualTo(5000);
+    assertThat(listReportedTokens(true, claims).getFirst().hasIssueTimeMillis()).isFalse();
+  }
+
+  @Test
+  void reportsNoTokenWithoutAnIssueTime() throws IOException {
+    assertThat(listReportedTokens(false, createClaims())).isEmpty();
+  }
+
+  @Test
+  void reportsNoTokenWithAFutureIssueTime() throws IOException {
+    Date issueTime = Date.from(Instant.now().plusSeconds(86_400));
+
+    assertThat(listReportedTokens(false, createClaims().issueTime(issueTime))).isEmpty();
   }
 
   @Test

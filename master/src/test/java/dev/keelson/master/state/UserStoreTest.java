@@ -11,18 +11,19 @@ import org.junit.jupiter.api.Test;
 class UserStoreTest {
   private final ReplicatedState state = new ReplicatedState();
 
-  private static LatestToken createToken(long issueTimeMillis, String... roleNames) {
-    return LatestToken.newBuilder()
-        .setUser(UserIdentity.newBuilder().setName("ann").addAllRoleNames(List.of(roleNames)))
+  private static UserIdentity createToken(long issueTimeMillis, String... roleNames) {
+    return UserIdentity.newBuilder()
+        .setName("ann")
+        .addAllRoleNames(List.of(roleNames))
         .setIssueTimeMillis(issueTimeMillis)
         .build();
   }
 
-  private void applyToken(LatestToken token) {
+  private void applyToken(UserIdentity token) {
     state.applyRecord(
         LogRecord.newBuilder()
             .setFormatVersion(ReplicatedState.FORMAT_VERSION)
-            .setLatestToken(token)
+            .setLatestToken(LatestToken.newBuilder().setUser(token))
             .build()
             .toByteString());
   }

@@ -41,6 +41,30 @@ public final class Users {
     return !isRestricted(user) || user.getRoleNamesList().contains(DEVELOPER_ROLE);
   }
 
+  public static UserIdentity removeIssueTime(UserIdentity user) {
+    return user.toBuilder().clearIssueTimeMillis().build();
+  }
+
+  /**
+   * Returns {@code user} with the operator and developer roles lowered to what {@code limit}
+   * allows.
+   */
+  public static UserIdentity limitBuiltInRoles(UserIdentity user, UserIdentity limit) {
+    if (!isRestricted(limit)) {
+      return user;
+    }
+    String maxRoleName = canDeclareResources(limit) ? DEVELOPER_ROLE : SUBMITTER_ROLE;
+    List<String> roleNames =
+        user.getRoleNamesList().stream()
+            .map(
+                name ->
+                    name.equals(OPERATOR_ROLE) || name.equals(DEVELOPER_ROLE) ? maxRoleName : name)
+            .sorted()
+            .distinct()
+            .toList();
+    return user.toBuilder().clearRoleNames().addAllRoleNames(roleNames).build();
+  }
+
   public static boolean isGrantee(UserIdentity user, Grant grant) {
     return grant.getGranteeKind() == Grant.GranteeKind.ROLE
         ? user.getRoleNamesList().contains(grant.getGranteeName())
